@@ -1,0 +1,26 @@
+set(TH_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
+option(TH_PLANTED "Compile in the faults that prove the checkers work. Never ship this build." OFF)
+
+set(cache_home "$ENV{XDG_CACHE_HOME}")
+if(NOT cache_home)
+  set(cache_home "$ENV{HOME}/.cache")
+endif()
+set(TH_CONDA_PREFIX "${cache_home}/tallyhost/env" CACHE PATH "The conda environment that ./dev makes")
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -DNDEBUG")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-missing-designated-field-initializers
+                    -Werror=unused-result -Werror=return-type -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
+if(TH_SANITIZE)
+  add_compile_options(-fsanitize=${TH_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TH_SANITIZE})
+endif()
+if(TH_PLANTED)
+  add_compile_definitions(TH_PLANTED)
+endif()

@@ -1,0 +1,12 @@
+# Chosen before project(): one compiler builds the runtime, guests and deployed code.
+if(NOT DEFINED CMAKE_CXX_COMPILER)
+  set(CMAKE_C_COMPILER clang-19)
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+find_program(TH_CCACHE ccache)
+if(TH_CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${TH_CCACHE} base_dir=${CMAKE_CURRENT_SOURCE_DIR} hash_dir=false)
+endif()

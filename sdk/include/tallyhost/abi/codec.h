@@ -1,0 +1,259 @@
+#pragma once
+
+// The one binary encoding of plain structs: between nodes, on disk, and between the runtime and guests.
+//
+// Integers are varints (zigzag when signed), sequences start with their length, and a struct starts with its number
+// of fields. A reader leaves missing trailing fields at their defaults and refuses extra ones. So a format evolves by
+// appending fields and variant alternatives, never by reordering or removing them.
+
+#include <array>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
+
+namespace tallyhost::abi {
+namespace shape {
+
+template <class T, template <class...> class Template>
+inline constexpr bool is = false;
+template <class... Args, template <class...> class Template>
+inline constexpr bool is<Template<Args...>, Template> = true;
+
+template <class T>
+inline constexpr bool byte_array = false;
+template <std::size_t N>
+inline constexpr bool byte_array<std::array<std::uint8_t, N>> = true;
+
+template <class T>
+concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
+template <class T>
+concept Map = requires { typename T::mapped_type; };
+template <class T>
+concept Expected = requires { typename T::unexpected_type; };
+// A distinct type around one `value`, encoded as that value alone.
+template <class T>
+concept Wrapper = requires { typename T::Wrapped; };
+
+}  // namespace shape
+
+// Appends values to a string that the caller owns.
+class Writer {
+ public:
+  explicit Writer(std::string& out) : out_(out) {}
+
+  void varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
+    out_.push_back(static_cast<char>(value));
+  }
+
+  template <class T>
+  void put(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      put(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (std::is_same_v<T, double>) {
+      put(std::bit_cast<std::array<std::uint8_t, 8>>(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      varint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      const auto wide = static_cast<std::int64_t>(value);
+      varint((static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63));
+    } else if constexpr (shape::Wrapper<T>) {
+      put(value.value);
+    } else if constexpr (shape::byte_array<T>) {
+      out_.append(reinterpret_cast<const char*>(value.data()), value.size());
+    } else if constexpr (shape::Text<T>) {
+      varint(value.size());
+      out_.append(value);
+    } else {
+      put_composite(value);
+    }
+  }
+
+ private:
+  template <class T>
+  void put_composite(const T& value) {
+    if constexpr (shape::is<T, std::vector> || shape::Map<T>) {
+      varint(value.size());
+      for (const auto& element : value) put(element);
+    } else if constexpr (shape::is<T, std::pair>) {
+      put(value.first);
+      put(value.second);
+    } else if constexpr (shape::is<T, std::optional>) {
+      put(value.has_value());
+      if (value) put(*value);
+    } else if constexpr (shape::Expected<T>) {
+      put(value.has_value());
+      if (!value) return put(value.error());
+      if constexpr (!std::is_void_v<typename T::value_type>) put(*value);
+    } else if constexpr (shape::is<T, std::variant>) {
+      varint(value.index());
+      std::visit([this](const auto& alternative) { this->put(alternative); }, value);
+    } else if constexpr (std::is_empty_v<T>) {
+      varint(0);
+    } else {
+      varint(boost::pfr::tuple_size_v<T>);
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+    }
+  }
+
+  std::string& out_;
+};
+
+// Reads values from untrusted bytes. The first fault sticks: ok() turns false and later reads yield zeros.
+// A std::string_view that is read points into the input.
+class Reader {
+ public:
+  explicit Reader(std::string_view in) : in_(in), spare_bytes_(std::uint64_t{in.size()} * 64 + 65536) {}
+
+  bool ok() const { return ok_; }
+  std::string_view rest() const { return in_; }
+
+  std::uint64_t varint() {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && !in_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(in_.front());
+      in_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    require(false);
+    return 0;
+  }
+
+  std::string_view bytes(std::uint64_t size) {
+    if (!require(size <= in_.size())) return {};
+    const std::string_view taken = in_.substr(0, size);
+    in_.remove_prefix(size);
+    return taken;
+  }
+
+  template <class T>
+  T get() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+  template <class T>
+  void get(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(get<std::underlying_type_t<T>>());
+    } else if constexpr (std::is_same_v<T, double>) {
+      value = std::bit_cast<double>(get<std::array<std::uint8_t, 8>>());
+    } else if constexpr (std::is_unsigned_v<T>) {
+      narrow(varint(), value);
+    } else if constexpr (std::is_integral_v<T>) {
+      const std::uint64_t raw = varint();
+      narrow(static_cast<std::int64_t>((raw >> 1) ^ (0 - (raw & 1))), value);
+    } else if constexpr (shape::Wrapper<T>) {
+      get(value.value);
+    } else if constexpr (shape::byte_array<T>) {
+      const std::string_view raw = bytes(value.size());
+      if (ok_) std::memcpy(value.data(), raw.data(), value.size());
+    } else if constexpr (shape::Text<T>) {
+      value = bytes(varint());
+    } else {
+      get_composite(value);
+    }
+  }
+
+ private:
+  bool require(bool condition) {
+    if (!condition) {
+      ok_ = false;
+      in_ = {};
+    }
+    return ok_;
+  }
+
+  template <class Wide, class T>
+  void narrow(Wide wide, T& value) {
+    value = static_cast<T>(wide);
+    require(static_cast<Wide>(value) == wide);
+  }
+
+  // A length that the input can back, so that a few bytes cannot ask for gigabytes.
+  std::size_t length(std::size_t element_bytes) {
+    const std::uint64_t count = varint();
+    if (!require(count <= in_.size() && count * element_bytes <= spare_bytes_)) return 0;
+    spare_bytes_ -= count * element_bytes;
+    return static_cast<std::size_t>(count);
+  }
+
+  template <class T>
+  void get_composite(T& value) {
+    if constexpr (shape::is<T, std::vector>) {
+      value.resize(length(sizeof(typename T::value_type)));
+      for (auto& element : value) get(element);
+    } else if constexpr (shape::Map<T>) {
+      value.clear();
+      for (std::size_t left = length(sizeof(typename T::value_type)); left > 0 && ok_; --left) {
+        get(value[get<typename T::key_type>()]);
+      }
+    } else if constexpr (shape::is<T, std::pair>) {
+      get(value.first);
+      get(value.second);
+    } else if constexpr (shape::is<T, std::optional>) {
+      value.reset();
+      if (get<bool>()) value = get<typename T::value_type>();
+    } else if constexpr (shape::Expected<T>) {
+      get_expected(value);
+    } else if constexpr (shape::is<T, std::variant>) {
+      get_alternative(value, varint(), std::make_index_sequence<std::variant_size_v<T>>{});
+    } else if constexpr (std::is_empty_v<T>) {
+      require(varint() == 0);
+    } else {
+      const std::uint64_t present = varint();
+      if (!require(present <= boost::pfr::tuple_size_v<T>)) return;
+      boost::pfr::for_each_field(value, [this, present](auto& field, std::size_t index) {
+        if (index < present) this->get(field);
+      });
+    }
+  }
+
+  template <class T>
+  void get_expected(T& value) {
+    if (!get<bool>()) {
+      value = typename T::unexpected_type(get<typename T::error_type>());
+    } else if constexpr (std::is_void_v<typename T::value_type>) {
+      value = T{};
+    } else {
+      value = get<typename T::value_type>();
+    }
+  }
+
+  template <class T, std::size_t... I>
+  void get_alternative(T& value, std::uint64_t index, std::index_sequence<I...> /*all*/) {
+    require(((index == I && (value.template emplace<I>(get<std::variant_alternative_t<I, T>>()), true)) || ...));
+  }
+
+  std::string_view in_;
+  std::uint64_t spare_bytes_;
+  bool ok_ = true;
+};
+
+template <class T>
+std::string encode(const T& value) {
+  std::string out;
+  Writer(out).put(value);
+  return out;
+}
+
+// Empty unless `bytes` are exactly one T. Enum values are not range-checked.
+template <class T>
+std::optional<T> decode(std::string_view bytes) {
+  Reader reader(bytes);
+  T value = reader.get<T>();
+  if (!reader.ok() || !reader.rest().empty()) return std::nullopt;
+  return value;
+}
+
+}  // namespace tallyhost::abi

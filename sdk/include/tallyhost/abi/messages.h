@@ -1,0 +1,129 @@
+#pragma once
+
+// What the runtime and a guest say to each other, encoded by codec.h.
+//
+// A guest exports:
+//   memory, _initialize()                    run once; every instance starts from the memory that it leaves
+//   th_alloc(size) -> address                room for the input of the next export
+//   th_manifest()                            outputs a Manifest
+//   th_handle(route, address, size)          takes a Request and outputs a Decision
+//   th_partition(stage, address, size)       takes Plan::args, pulls rows and outputs a partial (partial.h)
+//   th_reduce(stage, address, size)          takes a Reduction and outputs a Decision
+// and may import, from the module "tallyhost", only:
+//   output(address, size)                    appends to the export's output
+//   next_partition() -> 0 or 1               moves to the next partition; call it before the first chunk too
+//   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
+//   log(address, size)                       one line for the node's log
+//   fail(Failure, address, size)             ends the invocation, with a message; does not return
+// Every parameter and result is an i32.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace tallyhost::abi {
+
+inline constexpr std::uint32_t kVersion = 1;
+
+enum class Failure : std::uint8_t { trap, memory, overflow, keys };
+
+enum class ColumnType : std::uint8_t { int32, int64, float64, boolean, string, timestamp, decimal };
+
+struct ColumnUse {
+  std::string name;
+  ColumnType type = ColumnType::int64;
+  std::uint8_t scale = 0;  // Digits after the point of a decimal.
+  bool nullable = false;   // Whether the guest copes with nulls.
+};
+
+struct Input {
+  std::string table;
+  std::vector<ColumnUse> columns;  // In the order of a chunk's columns.
+  // Each partition key's rows arrive together, in order-column order, then by primary key. Otherwise in any order.
+  bool grouped = false;
+  // Columns that the function trusts to be the table's partition column, for example to keep only a local top K.
+  std::vector<std::string> assumed_partition_columns;
+};
+
+// One per-partition function and its reducer.
+struct Stage {
+  std::string name;
+  std::vector<Input> inputs;
+  // One instance may take several partitions of a call, one after another, and output their merged partial.
+  // Otherwise each partition gets a fresh instance.
+  bool combine = false;
+};
+
+// Caps of one call. Zero in a manifest means the cluster's default.
+struct Budget {
+  std::uint64_t rows = 0;           // Delivered from one partition.
+  std::uint64_t cpu_ms = 0;         // Of a handler, a reducer, or the function over one partition.
+  std::uint64_t memory_bytes = 0;   // Of one instance.
+  std::uint64_t keys = 0;           // In one partial, before or after a merge.
+  std::uint64_t partial_bytes = 0;  // Of one partial on a host, before or after a merge.
+  std::uint64_t call_bytes = 0;     // Of all that reaches the coordinator.
+};
+
+struct Route {
+  std::string method;
+  std::string path;  // Starts with "/". A segment "{name}" matches any one segment.
+  Budget budget;
+};
+
+struct TableUse {
+  std::string name;
+  std::vector<ColumnUse> columns;  // Every column that the service reads or filters on.
+};
+
+struct Manifest {
+  std::uint32_t abi_version = kVersion;
+  std::vector<Route> routes;
+  std::vector<Stage> stages;
+  std::vector<TableUse> tables;
+};
+
+struct Request {
+  std::string method;
+  std::string path;   // Below the service, starting with "/", still percent-encoded.
+  std::string query;  // Without the "?", still percent-encoded.
+  std::string body;
+  std::string caller;            // The principal's name.
+  std::int64_t accepted_us = 0;  // Since the Unix epoch.
+};
+
+struct Response {
+  std::uint16_t status = 200;
+  std::string content_type;
+  std::string body;
+};
+
+// Integers also stand for booleans, timestamps (microseconds) and decimals (unscaled).
+using Values = std::variant<std::vector<std::int64_t>, std::vector<double>, std::vector<std::string>>;
+
+enum class Compare : std::uint8_t { eq, ne, lt, le, gt, ge, in, is_null, not_null };
+
+// As in SQL, a null passes only is_null. `in` takes any number of values, the null tests none, the others one.
+struct Filter {
+  std::string column;
+  Compare compare = Compare::eq;
+  Values values;
+};
+
+struct Plan {
+  std::uint32_t stage = 0;
+  std::optional<Values> keys;                // Values of the partition column. Absent means all rows.
+  std::vector<std::vector<Filter>> filters;  // For each input of the stage, the filters that a row must all pass.
+  std::string args;                          // For the per-partition function; sent to every host.
+  std::string state;                         // For the reducer; stays on the coordinator.
+};
+
+using Decision = std::variant<Response, Plan>;
+
+struct Reduction {
+  std::string state;
+  std::string partial;  // All partitions merged. Empty when no function ran, as when no row matched.
+};
+
+}  // namespace tallyhost::abi

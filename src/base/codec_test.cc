@@ -1,0 +1,64 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include <limits>
+#include <map>
+
+#include "tallyhost/abi/messages.h"
+
+namespace th {
+namespace {
+
+struct Old {
+  NodeId node;
+};
+struct New {
+  NodeId node;
+  std::int64_t added = 7;
+};
+struct Everything {
+  std::map<std::string, Member> members;
+  Result<std::vector<double>> values;
+  Result<> outcome;
+  std::optional<abi::Plan> plan;
+  std::int64_t lowest = 0;
+};
+
+Everything sample() {
+  return {.members = {{"a", {NodeId(3), Incarnation(~0ULL)}}},
+          .values = std::vector{-0.5},
+          .outcome = fail(Code::budget, "rows", "{} rows", 5),
+          .plan = abi::Plan{.stage = 2, .keys = std::vector<std::string>{"x", ""}},
+          .lowest = std::numeric_limits<std::int64_t>::min()};
+}
+
+TEST(Codec, RoundTripsEveryShape) {
+  const auto back = decode<Everything>(encode(sample()));
+  ASSERT_TRUE(back);
+  EXPECT_EQ(back->members, sample().members);
+  EXPECT_EQ(*back->values, std::vector{-0.5});
+  EXPECT_EQ(back->outcome.error().detail, "5 rows");
+  EXPECT_EQ(back->plan->keys, sample().plan->keys);
+  EXPECT_EQ(back->lowest, sample().lowest);
+}
+
+TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
+  const Bytes whole = encode(sample());
+  for (std::size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(decode<Everything>(whole.substr(0, size)));
+  EXPECT_FALSE(decode<Everything>(whole + '\0'));
+}
+
+TEST(Codec, ReadsOlderStructsAndRefusesNewerOnes) {
+  EXPECT_EQ(decode<New>(encode(Old{NodeId(4)}))->added, 7);
+  EXPECT_FALSE(decode<Old>(encode(New{})));
+}
+
+TEST(Codec, RefusesNumbersAndLengthsThatDoNotFit) {
+  EXPECT_FALSE(decode<std::uint8_t>(encode(256U)));
+  EXPECT_FALSE(decode<bool>(encode(2U)));
+  EXPECT_FALSE(decode<std::vector<std::string>>(encode(std::uint64_t{1} << 40)));
+}
+
+}  // namespace
+}  // namespace th

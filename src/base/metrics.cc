@@ -1,0 +1,35 @@
+#include "base/metrics.h"
+
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+namespace th {
+namespace {
+
+template <class Builder>
+auto& family(Builder builder, prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return builder.Name("tallyhost_" + name).Help(help).Register(registry);
+}
+
+}  // namespace
+
+Metrics::Metrics() : registry_(std::make_unique<prometheus::Registry>()) {}
+Metrics::~Metrics() = default;
+
+prometheus::Counter& Metrics::counter(const std::string& name, const std::string& help, const Labels& labels) {
+  return family(prometheus::BuildCounter(), *registry_, name, help).Add(labels);
+}
+
+prometheus::Gauge& Metrics::gauge(const std::string& name, const std::string& help, const Labels& labels) {
+  return family(prometheus::BuildGauge(), *registry_, name, help).Add(labels);
+}
+
+prometheus::Histogram& Metrics::latency(const std::string& name, const std::string& help, const Labels& labels) {
+  static const prometheus::Histogram::BucketBoundaries bounds_s{.0005, .001, .002, .005, .01, .02, .05,
+                                                                .1,    .2,   .4,   .8,   2,   10};
+  return family(prometheus::BuildHistogram(), *registry_, name, help).Add(labels, bounds_s);
+}
+
+std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(registry_->Collect()); }
+
+}  // namespace th

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "results/result_store.h"
+
+namespace th {
+
+struct CallRequest {
+  std::string service;
+  PrincipalId principal;
+  abi::Request request;  // The coordinator sets accepted_us.
+  std::optional<std::string> idempotency_key;
+  std::int64_t deadline_us = 0;  // From now.
+  bool wants_receipt = false;
+};
+
+// Where a call's time went on its coordinator.
+struct CallTiming {
+  std::uint32_t handle_us = 0;
+  std::uint32_t scan_us = 0;
+  std::uint32_t merge_us = 0;  // Top-K rounds included.
+  std::uint32_t reduce_us = 0;
+  std::uint32_t publish_us = 0;
+  NodeId last_host;  // The one whose reply was waited for longest.
+  PartitionId slowest_partition;
+  std::uint32_t slowest_partition_us = 0;
+  std::uint64_t rows = 0;
+  std::uint64_t network_bytes = 0;
+};
+
+struct CallOutcome {
+  CallId id;                    // The result's, or the refused attempt's.
+  Result<StoredResult> result;  // Without its receipt.
+  bool replayed = false;
+  CallTiming timing;
+  std::string route;  // "METHOD /pattern" of the manifest, if one matched.
+};
+
+}  // namespace th

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <variant>
+
+#include "catalog/catalog.h"
+
+// What users can ask of the catalog.
+namespace th {
+
+// The same schema again is a success. One that only appends nullable columns or changes the retention alters the
+// table. Any other is Code::conflict. Column ids count from 1 in order.
+struct DefineTable {
+  std::string name;
+  Schema schema;
+};
+struct RemoveTable {
+  std::string name;
+};
+
+// Makes this the live version and gives it the next number.
+struct ActivateService {
+  std::string name;
+  ServiceVersion version;
+};
+struct RemoveService {
+  std::string name;
+};
+
+// Creates the principal or replaces its rights. No change may leave the cluster without an admin's token.
+struct PutPrincipal {
+  std::string name;
+  Rights rights;
+};
+struct RemovePrincipal {
+  std::string name;
+};
+struct AddToken {
+  std::string principal;
+  TokenInfo token;
+};
+struct RevokeToken {
+  std::string principal;
+  Digest hash{};
+};
+
+// Moves everything off the node, then marks it removed.
+struct DrainNode {
+  NodeId node;
+};
+// The node's disk is gone for good.
+struct DeclareLost {
+  NodeId node;
+};
+
+using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
+                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost>;
+
+}  // namespace th

@@ -1,0 +1,1 @@
+th_module(env DEPS th_base)

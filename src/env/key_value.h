@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+
+namespace th {
+
+// An ordered map on disk, one a node. Calls block and are safe from any thread.
+// A power loss keeps some prefix of the batches, and at least those written before the last flush().
+class KeyValueStore {
+ public:
+  struct Change {
+    Bytes key;
+    std::optional<Bytes> value;  // Absent erases the key.
+  };
+
+  virtual ~KeyValueStore() = default;
+  virtual Result<std::optional<Bytes>> get(std::string_view key) = 0;
+  // Atomic.
+  virtual Result<> write(const std::vector<Change>& batch) = 0;
+  // Visits [from, to) in order, from one snapshot, until `visit` returns false.
+  virtual Result<> scan(std::string_view from, std::string_view to,
+                        Fn<bool(std::string_view key, std::string_view value)> visit) = 0;
+  virtual Result<> erase_range(std::string_view from, std::string_view to) = 0;
+  virtual Result<> flush() = 0;
+};
+
+}  // namespace th

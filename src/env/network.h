@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/ids.h"
+#include "base/types.h"
+
+namespace th {
+
+// Each lane to a peer is its own connection, so one kind of traffic never waits behind another.
+enum class Lane : std::uint8_t { consensus, calls, bulk };
+
+// Messages between authenticated nodes. Loop thread only.
+//
+// Delivery is best effort: a message may be lost, and around a reconnection delayed, reordered or repeated. What is
+// sent to one peer in one turn of the loop leaves in one write. A node may send to itself.
+class Network {
+ public:
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    virtual void on_message(NodeId from, std::string_view message) = 0;
+    // A connection broke, could not be made, or dropped messages because its queue was full. Never called from
+    // inside send().
+    virtual void on_reset(NodeId peer, Lane lane) = 0;
+  };
+
+  virtual ~Network() = default;
+
+  virtual void listen(Receiver& receiver) = 0;
+  virtual void send(NodeId to, Lane lane, Bytes message) = 0;
+
+  // Addresses ("host:port") are also learned from every peer that connects.
+  virtual void set_address(NodeId node, const std::string& address) = 0;
+  // Connects to a seed and learns which node is there. Reports none on failure.
+  virtual void identify(const std::string& address, Fn<void(NodeId)> done) = 0;
+  // Once set, peers that belong to another cluster are refused. Peers that belong to none yet are let in.
+  virtual void set_cluster(ClusterId cluster) = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,1 @@
+th_module(fake DEPS th_env)

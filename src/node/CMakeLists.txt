@@ -1,0 +1,1 @@
+th_module(node DEPS th_api)

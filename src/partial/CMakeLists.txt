@@ -1,0 +1,1 @@
+th_module(partial DEPS th_base)

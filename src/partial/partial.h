@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "tallyhost/abi/messages.h"
+
+// Pure values and state machines: each object is used by one thread at a time, unless it says otherwise.
+// A cap gives Code::budget. A partial that is malformed, or laid out unlike its siblings, gives Code::failed.
+namespace th {
+
+// The rest of a host's top-K tallies, kept for later rounds. Immutable and safe from any thread.
+class KeptTallies {
+ public:
+  Result<Bytes> answer(std::string_view question) const;
+  std::uint64_t size_bytes() const;
+};
+
+struct Disclosure {
+  Bytes reply;
+  std::shared_ptr<const KeptTallies> kept;  // Null if the reply says everything.
+};
+
+// A host's merge of the partials that guests output for one call. Order and grouping never change the outcome.
+class Partial {
+ public:
+  // Holds nothing, and merges with anything.
+  Partial();
+
+  // `guest_output` is untrusted.
+  Result<> add(Bytes guest_output, const abi::Budget& budget);
+  Result<> merge(Partial other, const abi::Budget& budget);
+
+  // What to tell the coordinator, which expects about `sources` such replies.
+  Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget) &&;
+};
+
+// The coordinator's side: merges the replies that the gate accepted, and leads top-K rounds until the result is exact.
+class Combiner {
+ public:
+  // The merged partial, as abi::Reduction takes it.
+  struct Finished {
+    Bytes partial;
+  };
+  // Put each question to the KeptTallies behind that reply, and pass the answers to resume() in the same order.
+  struct Round {
+    struct Question {
+      std::uint32_t reply;
+      Bytes bytes;
+    };
+    std::vector<Question> questions;
+  };
+  // For flat data. For each slice, some host puts its question to every KeptTallies and runs merge_slice() on the
+  // answers. Pass the outputs to resume() in order.
+  struct Shuffle {
+    std::vector<Bytes> slices;
+  };
+  using Step = std::variant<Finished, Round, Shuffle>;
+
+  // Counts every byte that it is given against budget.call_bytes.
+  explicit Combiner(const abi::Budget& budget);
+
+  Result<Step> start(std::span<const std::string_view> replies);
+  Result<Step> resume(std::span<const Bytes> answers);
+};
+
+Result<Bytes> merge_slice(std::string_view question, std::span<const Bytes> answers, const abi::Budget& budget);
+
+}  // namespace th

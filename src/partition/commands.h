@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <variant>
+#include <vector>
+
+#include "rows/schema.h"
+
+namespace th {
+
+enum class OnConflict : std::uint8_t { reject, skip, replace };
+
+// Makes a write apply once: a repeat gets the first outcome.
+struct WriteId {
+  std::array<std::uint8_t, 16> id{};
+  // Derived from a client's Idempotency-Key, and remembered as long as results are. Otherwise it is random, guards
+  // only the cluster's own resends, and is remembered for a while after Limits::write_deadline.
+  bool keyed = false;
+  std::uint64_t fingerprint = 0;  // Of the request. The same key with another fingerprint is Code::key_reused.
+};
+
+struct WriteRows {
+  WriteId write;
+  TableId table;
+  OnConflict on_conflict = OnConflict::reject;
+  Bytes rows;  // From RowBatchBuilder.
+};
+
+struct DeleteRows {
+  WriteId write;
+  TableId table;
+  abi::Values partition_keys;  // Every row of these goes,
+  Bytes primary_keys;          // and these rows, from a RowBatchBuilder with null in the other columns.
+};
+
+// Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
+struct PutTable {
+  TableId table;
+  std::uint64_t version = 0;
+  Schema schema;
+};
+
+struct DropTable {
+  TableId table;
+};
+
+// Drops the rows whose order column is below `before`.
+struct ExpireRows {
+  TableId table;
+  std::int64_t before = 0;
+};
+
+// The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
+// or dropped gives Code::not_found.
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows>;
+
+struct WriteOutcome {
+  std::uint32_t inserted = 0;
+  std::uint32_t duplicates = 0;
+  std::uint32_t replaced = 0;
+  std::uint32_t skipped = 0;
+  std::uint64_t deleted = 0;
+  // With OnConflict::reject, a conflict stores nothing of the batch. These are the first few, as positions in it.
+  std::uint32_t conflicts = 0;
+  std::vector<std::uint32_t> conflicting_rows;
+};
+
+}  // namespace th

@@ -1,0 +1,1 @@
+th_module(raft DEPS th_base)

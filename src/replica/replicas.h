@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replica/state_machine.h"
+#include "wire/bus.h"
+
+namespace th {
+
+struct Membership {
+  std::vector<Member> voters;
+  std::vector<Member> learners;
+  bool operator==(const Membership&) const = default;
+};
+
+struct GroupStatus {
+  GroupId group;
+  LeaderHint hint;
+  bool leading = false;
+  bool caught_up = false;  // Follows or is a live leader, and has applied about all that is committed.
+  Membership members;
+  LogIndex applied;
+  std::vector<NodeId> lagging;  // On a leader: members that are silent or far behind.
+  std::vector<NodeId> awaited;  // In doubt: voters whose answer is missing.
+};
+
+// The outcome of a fence for one group.
+struct Fenced {
+  bool passed = false;
+  LeaderHint hint;  // If passed, this node and the term that was confirmed.
+  LogIndex index;   // If passed, the state machine has applied at least this.
+};
+
+// All of one node's Raft groups, over one log and one heartbeat a peer. Loop thread only. Callbacks never run from
+// inside the call that took them.
+//
+// A replica appears through found() or when a leader that lists this Member contacts it, and goes, leaving a
+// tombstone, when it has been removed from its group.
+class Replicas {
+ public:
+  using MakeMachine =
+      Fn<std::shared_ptr<StateMachine>(GroupId, const std::string& folder, std::shared_ptr<StateMachine::Host> host)>;
+
+  // Blocks while it replays the log and restores every group. An empty or damaged disk gets a new incarnation.
+  static Result<std::unique_ptr<Replicas>> open(Env& env, Bus& bus, MakeMachine make_machine);
+
+  Member self() const;
+
+  // Starts a group of a new cluster, whose founding voters include self(); the first of them campaigns at once.
+  // Does nothing if the group is here or has been. Safe to repeat at every boot.
+  void found(GroupId group, const std::vector<Member>& voters);
+
+  // Gives the command's outcome once it is committed and applied here. Code::not_leader means that it was not taken,
+  // as do disk_full and the reason "overloaded". After any other error it may still commit. `done` is called by the
+  // time leadership ends. Proposals of one turn share one sync and one message a peer.
+  void propose(GroupId group, Bytes command, Done<Bytes> done);
+
+  // The fence. A group passes if this node has applied all that was committed when fence() was called, including an
+  // entry of its own term, and a majority of its latest voters, asked after that, knew no higher term. Fences of one
+  // turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided; groups still
+  // undecided after `patience` fail.
+  void fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done);
+
+  // Both take constant time. hint() has no leader while an election is due or running.
+  bool leads(GroupId group) const;
+  LeaderHint hint(GroupId group) const;
+  // Null if the group has no usable replica here.
+  std::shared_ptr<StateMachine> machine(GroupId group) const;
+
+  std::vector<GroupId> groups() const;
+  std::optional<GroupStatus> status(GroupId group) const;
+  // Tells of each change of a local group's hint.
+  void on_leader_change(Fn<void(GroupId, LeaderHint)> listener);
+
+  // On a leader, moves the group towards these voters, one safe step at a time: learner, snapshot, promotion, removal,
+  // handing over leadership first if this node is to go. Ends with leadership; safe to repeat.
+  void reconfigure(GroupId group, const std::vector<Member>& voters);
+  // On a leader, hands over once `to` has caught up. It gives up quickly if `to` cannot take over.
+  void transfer(GroupId group, NodeId to);
+  // While false (a node that is cold, slow or leaving), hands its groups to other voters where it can, refuses
+  // transfers, and campaigns only when no one else has won. Starts as true.
+  void set_willing_to_lead(bool willing);
+  // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
+  void set_lost(std::vector<Member> lost);
+};
+
+}  // namespace th

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace th {
+
+// An immutable, synced file in the state machine's folder.
+struct CheckpointFile {
+  std::string name;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t sum = 0;  // checksum() of the whole file.
+};
+
+// A state machine's content after the entry at `index`.
+struct Checkpoint {
+  LogIndex index;
+  std::vector<CheckpointFile> files;
+  Bytes meta;  // Small: it is stored in the log.
+};
+
+struct Command {
+  LogIndex index;
+  std::string_view bytes;  // Empty for an entry of Raft's own, which only moves the applied index.
+};
+
+// What a Raft group replicates. The replica never overlaps two calls of apply(), restore() or freeze().
+//
+// Files: the replica deletes a file once a stored checkpoint has named it and the latest one does not, and before
+// restore() it deletes all that the checkpoint does not name. Other files are the state machine's to delete. File
+// names hold a random part, so that a peer's never clash with local ones.
+class StateMachine {
+ public:
+  enum class Purpose : std::uint8_t {
+    restart,   // For this node, so that the log can be cut. It may lean on Env::key_values.
+    transfer,  // For another node: the files and meta are everything.
+  };
+
+  // How a state machine calls its replica. Safe from any thread, also after the replica has gone.
+  class Host {
+   public:
+    virtual ~Host() = default;
+    // Asks for a checkpoint soon, for example to free memory or to record a compaction.
+    virtual void request_checkpoint() = 0;
+    // Reports stored data as damaged. The replica stops serving and fetches a fresh copy from a peer.
+    virtual void report_damage(const Error& cause) = 0;
+  };
+
+  virtual ~StateMachine() = default;
+
+  // Called first, and again for each snapshot from a peer. A default Checkpoint means the empty state.
+  virtual Result<> restore(const Checkpoint& checkpoint) = 0;
+
+  // Applies consecutive committed entries, on Pool::apply, and returns an outcome for each. Outcomes and state depend
+  // on the commands alone. An error is a local fault (Code::corrupt, io), after which the replica restores.
+  virtual Result<std::vector<Bytes>> apply(std::span<const Command> commands) = 0;
+
+  // Quickly fixes the state as of now. The returned job writes it out, on Pool::storage, while apply() goes on.
+  // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
+  virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
+
+  // The replica has left this node for good. Frees what lies outside the folder.
+  virtual void discard() {}
+};
+
+}  // namespace th

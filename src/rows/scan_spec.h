@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "rows/schema.h"
+
+namespace th {
+
+struct BoundFilter {
+  ColumnId column;
+  abi::Compare compare = abi::Compare::eq;
+  abi::Values values;
+};
+
+// One input of a plan, with names resolved to ids. Sent between nodes.
+struct ScanSpec {
+  TableId table;
+  std::vector<ColumnId> columns;
+  std::vector<BoundFilter> filters;
+  bool grouped = false;
+};
+
+// Whether the table has this column in a form that the guest can read. The error names both sides.
+Result<> check_column(const Schema& schema, const abi::ColumnUse& use);
+
+// Checks an input and its filters, which come from a guest, against the table.
+Result<ScanSpec> bind_scan(TableId table, const Schema& schema, const abi::Input& input,
+                           const std::vector<abi::Filter>& filters);
+
+}  // namespace th

@@ -1,0 +1,1 @@
+th_module(sandbox DEPS th_base)

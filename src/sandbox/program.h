@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/result.h"
+#include "tallyhost/abi/messages.h"
+
+namespace th {
+
+// Feeds th_partition. An error ends the invocation and is returned from it unchanged.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+  virtual Result<bool> next_partition() = 0;
+  // `input` is one of the stage's, and `buffer` is aligned, large enough and inside the instance's memory.
+  virtual Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) = 0;
+};
+
+// The bounds of one invocation.
+struct Allowance {
+  abi::Budget budget;  // With no zeros. cpu_ms starts again with each partition.
+  Duration time_left;  // After this the invocation ends with Code::deadline.
+};
+
+// A compiled artifact, loaded into this process. Safe from any thread; each call blocks and gets a fresh instance.
+// A cap gives Code::budget. A trap gives Code::failed with reason "function_trapped" and names the function.
+class Program {
+ public:
+  // `native` is what Compiler::compile() made. Reads and checks the manifest.
+  static Result<std::shared_ptr<const Program>> load(std::string_view native);
+
+  const abi::Manifest& manifest() const;
+
+  // A returned plan has a stage of the manifest and one filter list for each of its inputs. A returned response has
+  // a status and content type that are safe to send.
+  Result<abi::Decision> handle(std::uint32_t route, const abi::Request& request, const Allowance& allowance) const;
+  Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input, const Allowance& allowance) const;
+  Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
+                               const Allowance& allowance) const;
+};
+
+}  // namespace th

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "base/codec.h"
+#include "env/env.h"
+
+namespace th {
+
+// Names a message on the wire. Each protocol owns a range, and a number is never given a new meaning:
+//   1xx replica/   2xx cluster/   3xx shard/   4xx call/   5xx deploy/   6xx ingest/   7xx results/   8xx api/
+struct MessageKind {
+  std::uint16_t number;
+  Lane lane;
+};
+
+// Typed messages and requests between nodes, with the delivery of Network. Loop thread only.
+//
+//   struct Ping {
+//     static constexpr MessageKind kKind{299, Lane::calls};
+//     using Reply = std::uint64_t;  // Only for requests.
+//     std::string text;
+//   };
+//
+// A std::string_view in a received message is valid only during the handler.
+class Bus final : Network::Receiver {
+ public:
+  explicit Bus(Env& env);
+
+  template <class Message>
+  void send(NodeId to, const Message& message) {
+    transmit(to, Message::kKind.lane, Message::kKind.number, 0, message);
+  }
+
+  template <class Message>
+  void on(Fn<void(NodeId from, Message)> handler) {
+    add_handler(Message::kKind, [handler = std::move(handler)](NodeId from, Ticket, std::string_view bytes) mutable {
+      auto message = abi::decode<Message>(bytes);
+      if (message) handler(from, *std::move(message));
+      return message.has_value();
+    });
+  }
+
+  // Calls `done` once, never from inside ask(). Silence gives Code::unavailable with reason "timeout", and a broken
+  // connection "unreachable"; in both cases the peer may have acted, or may yet. Returns a ticket for abandon().
+  using Ticket = std::uint64_t;
+  template <class Request>
+  Ticket ask(NodeId to, const Request& request, Duration timeout, Done<typename Request::Reply> done) {
+    const Ticket ticket =
+        expect_reply(to, Request::kKind.lane, timeout, [done = std::move(done)](Result<std::string_view> raw) mutable {
+          if (!raw) return done(std::unexpected(std::move(raw).error()));
+          auto reply = decode<Result<typename Request::Reply>>(*raw);
+          done(reply ? *std::move(reply) : std::unexpected(std::move(reply).error()));
+        });
+    transmit(to, Request::kKind.lane, Request::kKind.number, ticket, request);
+    return ticket;
+  }
+
+  // Drops the request's `done` without calling it.
+  void abandon(Ticket ticket);
+
+  template <class Request>
+  void serve(Fn<void(NodeId from, Request, Done<typename Request::Reply>)> handler) {
+    add_handler(Request::kKind,
+                [this, handler = std::move(handler)](NodeId from, Ticket ticket, std::string_view bytes) mutable {
+                  auto request = abi::decode<Request>(bytes);
+                  if (!request) return false;
+                  handler(from, *std::move(request), [this, from, ticket](Result<typename Request::Reply> reply) {
+                    transmit(from, Request::kKind.lane, kReplyNumber, ticket, reply);
+                  });
+                  return true;
+                });
+  }
+
+  // Tells of every broken or refused connection, for as long as the bus lives.
+  void on_peer_reset(Fn<void(NodeId, Lane)> listener) { reset_listeners_.push_back(std::move(listener)); }
+
+ private:
+  static constexpr std::uint16_t kReplyNumber = 0;
+  using Handler = Fn<bool(NodeId, Ticket, std::string_view)>;  // False if the bytes did not decode.
+
+  struct Waiting {
+    NodeId peer;
+    Lane lane;
+    Loop::TimerId timer;
+    Done<std::string_view> done;
+  };
+
+  template <class Body>
+  void transmit(NodeId to, Lane lane, std::uint16_t number, Ticket ticket, const Body& body) {
+    Bytes bytes;
+    abi::Writer writer(bytes);
+    writer.put(number);
+    writer.put(ticket);
+    writer.put(body);
+    env_.network.send(to, lane, std::move(bytes));
+  }
+
+  void add_handler(MessageKind kind, Handler handler);
+  Ticket expect_reply(NodeId peer, Lane lane, Duration timeout, Done<std::string_view> done);
+  void settle(Ticket ticket, Result<std::string_view> outcome);
+  void on_message(NodeId from, std::string_view message) override;
+  void on_reset(NodeId peer, Lane lane) override;
+
+  Env& env_;
+  Ticket last_ticket_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
+  std::unordered_map<std::uint16_t, Handler> handlers_;
+  std::map<Ticket, Waiting> waiting_;
+  std::vector<Fn<void(NodeId, Lane)>> reset_listeners_;
+};
+
+}  // namespace th
