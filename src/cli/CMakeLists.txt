@@ -1,0 +1,5 @@
+th_module(cli DEPS th_os th_node)
+
+add_executable(tallyhost main.cc)
+target_link_libraries(tallyhost PRIVATE th_cli)
+target_compile_definitions(tallyhost PRIVATE TH_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "os/http_client.h"
+
+namespace th {
+
+// Empty fields fall back to DIR/cluster.json if `dir` is given, and otherwise to the environment.
+struct ClientOptions {
+  std::string dir;
+  std::string url;  // One or more, separated by commas.
+  std::string token;
+  std::string token_file;
+  std::string ca;
+};
+
+// Talks to a cluster's HTTP interface with a token. It stays with one node until that fails. One thread at a time:
+// open one for each.
+class Client {
+ public:
+  // Does not connect yet. Clients with different `first_node` start at different nodes.
+  static Result<Client> open(const ClientOptions& options, std::size_t first_node = 0);
+
+  // Sends the request at most once, to the first node that takes a connection. Any status is a success.
+  Result<HttpResponse> exchange(HttpRequest request, Duration timeout = 60s);
+  // The same, but a status of 400 or above becomes an Error.
+  Result<HttpResponse> send(HttpRequest request, Duration timeout = 60s);
+  // For requests that are safe to repeat: sends again after retryable errors, until `patience` has passed.
+  Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s);
+
+  // The URL of the node in use.
+  const std::string& url() const { return nodes_[current_].url; }
+
+ private:
+  struct Node {
+    std::string url;
+    HttpClient http;
+  };
+
+  Client() = default;
+  void authorize(HttpRequest& request) const;
+  Result<HttpResponse> deliver(const HttpRequest& request, Duration timeout);
+  void move_on() { current_ = (current_ + 1) % nodes_.size(); }
+
+  std::vector<Node> nodes_;
+  std::size_t current_ = 0;
+  std::string token_;
+};
+
+// The error that a problem+json response, or any other failed one, describes.
+Error to_error(const HttpResponse& response);
+
+// Escapes users' text for one segment of a path, or one value of a query.
+std::string url_escape(std::string_view text);
+
+}  // namespace th

@@ -1,0 +1,26 @@
+#include "cli/commands.h"
+
+#include "cli/client.h"
+
+namespace th {
+
+void on_run(CLI::App& command, std::function<Result<>()> run) {
+  command.callback([run = std::move(run)] {
+    if (const Result<> outcome = run(); !outcome) throw std::runtime_error(outcome.error().detail);
+  });
+}
+
+void add_client_options(CLI::App& command, ClientOptions& options) {
+  const std::string group = "Cluster";
+  auto* const dir = command.add_option("--dir", options.dir, "The folder of a local cluster")->group(group);
+  command.add_option("--url", options.url, "Nodes' URLs, separated by commas [TALLYHOST_URL]")
+      ->group(group)
+      ->excludes(dir);
+  auto* const token =
+      command.add_option("--token", options.token, "A bearer token; other users can see arguments [TALLYHOST_TOKEN]")
+          ->group(group);
+  command.add_option("--token-file", options.token_file, "A file that holds the token")->group(group)->excludes(token);
+  command.add_option("--ca", options.ca, "The authority of the nodes' certificates [TALLYHOST_CA]")->group(group);
+}
+
+}  // namespace th

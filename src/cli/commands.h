@@ -1,0 +1,19 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace th {
+
+// Gives a subcommand its work. An error is printed as one line, and the program exits with status 1.
+void on_run(CLI::App& command, std::function<Result<>()> run);
+
+struct ClientOptions;
+// Adds --dir, --url, --token, --token-file and --ca.
+void add_client_options(CLI::App& command, ClientOptions& options);
+
+// One file a command, named <name>_command.cc.
+
+}  // namespace th

@@ -1,0 +1,35 @@
+#include "cli/commands.h"
+
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App app("Runs functions beside partitioned, replicated rows, and publishes one answer a call.", "tallyhost");
+  app.set_version_flag("--version", "tallyhost " TH_VERSION);
+  app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
+    return fmt::format("tallyhost: {} (see --help)\n", error.what());
+  });
+  app.require_subcommand(0, 1);
+
+  // Commands, in the order that --help lists them.
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return 2;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fflush(stdout);
+    std::fprintf(stderr, "tallyhost: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,1 @@
+th_module(os DEPS th_env OpenSSL::SSL rocksdb)

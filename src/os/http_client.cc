@@ -1,0 +1,132 @@
+#include "os/http_client.h"
+
+#include <absl/strings/ascii.h>
+#include <poll.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+namespace th {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using boost::system::error_code;
+using Deadline = std::chrono::steady_clock::time_point;
+
+class HttpClient::Connection {
+ public:
+  Result<> open(const Url& url, const std::string& ca_file, Deadline deadline) {
+    server_ = to_string(url.address);
+    error_code error;
+    const auto endpoints =
+        asio::ip::tcp::resolver(io_).resolve(url.address.host, std::to_string(url.address.port), error);
+    socket_.expires_at(std::min(deadline, std::chrono::steady_clock::now() + kConnectTimeout));
+    if (!error) error = wait([&](auto done) { socket_.async_connect(endpoints, done); });
+    if (error) return fail(Code::unavailable, "unreachable", "cannot connect to {}: {}", server_, error.message());
+    std::ignore = socket_.socket().set_option(asio::ip::tcp::no_delay(true), error);
+    return url.tls ? secure(url.address.host, ca_file) : Result<>();
+  }
+
+  // An idle connection has nothing to read, unless the server has closed it.
+  bool reusable() {
+    pollfd probe{.fd = socket_.socket().native_handle(), .events = POLLIN};
+    return keep_alive_ && poll(&probe, 1, 0) == 0;
+  }
+
+  Result<HttpResponse> exchange(const HttpRequest& request, Deadline deadline) {
+    keep_alive_ = false;
+    socket_.expires_at(deadline);
+    return tls_ ? exchange_on(*tls_, request) : exchange_on(socket_, request);
+  }
+
+ private:
+  static constexpr auto kConnectTimeout = 5s;
+  static constexpr std::uint64_t kResponseBytes = 2_GiB;
+
+  template <class Start>
+  error_code wait(Start start) {
+    error_code outcome;
+    start([&outcome](error_code error, auto&&...) { outcome = error; });
+    io_.restart();
+    io_.run();
+    return outcome;
+  }
+
+  Result<> secure(const std::string& host, const std::string& ca_file) {
+    asio::ssl::context context(asio::ssl::context::tls_client);
+    error_code error;
+    std::ignore = ca_file.empty() ? context.set_default_verify_paths(error) : context.load_verify_file(ca_file, error);
+    if (error) return fail(Code::failed, "tls", "cannot load the authority {}: {}", ca_file, error.message());
+    tls_.emplace(socket_, context);
+    tls_->set_verify_mode(asio::ssl::verify_peer);
+    SSL* const session = tls_->native_handle();
+    if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+      SSL_set1_host(session, host.c_str());
+      SSL_set_tlsext_host_name(session, host.c_str());
+    }
+    error = wait([&](auto done) { tls_->async_handshake(asio::ssl::stream_base::client, done); });
+    if (const long verdict = SSL_get_verify_result(session); verdict != X509_V_OK) {
+      return fail(Code::failed, "tls", "the certificate of {} is not trusted ({}); name its authority with --ca",
+                  server_, X509_verify_cert_error_string(verdict));
+    }
+    if (error) return fail(Code::unavailable, "unreachable", "no TLS session with {}: {}", server_, error.message());
+    return {};
+  }
+
+  template <class Stream>
+  Result<HttpResponse> exchange_on(Stream& stream, const HttpRequest& request) {
+    http::request<http::span_body<const char>> out;
+    out.method_string(request.method);
+    out.target(request.target);
+    out.set(http::field::host, server_);
+    for (const auto& [name, value] : request.headers) out.insert(name, value);
+    out.body() = {request.body.data(), request.body.size()};
+    out.prepare_payload();
+    // A server may refuse a request before it has read the body, so its answer matters even if sending failed.
+    const error_code unsent = wait([&](auto done) { http::async_write(stream, out, done); });
+
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kResponseBytes);
+    parser.skip(request.method == "HEAD");
+    const error_code error = wait([&](auto done) { http::async_read(stream, buffer_, parser, done); });
+    if (error == beast::error::timeout || unsent == beast::error::timeout) {
+      return fail(Code::unavailable, "timeout", "{} did not answer in time", server_);
+    }
+    if (error) return fail(Code::unavailable, "broken", "the connection to {} broke: {}", server_, error.message());
+
+    keep_alive_ = !unsent && parser.keep_alive();
+    HttpResponse response{.status = parser.get().result_int(), .body = std::move(parser.get().body())};
+    for (const auto& field : parser.get()) {
+      response.headers.emplace_back(field.name_string(), field.value());
+      absl::AsciiStrToLower(&response.headers.back().first);
+    }
+    return response;
+  }
+
+  asio::io_context io_{1};
+  beast::tcp_stream socket_{io_};
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
+  beast::flat_buffer buffer_;
+  std::string server_;
+  bool keep_alive_ = false;
+};
+
+HttpClient::HttpClient(Url url, std::string ca_file) : url_(std::move(url)), ca_file_(std::move(ca_file)) {}
+HttpClient::HttpClient(HttpClient&&) noexcept = default;
+HttpClient& HttpClient::operator=(HttpClient&&) noexcept = default;
+HttpClient::~HttpClient() = default;
+
+Result<HttpResponse> HttpClient::send(const HttpRequest& request, Duration timeout) {
+  const Deadline deadline = std::chrono::steady_clock::now() + timeout;
+  if (!connection_ || !connection_->reusable()) {
+    connection_ = std::make_unique<Connection>();
+    TH_TRY(connection_->open(url_, ca_file_, deadline));
+  }
+  return connection_->exchange(request, deadline);
+}
+
+}  // namespace th

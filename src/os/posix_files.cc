@@ -1,0 +1,136 @@
+#include "os/posix_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Descriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::uint64_t> size() const override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) return system_failure("measure", path_, errno);
+    return status.st_size;
+  }
+
+  Result<> read(std::uint64_t offset, std::span<char> out) const override {
+    while (!out.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pread(descriptor_.get(), out.data(), out.size(), static_cast<off_t>(offset)));
+      if (count < 0) return system_failure("read", path_, errno);
+      if (count == 0) return fail(Code::corrupt, "short_file", "{} ends before byte {}", path_, offset + out.size());
+      out = out.subspan(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<> write(std::uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (count < 0) return system_failure("write", path_, errno);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<> truncate(std::uint64_t size_bytes) override {
+    if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes))) == 0) return {};
+    return system_failure("truncate", path_, errno);
+  }
+
+  // Never Code::disk_full, which invites a retry: Linux marks the pages clean after a failed sync, so a second one
+  // would report success for data that is gone.
+  Result<> sync() override {
+    if (fdatasync(descriptor_.get()) == 0) return {};
+    auto failure = system_failure("sync", path_, errno);
+    failure.error().code = Code::io;
+    return failure;
+  }
+
+ private:
+  Descriptor descriptor_;
+  std::string path_;
+};
+
+Result<> sync_names(const fs::path& folder) {
+  const Descriptor descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || fsync(descriptor.get()) != 0) return system_failure("sync", folder, errno);
+  return {};
+}
+
+}  // namespace
+
+std::unexpected<Error> system_failure(std::string_view verb, const fs::path& path, int number) {
+  const auto [code, reason] = number == ENOENT                       ? std::pair(Code::not_found, "no_file")
+                              : number == ENOSPC || number == EDQUOT ? std::pair(Code::disk_full, "disk_full")
+                                                                     : std::pair(Code::io, "io");
+  return fail(code, reason, "cannot {} {}: {}", verb, path.string(), std::generic_category().message(number));
+}
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) close(number_);
+}
+
+Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mode) {
+  const int access = mode == Mode::read ? O_RDONLY : mode == Mode::update ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC;
+  const fs::path full = at(path);
+  Descriptor descriptor(::open(full.c_str(), access | O_CLOEXEC, 0600));
+  if (!descriptor) return system_failure("open", full, errno);
+  return std::make_shared<PosixFile>(std::move(descriptor), full);
+}
+
+Result<> PosixFiles::make_folder(const std::string& path) {
+  fs::path folder = root_;
+  for (const fs::path& name : fs::path(path)) {
+    const fs::path parent = std::exchange(folder, folder / name);
+    if (mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) return system_failure("create", folder, errno);
+    // Also when it exists: another thread, or a run that crashed, may have made it and not synced yet.
+    TH_TRY(sync_names(parent));
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> PosixFiles::list(const std::string& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(at(folder), error); !error && entry != fs::end(entry); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && error.value() != ENOENT) return system_failure("list", at(folder), error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<> PosixFiles::rename(const std::string& from, const std::string& to) {
+  if (::rename(at(from).c_str(), at(to).c_str()) != 0) return system_failure("rename", at(from), errno);
+  return {};
+}
+
+Result<> PosixFiles::remove(const std::string& path) {
+  std::error_code error;
+  fs::remove_all(at(path), error);
+  if (error && error.value() != ENOENT) return system_failure("remove", at(path), error.value());
+  return {};
+}
+
+Result<> PosixFiles::sync_folder(const std::string& folder) { return sync_names(at(folder)); }
+
+Result<std::uint64_t> PosixFiles::free_bytes() {
+  std::error_code error;
+  const fs::space_info space = fs::space(root_, error);
+  if (error) return system_failure("measure", root_, error.value());
+  return space.available;
+}
+
+}  // namespace th

@@ -1,0 +1,68 @@
+#include "os/secret.h"
+
+#include <absl/strings/ascii.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/check.h"
+#include "os/posix_files.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kShortestSecret = 32;
+
+}  // namespace
+
+Digest random_digest() {
+  Digest bytes;
+  TH_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1);
+  return bytes;
+}
+
+std::string make_secret() { return to_hex(random_digest()); }
+
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
+  std::string secret = TH_TRY(read_local_file(path));
+  std::error_code ignored;
+  using std::filesystem::perms;
+  if ((std::filesystem::status(path, ignored).permissions() & perms::others_read) != perms::none) {
+    return fail(Code::bad_request, "secret", "every user can read {0}; run: chmod 600 {0}", path.string());
+  }
+  absl::StripAsciiWhitespace(&secret);
+  if (secret.size() < kShortestSecret) {
+    return fail(Code::bad_request, "secret", "the secret in {} is shorter than {} characters", path.string(),
+                kShortestSecret);
+  }
+  return secret;
+}
+
+Digest sign(std::string_view secret, std::string_view message) {
+  Digest signature;
+  TH_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                reinterpret_cast<const unsigned char*>(message.data()), message.size(), signature.data(),
+                nullptr) != nullptr);
+  return signature;
+}
+
+std::string formation_token(std::string_view secret) { return to_hex(sign(secret, "tallyhost formation token")); }
+
+Result<std::string> read_local_file(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return system_failure("read", path, EISDIR);
+  const std::ifstream in(path, std::ios::binary);
+  if (!in) return system_failure("read", path, errno);
+  std::ostringstream content;
+  content << in.rdbuf();
+  return std::move(content).str();
+}
+
+Result<> write_private_file(const std::filesystem::path& path, std::string_view content) {
+  PosixFiles folder(std::filesystem::absolute(path).parent_path());
+  return write_file(folder, path.filename(), content);
+}
+
+}  // namespace th

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/hash.h"
+#include "base/result.h"
+
+namespace th {
+
+// 32 unpredictable bytes.
+Digest random_digest();
+// A new secret or token: 64 hex digits.
+std::string make_secret();
+
+// The secret that a cluster's nodes share. Refuses one that is short, or that other users of the machine can read.
+Result<std::string> read_secret_file(const std::filesystem::path& path);
+
+// HMAC-SHA-256.
+Digest sign(std::string_view secret, std::string_view message);
+
+// The bearer token that may form the cluster. It does not reveal the secret.
+std::string formation_token(std::string_view secret);
+
+// Whole files outside a data folder.
+Result<std::string> read_local_file(const std::filesystem::path& path);
+// Replaces the file atomically and durably, with mode 0600.
+Result<> write_private_file(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace th
