@@ -1,0 +1,70 @@
+#include "fake/disk.h"
+
+namespace th::fake {
+
+class DiskKeyValues final : public KeyValueStore {
+ public:
+  DiskKeyValues(Disk& disk, MayChange may_change) : disk_(disk), may_change_(std::move(may_change)) {}
+
+  Result<std::optional<Bytes>> get(std::string_view key) override {
+    TH_TRY(check(key));
+    const auto found = disk_.pairs_.find(key);
+    return found == disk_.pairs_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  // Pairs take no room, but cannot be added to a full disk.
+  Result<> write(const std::vector<Change>& batch) override {
+    if (!may_change_()) return process_ended();
+    std::uint64_t size_bytes = 0;
+    for (const Change& change : batch) size_bytes += change.value ? change.value->size() : 0;
+    TH_TRY(disk_.reserve(size_bytes));
+    std::vector<Change>& undo = disk_.undo_batches_.emplace_back();
+    for (const auto& [key, value] : batch) {
+      auto old = disk_.pairs_.extract(key);
+      undo.push_back({key, old ? std::optional(std::move(old.mapped())) : std::nullopt});
+      if (value) disk_.pairs_.emplace(key, *value);
+      disk_.damaged_keys_.erase(key);
+    }
+    return {};
+  }
+
+  Result<> scan(std::string_view from, std::string_view to,
+                Fn<bool(std::string_view, std::string_view)> visit) override {
+    if (from >= to) return {};
+    const std::vector<std::pair<Bytes, Bytes>> snapshot(disk_.pairs_.lower_bound(from), disk_.pairs_.lower_bound(to));
+    for (const auto& [key, value] : snapshot) {
+      TH_TRY(check(key));
+      if (!visit(key, value)) break;
+    }
+    return {};
+  }
+
+  Result<> erase_range(std::string_view from, std::string_view to) override {
+    std::vector<Change> batch;
+    for (auto pair = disk_.pairs_.lower_bound(from); pair != disk_.pairs_.end() && pair->first < to; ++pair) {
+      batch.push_back({pair->first, std::nullopt});
+    }
+    return write(batch);
+  }
+
+  Result<> flush() override {
+    if (!may_change_()) return process_ended();
+    disk_.undo_batches_.clear();
+    return {};
+  }
+
+ private:
+  Result<> check(std::string_view key) const {
+    if (disk_.damaged_keys_.contains(key)) return fail(Code::corrupt, "checksum", "the key-value store is damaged");
+    return {};
+  }
+
+  Disk& disk_;
+  MayChange may_change_;
+};
+
+std::unique_ptr<KeyValueStore> Disk::mount_key_values(MayChange may_change) {
+  return std::make_unique<DiskKeyValues>(*this, std::move(may_change));
+}
+
+}  // namespace th::fake

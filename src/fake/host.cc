@@ -1,0 +1,93 @@
+#include "fake/host.h"
+
+#include "base/check.h"
+#include "fake/process.h"
+#include "fake/world.h"
+
+namespace th::fake {
+
+Host::Host(World& world, NodeId id) : world_(world), id_(id), disk_(world.random().next()), boot_memory_(0) {}
+
+Host::~Host() = default;
+
+Env& Host::boot() {
+  TH_CHECK(!up());
+  if (!std::exchange(powered_, true)) world_.net().close_connections(id_);
+  halted_.reset();
+  running_ = processes_.emplace_back(std::make_unique<Process>(world_, *this)).get();
+  world_.set_running(id_);
+  return running_->env();
+}
+
+void Host::crash() {
+  if (!up()) return;
+  end_process();
+  world_.net().close_connections(id_);
+}
+
+void Host::power_loss() {
+  if (up()) end_process();
+  powered_ = false;
+  disk_.lose_power();
+  boot_memory_.wipe();
+}
+
+void Host::resume() {
+  paused_ = false;
+  wake();
+}
+
+void Host::stall(Pool pool, bool stalled) {
+  stalled_pools_[static_cast<std::size_t>(pool)] = stalled;
+  if (!stalled) wake();
+}
+
+void Host::freeze_clock(bool frozen) {
+  const Duration reading = clock();
+  frozen_at_ = frozen ? std::optional(reading) : std::nullopt;
+  clock_lag_ = world_.elapsed() - reading;
+  wake();
+}
+
+Duration Host::clock() const { return frozen_at_.value_or(world_.elapsed() - clock_lag_); }
+
+void Host::keep_any(std::shared_ptr<void> object) {
+  TH_CHECK(!processes_.empty());
+  processes_.back()->keep(std::move(object));
+}
+
+bool Host::survive_change() {
+  if (!fuse_ || fuse_->changes_left-- > 1) return true;
+  inside_process_ = true;
+  if (fuse_->cuts_power) {
+    power_loss();
+  } else {
+    crash();
+  }
+  return false;
+}
+
+void Host::halt(const Error& cause) {
+  inside_process_ = true;
+  halted_ = cause;
+  crash();
+}
+
+void Host::end_process() {
+  Process* const process = std::exchange(running_, nullptr);
+  process->end();
+  paused_ = false;
+  stalled_pools_.reset();
+  fuse_.reset();
+  if (std::exchange(inside_process_, false) || world_.scheduler().inside_event()) {
+    world_.after(0us, [process] { process->clean_up(); });
+  } else {
+    process->clean_up();
+  }
+}
+
+void Host::wake() {
+  if (up()) running_->wake();
+}
+
+}  // namespace th::fake

@@ -1,0 +1,138 @@
+#include "fake/process.h"
+
+#include "fake/world.h"
+
+namespace th::fake {
+
+Process::Process(World& world, Host& host)
+    : world_(world),
+      host_(host),
+      scheduler_(world.scheduler()),
+      random_(world.random().next()),
+      clock_origin_(random_.between(1h, 1000h)),
+      disk_(host.disk().mount_files([this] { return !ended_ && host_.survive_change(); })),
+      boot_memory_(host.boot_memory().mount_files([this] { return !ended_ && host_.survive_change(); })),
+      key_values_(host.disk().mount_key_values([this] { return !ended_ && host_.survive_change(); })),
+      env_{.self = host.id(),
+           .limits = world.limits(),
+           .loop = *this,
+           .executor = *this,
+           .network = *this,
+           .disk = *disk_,
+           .boot_memory = *boot_memory_,
+           .key_values = *key_values_,
+           .compiler = world,
+           .metrics = metrics_,
+           .halt = [this](const Error& cause) {
+             if (!ended_) host_.halt(cause);
+           }} {}
+
+Instant Process::now() const { return Instant(clock_origin_ + host_.clock()); }
+
+std::int64_t Process::wall_us() const { return host_.wall_clock().count(); }
+
+void Process::post(Task task) {
+  if (ended_) return;
+  posted_.push_back(std::move(task));
+  ask_for_turn();
+}
+
+void Process::at_end_of_turn(Task task) {
+  if (ended_) return;
+  end_of_turn_.push_back(std::move(task));
+  ask_for_turn();
+}
+
+Loop::TimerId Process::start_timer(Duration delay, Task task) {
+  delay = std::clamp<Duration>(delay, 1us, 24h * 365 * 100);
+  return scheduler_.add(scheduler_.now() + delay, std::move(task), this, (host_.clock() + delay).count());
+}
+
+void Process::post(Pool pool, Task task) {
+  if (ended_) return;
+  const Pace& pace = host_.pace;
+  const Duration most = random_.chance(pace.slow_share) ? pace.most_slow_task : pace.most_task;
+  Duration time = scheduler_.now() + random_.between(std::min(pace.least_task, most), most);
+  if (pool == Pool::log) time = log_busy_until_ = std::max(time, log_busy_until_);
+  scheduler_.add(time, std::move(task), this, kFirstPoolTag - static_cast<int>(pool));
+}
+
+void Process::send(NodeId to, Lane lane, Bytes message) {
+  if (ended_) return;
+  if (world_.net().needs_addresses && to != env_.self && !known_peers_.contains(to)) return report_reset(1us, to, lane);
+  world_.net().send({env_.self, to, lane, std::move(message)});
+}
+
+void Process::identify(const std::string& address, Fn<void(NodeId)> done) {
+  if (!ended_) world_.net().identify(env_.self, address, std::move(done));
+}
+
+void Process::receive(Packet packet) {
+  if (host_.paused()) {
+    return after(0us, [this, packet = std::move(packet)] {
+      known_peers_.insert(packet.from);
+      if (receiver_ != nullptr) receiver_->on_message(packet.from, packet.bytes);
+    });
+  }
+  known_peers_.insert(packet.from);
+  world_.set_running(env_.self);
+  if (receiver_ != nullptr) receiver_->on_message(packet.from, packet.bytes);
+}
+
+void Process::report_reset(Duration delay, NodeId peer, Lane lane) {
+  after(delay, [this, peer, lane] {
+    if (receiver_ != nullptr) receiver_->on_reset(peer, lane);
+  });
+}
+
+void Process::after(Duration delay, Task task) {
+  scheduler_.add(scheduler_.now() + delay, std::move(task), this, kLoopTag);
+}
+
+void Process::wake() {
+  for (const auto id : std::exchange(held_events_, {})) scheduler_.move(id, scheduler_.now());
+  for (const auto id : std::exchange(held_timers_, {})) scheduler_.move(id, scheduler_.now() + 1us);
+}
+
+void Process::clean_up() {
+  scheduler_.cancel_all(this);
+  posted_.clear();
+  end_of_turn_.clear();
+  while (!kept_.empty()) kept_.pop_back();
+  scheduler_.cancel_all(this);
+}
+
+bool Process::admit(Scheduler::EventId id, std::int64_t tag) {
+  if (ended_) return false;
+  const bool timer = tag >= 0;
+  const Duration early = timer ? Duration(tag) - host_.clock() : 0us;
+  const bool stalled = tag <= kFirstPoolTag && host_.stalled(static_cast<Pool>(kFirstPoolTag - tag));
+  if (host_.paused() || stalled || (early > 0us && host_.clock_frozen())) {
+    (timer ? held_timers_ : held_events_).push_back(id);
+    return false;
+  }
+  if (early > 0us) {
+    scheduler_.move(id, scheduler_.now() + early);
+    return false;
+  }
+  world_.set_running(env_.self);
+  return true;
+}
+
+void Process::ask_for_turn() {
+  if (!std::exchange(turn_due_, true)) after(random_.between(1us, host_.pace.most_turn), [this] { run_turn(); });
+}
+
+void Process::run_turn() {
+  for (std::vector<Task>* tasks : {&posted_, &end_of_turn_}) {
+    running_.swap(*tasks);
+    for (Task& task : running_) {
+      if (!ended_) task();
+    }
+    running_.clear();
+  }
+  turn_due_ = false;
+  if (!ended_ && !(posted_.empty() && end_of_turn_.empty())) ask_for_turn();
+}
+
+}  // namespace th::fake
