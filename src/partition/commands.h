@@ -50,9 +50,16 @@ struct ExpireRows {
   std::int64_t before = 0;
 };
 
+// Moves the clock by which write ids age. WriteAger proposes it; the periods travel with it so that replicas agree.
+struct AgeWrites {
+  std::int64_t elapsed_us = 0;
+  std::int64_t keep_keyed_us = 0;
+  std::int64_t keep_unkeyed_us = 0;
+};
+
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found.
-using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows>;
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites>;
 
 struct WriteOutcome {
   std::uint32_t inserted = 0;

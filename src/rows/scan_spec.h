@@ -6,6 +6,8 @@
 
 namespace th {
 
+inline constexpr std::size_t kMaxFilters = 64;
+
 struct BoundFilter {
   ColumnId column;
   abi::Compare compare = abi::Compare::eq;
@@ -22,6 +24,10 @@ struct ScanSpec {
 
 // Whether the table has this column in a form that the guest can read. The error names both sides.
 Result<> check_column(const Schema& schema, const abi::ColumnUse& use);
+
+// Whether the values, such as the keys of a plan, are of the column's kind.
+Result<> check_values(const Column& column, const abi::Values& values);
+Result<> check_filter(const Column& column, abi::Compare compare, const abi::Values& values);
 
 // Checks an input and its filters, which come from a guest, against the table.
 Result<ScanSpec> bind_scan(TableId table, const Schema& schema, const abi::Input& input,

@@ -13,6 +13,8 @@ namespace th {
 
 using abi::ColumnType;
 
+inline constexpr std::size_t kMaxColumns = 256;
+
 struct Column {
   ColumnId id;  // From 1; never reused within a table.
   std::string name;
@@ -37,6 +39,9 @@ struct Schema {
 
 // Code::bad_request, naming the cause, unless the schema is one that the store takes.
 Result<> validate(const Schema& schema);
+
+// As a schema spells it, without the digits of a decimal.
+std::string type_name(ColumnType type);
 
 // One cell. Integers also stand for booleans, timestamps (microseconds) and decimals (unscaled); monostate is null.
 using Value = std::variant<std::monostate, std::int64_t, double, std::string_view>;
