@@ -1,0 +1,114 @@
+#include "caller.h"
+
+#include <fmt/format.h>
+
+namespace tallybench {
+namespace {
+
+constexpr int64_t kGraceUs = 1200 * kMillisecondUs;  // an answer is awaited this long past the deadline
+constexpr int kMaxHedges = 2;
+constexpr int kPromptRetries = 3;
+constexpr int64_t kReconnectPauseUs = 20 * kMillisecondUs;
+
+}  // namespace
+
+Caller::Caller(const Target& target, const Traffic& traffic, const Progress& progress, const CallPolicy& policy)
+    : client_(target), traffic_(&traffic), progress_(&progress), policy_(policy) {}
+
+void Caller::run(Arrivals arrivals, Random random, std::string_view types, int64_t start_us) {
+  start_us_ = start_us;
+  std::optional<int64_t> due_us = arrivals.next();
+  std::function<void()> send_due = [&] {
+    for (const int64_t time_us = now_us() - start_us_; due_us && *due_us <= time_us; due_us = arrivals.next()) {
+      ++keys_;
+      arm_hedge(begin(traffic_->draw(random, types, present_us()), *due_us));
+    }
+    if (due_us) client_.at(start_us_ + *due_us, std::ref(send_due));
+  };
+  send_due();
+  client_.run();
+}
+
+Record& Caller::call(const Call& call, bool again) {
+  if (!again) ++keys_;
+  begin(call, now_us() - start_us_);
+  client_.run();
+  Record& record = records_.back();
+  if (again && record.answered && records_.size() > 1) {
+    const Record& first = records_[records_.size() - 2];
+    record.replay_differed = first.answered && (first.text != record.text || !replayed_);
+  }
+  return record;
+}
+
+Caller::FlightPtr Caller::begin(const Call& call, int64_t scheduled_us) {
+  Record& record = records_.emplace_back(Record{.question = {.call = call, .sure_rows = progress_->acknowledged},
+                                                .scheduled_us = scheduled_us,
+                                                .lag_us = now_us() - start_us_ - scheduled_us,
+                                                .timed = scheduled_us >= 0});
+  auto request = std::make_shared<Request>(Request{.path = call.path(), .body = traffic_->body(call)});
+  request->headers =
+      fmt::format("Idempotency-Key: {:x}-{}\r\nTallyhost-Deadline-Ms: {}\r\n", key_prefix_, keys_, policy_.deadline_ms);
+  auto flight = std::make_shared<Flight>(Flight{.record = &record, .request = std::move(request)});
+  attempt(flight);
+  return flight;
+}
+
+void Caller::attempt(const FlightPtr& flight) {
+  ++flight->record->attempts;
+  ++flight->outstanding;
+  flight->node = client_.pick(flight->node);
+  client_.send(flight->node, flight->request, (policy_.deadline_ms * kMillisecondUs) + kGraceUs,
+               [this, flight](Response response) { handle(flight, std::move(response)); });
+}
+
+void Caller::arm_hedge(const FlightPtr& flight) {
+  if (policy_.hedge_ms == 0 || flight->hedges++ == kMaxHedges) return;
+  client_.at(now_us() + (policy_.hedge_ms * kMillisecondUs), [this, flight] {
+    if (flight->ended) return;
+    client_.shun(flight->node);
+    attempt(flight);
+    arm_hedge(flight);
+  });
+}
+
+void Caller::handle(const FlightPtr& flight, Response response) {
+  Record& record = *flight->record;
+  --flight->outstanding;
+  if (flight->ended) {
+    if (record.answered && response.status == 200 && response.body != record.text) record.replay_differed = true;
+    return;
+  }
+  if (response.status == 200) {
+    replayed_ = response.replayed;
+    end(*flight, true, std::move(response.body));
+    return;
+  }
+  const bool broken = response.status == 0;
+  if (!broken) ++record.refusals;
+  const bool in_time = age_us(*flight) < policy_.deadline_ms * kMillisecondUs;
+  if (in_time && broken && record.attempts - record.refusals > kPromptRetries) {
+    client_.at(now_us() + kReconnectPauseUs, [this, flight] {
+      if (!flight->ended) attempt(flight);
+    });
+  } else if (in_time && (broken || (policy_.retry_refusals && response.retryable()))) {
+    attempt(flight);
+  } else if (flight->outstanding == 0) {
+    end(*flight, false, response.problem());
+  }
+}
+
+void Caller::end(Flight& flight, bool answered, std::string text) {
+  Record& record = *flight.record;
+  flight.ended = true;
+  record.latency_us = age_us(flight);
+  record.answered = answered;
+  record.text = std::move(text);
+  record.question.possible_rows = progress_->sent;
+  if (policy_.foreign_writes) {
+    const int64_t last_row = Ledger::first_row_at(record.question.call.to_us + kMaxLatenessUs) + 1;
+    record.question.possible_rows = std::max(record.question.possible_rows, static_cast<uint32_t>(last_row + 1));
+  }
+}
+
+}  // namespace tallybench

@@ -1,0 +1,163 @@
+#include "check.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+namespace tallybench {
+namespace {
+
+constexpr int64_t kSuspiciousUs = 250 * kMillisecondUs;
+constexpr size_t kMaxExamples = 5;
+
+struct Item {
+  const Record* record;
+  bool representative;
+  CountBounds bounds;
+  bool exact = false;
+  std::string fault;
+};
+
+// Whether the i-th of `size` things is among `wanted` evenly spread ones.
+bool is_sampled(size_t i, size_t size, size_t wanted) { return wanted == 0 || (i * wanted) % size < wanted; }
+
+std::vector<Item> choose(const Records& records, size_t sample) {
+  std::map<char, std::vector<const Record*>> classes;
+  for (const Record& record : records) {
+    if (record.answered) classes[record.question.call.type].push_back(&record);
+  }
+  std::vector<Item> items;
+  for (const auto& [type, members] : classes) {
+    size_t unraced = 0;
+    size_t suspects = 0;
+    for (size_t i = 0; i < members.size(); ++i) {
+      const Record& r = *members[i];
+      const bool sampled = is_sampled(i, members.size(), sample);
+      const bool still = r.question.call.settled || r.question.sure_rows == r.question.possible_rows;
+      const bool suspect = r.attempts > 1 || r.latency_us > kSuspiciousUs;
+      if (sampled || r.replay_differed || (still && unraced++ < sample) || (suspect && suspects++ < sample)) {
+        items.push_back({.record = &r, .representative = sampled && r.timed});
+      }
+    }
+  }
+  // Calls on one list read the same rows.
+  std::ranges::sort(items, {},
+                    [](const Item& i) { return std::pair(i.record->question.call.list, i.record->scheduled_us); });
+  return items;
+}
+
+void mark_exact(std::vector<Item>& items, size_t wanted) {
+  std::map<char, std::vector<Item*>> classes;
+  for (Item& item : items) {
+    if (item.bounds.raced()) continue;
+    item.exact = item.bounds.low == 0;
+    if (!item.exact) classes[item.record->question.call.type].push_back(&item);
+  }
+  for (const auto& [type, members] : classes) {
+    for (size_t i = 0; i < members.size(); ++i) {
+      members[i]->exact = is_sampled(i, members.size(), type == 'A' ? 10 * wanted : wanted);
+    }
+  }
+}
+
+std::string summary_fault(const Json& got, CountBounds bounds) {
+  const int64_t count = got.at("count");
+  if (count < bounds.low || count > bounds.high) return fmt::format("a count in [{}, {}]", bounds.low, bounds.high);
+  int64_t counts = 0;
+  int64_t sums = 0;
+  for (const Json& kind : got.at("by_kind")) {
+    counts += kind.at("count").get<int64_t>();
+    sums += kind.at("sum").get<int64_t>();
+  }
+  return counts == count && sums == got.at("sum") ? "" : "kinds that add up to the totals";
+}
+
+std::string top_fault(const Json& got, char type, CountBounds bounds) {
+  std::vector<std::pair<int64_t, int64_t>> order;
+  for (const Json& entry : got.at("top")) {
+    order.emplace_back(-entry.at(type == 'V' ? "peak" : "sum").get<int64_t>(),
+                       entry.at(type == 'D' ? "merchant_id" : "account_id"));
+  }
+  const bool sized = std::ssize(order) <= std::min<int64_t>(kTopK, bounds.high) && (bounds.low == 0 || !order.empty());
+  return sized && std::ranges::is_sorted(order) ? "" : "1 to k entries in descending order";
+}
+
+// What was expected and not found, or nothing.
+std::string find_fault(const Oracle& oracle, const Item& item) {
+  const Record& record = *item.record;
+  const Call& call = record.question.call;
+  if (record.replay_differed) return "the same body from every attempt under one key";
+  try {
+    const Json got = Json::parse(record.text);
+    if (item.exact) {
+      // As text, because JSON's own comparison lets a rounded float equal an integer.
+      const std::string expected = oracle.answer(record.question).dump();
+      return got.dump() == expected ? "" : expected;
+    }
+    return call.is_summary() ? summary_fault(got, item.bounds) : top_fault(got, call.type, item.bounds);
+  } catch (const Json::exception& error) {
+    return fmt::format("the route's JSON ({})", error.what());
+  }
+}
+
+Json describe(const Traffic& traffic, const Item& item) {
+  const Record& record = *item.record;
+  return {{"path", record.question.call.path()},
+          {"request", traffic.body(record.question.call)},
+          {"got", record.text},
+          {"expected", item.fault},
+          {"scheduled_s", seconds(record.scheduled_us)},
+          {"attempts", record.attempts},
+          {"sure_rows", record.question.sure_rows},
+          {"possible_rows", record.question.possible_rows}};
+}
+
+Json tally_classes(const std::vector<Item>& items) {
+  struct Tally {
+    int64_t exact = 0, bounds = 0, shape = 0, rows = 0, representatives = 0;
+  };
+  std::map<char, Tally> tallies;
+  for (const Item& item : items) {
+    const Call& call = item.record->question.call;
+    Tally& tally = tallies[call.type];
+    int64_t& inexact = call.is_summary() ? tally.bounds : tally.shape;
+    ++(item.exact && item.bounds.low > 0 ? tally.exact : inexact);
+    if (!item.representative) continue;
+    tally.rows += item.bounds.low;
+    ++tally.representatives;
+  }
+  Json classes = Json::object();
+  for (const auto& [type, tally] : tallies) {
+    classes[std::string(1, type)] = {{"exact", tally.exact},
+                                     {"bounds", tally.bounds},
+                                     {"shape", tally.shape},
+                                     {"rows_matched", tally.rows / std::max<int64_t>(1, tally.representatives)}};
+  }
+  return classes;
+}
+
+}  // namespace
+
+Json check_answers(const Traffic& traffic, const Records& records, const CheckOptions& options) {
+  const int64_t start_us = now_us();
+  std::vector<Item> items = choose(records, options.sample);
+  std::vector<Question> questions;
+  questions.reserve(items.size());
+  for (const Item& item : items) questions.push_back(item.record->question);
+  const Oracle oracle(traffic, questions, options.threads);
+  parallel_for(items.size(), options.threads, [&](size_t i) { items[i].bounds = oracle.count(questions[i]); });
+  mark_exact(items, options.exact);
+  parallel_for(items.size(), options.threads, [&](size_t i) { items[i].fault = find_fault(oracle, items[i]); });
+
+  size_t wrong = 0;
+  Json examples = Json::array();
+  for (const Item& item : items) {
+    if (!item.fault.empty() && wrong++ < kMaxExamples) examples.push_back(describe(traffic, item));
+  }
+  return {{"wrong", wrong},
+          {"examples", examples},
+          {"classes", tally_classes(items)},
+          {"seconds", seconds(now_us() - start_us)}};
+}
+
+}  // namespace tallybench

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "record.h"
+
+namespace tallybench {
+
+struct CheckOptions {
+  // Of each class, this many answers evenly spread, and up to as many again of each of two groups: those that no
+  // write can race, and those that were retried or slow, since a fault makes those. 0 checks all.
+  size_t sample = 10'000;
+  // Of each class, this many unraced answers are compared in full. Class A is cheap and gets ten times as many.
+  size_t exact = 150;
+  size_t threads = std::max(1U, std::thread::hardware_concurrency());
+};
+
+// Returns {"wrong", "examples", "seconds", "classes": {"A": {"exact", "bounds", "shape", "rows_matched"}}}.
+// "exact" counts only calls that match a row.
+Json check_answers(const Traffic& traffic, const Records& records, const CheckOptions& options);
+
+}  // namespace tallybench

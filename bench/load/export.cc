@@ -1,0 +1,98 @@
+#include <fmt/format.h>
+
+#include "commands.h"
+
+namespace tallybench {
+namespace {
+
+constexpr int64_t kBatchRows = 1 << 20;
+
+// Writes a one-dimensional array in version 1.0 of NumPy's format.
+template <typename Value>
+void write_column(const std::filesystem::path& path, int64_t rows, const Value& value_of) {
+  using Type = decltype(value_of(0));
+  constexpr size_t kHeaderBytes = 118;  // the data then starts at byte 128
+  const std::string header =
+      fmt::format("{{'descr': '<i{}', 'fortran_order': False, 'shape': ({},)}}", sizeof(Type), rows);
+  std::ofstream file(path, std::ios::binary);
+  file << "\x93NUMPY\x01" << '\0' << char{kHeaderBytes} << '\0' << fmt::format("{:<{}}\n", header, kHeaderBytes - 1);
+  std::vector<Type> batch;
+  for (int64_t first = 0; first < rows; first += kBatchRows) {
+    batch.resize(std::min(kBatchRows, rows - first));
+    for (int64_t number = first; Type & value : batch) value = value_of(number++);
+    // NOLINTNEXTLINE(*-reinterpret-cast)
+    file.write(reinterpret_cast<const char*>(batch.data()), std::ssize(batch) * std::streamsize{sizeof(Type)});
+  }
+  if (!file.flush()) throw std::runtime_error("cannot write " + path.string());
+}
+
+void write_columns(const Ledger& ledger, int64_t rows, const std::filesystem::path& folder, size_t threads) {
+  std::vector<std::function<void()>> jobs;
+  const auto column = [&](const std::string& name, auto value_of) {
+    jobs.emplace_back([=] { write_column(folder / (name + ".npy"), rows, value_of); });
+  };
+  column("txn_id", [](int64_t n) { return n; });
+  column("account_id", [&](int64_t n) { return ledger.account_id(ledger.account_of(n)); });
+  column("ts", [&](int64_t n) { return ledger.row(n).ts; });
+  column("merchant_id", [&](int64_t n) { return int64_t{ledger.row(n).merchant_id}; });
+  column("amount", [&](int64_t n) { return int64_t{ledger.row(n).amount}; });
+  column("kind", [&](int64_t n) { return static_cast<int8_t>(ledger.row(n).kind); });
+  column("country", [&](int64_t n) { return static_cast<int8_t>(ledger.row(n).country); });
+  column("risk_score", [&](int64_t n) { return int32_t{ledger.row(n).risk_score}; });
+  parallel_for(jobs.size(), threads, [&](size_t i) { jobs[i](); });
+}
+
+Json describe(const Call& call) {
+  Json out = {{"type", std::string(1, call.type)}, {"from_us", call.from_us}, {"to_us", call.to_us}};
+  if (call.type == 'A') out["list"] = call.list;
+  if (call.filter == Filter::kMinAmount) out["min_amount"] = call.filter_value;
+  if (call.filter == Filter::kMinRisk) out["min_risk"] = call.filter_value;
+  if (call.filter == Filter::kCountry) out["country"] = call.filter_value;
+  return out;
+}
+
+Json sample_calls(const Traffic& traffic, const RunOptions& options, uint32_t rows, size_t calls, size_t answers) {
+  Random random(options.traffic.seed, 1);
+  Json out = {{"lists", Json::array()}, {"calls", Json::array()}};
+  std::vector<Question> questions;
+  for (size_t i = 0; i < calls; ++i) {
+    const Call call = traffic.draw(random, options.types, Ledger::clock(rows));
+    out["calls"].push_back(describe(call));
+    if (i < answers) questions.push_back({call, rows, rows});
+  }
+  const Oracle oracle(traffic, questions, options.check.threads);
+  std::vector<Json> expected(questions.size());
+  parallel_for(questions.size(), options.check.threads, [&](size_t i) { expected[i] = oracle.answer(questions[i]); });
+  out["answers"] = expected;
+  if (!options.types.contains('A')) return out;
+  for (const std::vector<uint32_t>& list : traffic.lists()) {
+    Json& ids = out["lists"].emplace_back(Json::array());
+    for (const uint32_t rank : list) ids.push_back(traffic.ledger().account_id(rank));
+  }
+  return out;
+}
+
+}  // namespace
+
+Json export_ledger(const State& state, const RunOptions& options, const std::filesystem::path& folder, size_t calls,
+                   size_t answers) {
+  std::filesystem::create_directories(folder);
+  const Ledger ledger(state.ledger);
+  write_columns(ledger, state.rows, folder, options.check.threads);
+  for (const std::string name : {"mix", "A", "B", "C", "D", "V", "whales", "mix-whales"}) {
+    RunOptions run = options;
+    run.traffic.whales = name.ends_with("whales");
+    run.types = run.traffic.whales ? "A" : name;
+    if (name.starts_with("mix")) run.types = kMix;
+    const Traffic traffic(ledger, run.traffic);
+    write_json(folder / (name + ".json"), sample_calls(traffic, run, static_cast<uint32_t>(state.rows), calls,
+                                                       name == "V" ? (answers + 9) / 10 : answers));
+  }
+  Json about = {{"ledger", state.ledger}, {"rows", state.rows}, {"seed", options.traffic.seed}, {"kinds", kKinds}};
+  for (uint32_t country = 0; country < kCountries; ++country) about["countries"].push_back(country_name(country));
+  write_json(folder / "ledger.json", about);
+  fmt::print("exported {} rows to {}\n", state.rows, folder.string());
+  return about;
+}
+
+}  // namespace tallybench

@@ -1,0 +1,79 @@
+#include <fmt/format.h>
+
+#include "commands.h"
+#include "report.h"
+
+namespace tallybench {
+namespace {
+
+constexpr double kRequiredShare = 0.999;
+constexpr double kMinRate = 5;
+constexpr double kMaxRate = 1'000'000;
+constexpr int kMaxHolds = 6;
+constexpr size_t kProbeSample = 200;
+constexpr size_t kProbeExact = 10;
+
+class Search {
+ public:
+  Search(Setup& setup, RunOptions run) : setup_(&setup), run_(std::move(run)) {}
+
+  bool passes(double rate, double length_s, bool probe) {
+    RunOptions run = run_;
+    run.traffic.seed += trials_.size();
+    run.schedule = {{rate, std::llround(length_s * kSecondUs)}};
+    if (probe) {
+      run.min_exact = 0;
+      run.check.sample = kProbeSample;
+      run.check.exact = kProbeExact;
+    }
+    last_ = measure(*setup_, run);
+    const Json& overall = last_["overall"];
+    const double share = overall["on_time_share"];
+    const bool passed = share >= kRequiredShare && last_["writes"]["abandoned"] == 0 && !is_void();
+    const std::string stage = probe ? "probe" : "hold";
+    fmt::print("{} {:.0f}/s: {:.3f}% on time, p99 {:.1f} ms: {}\n", stage, rate, 100 * share,
+               overall["latency"]["p99_ms"].get<double>(), passed ? "pass" : "fail");
+    trials_.push_back({{"stage", stage}, {"rate", rate}, {"passed", passed}, {"overall", overall}});
+    return passed;
+  }
+
+  bool is_void() const { return last_.value("void", false); }
+
+  Json result(double goodput) {
+    print_run(last_);
+    fmt::print("goodput: {:.0f} calls/s\n", goodput);
+    last_.update({{"goodput", goodput}, {"trials", trials_}});
+    return last_;
+  }
+
+ private:
+  Setup* setup_;
+  RunOptions run_;
+  Json last_ = Json::object();
+  Json trials_ = Json::array();
+};
+
+}  // namespace
+
+Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options) {
+  Search search(setup, std::move(run));
+  double good = 0;
+  double bad = 0;
+  for (double rate = options.start_rate; rate >= kMinRate && rate <= kMaxRate && !search.is_void();) {
+    (search.passes(rate, options.probe_s, true) ? good : bad) = rate;
+    if (good > 0 && bad > 0 && bad <= std::max(good + 1, good * (1 + options.precision))) break;
+    if (good == 0 || bad == 0) {
+      rate = std::round(good == 0 ? rate / 2 : rate * 2);
+    } else {
+      rate = std::round(std::sqrt(good * bad));
+    }
+  }
+  // A short probe hides a slowly growing queue, so each failed hold takes a larger step down.
+  for (int hold = 1; hold <= kMaxHolds && good >= kMinRate && !search.is_void(); ++hold) {
+    if (search.passes(good, options.hold_s, false)) return search.result(good);
+    good = std::floor(good / (1 + (hold * options.precision)));
+  }
+  return search.result(0);
+}
+
+}  // namespace tallybench

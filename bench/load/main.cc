@@ -1,0 +1,231 @@
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "commands.h"
+#include "report.h"
+
+namespace tallybench {
+namespace {
+
+constexpr int kExitError = 1;
+constexpr int kExitVoid = 3;
+constexpr rlim_t kDescriptors = 65'536;
+
+struct Arguments {
+  Setup setup;
+  RunOptions run;
+  LoadOptions load;
+  GoodputOptions goodput;
+  std::filesystem::path dir, json_file, export_folder;
+  std::string rate = "2000";
+  double seconds = 10;
+  bool timeline = false;
+  int idle_calls = 100;
+  size_t export_calls = 10'000;
+  size_t export_answers = 100;
+};
+
+void add_target_options(CLI::App& app, Arguments& args) {
+  Target& target = args.setup.target;
+  app.add_option("--dir", args.dir, "Folder of a local cluster")->check(CLI::ExistingDirectory);
+  app.add_option("--url", target.urls, "Nodes, separated by commas")->delimiter(',')->envname("TALLYHOST_URL");
+  app.add_option("--token", target.token, "Bearer token")->envname("TALLYHOST_TOKEN");
+  app.add_option("--ca", target.ca_file, "Certificate authority for https")->check(CLI::ExistingFile);
+  app.add_option("--state", args.setup.state_file, "What the cluster holds [tallybench.json, in --dir if given]");
+  app.add_option("--json", args.json_file, "Also write the results to this file");
+}
+
+void add_ledger_options(CLI::App& app, State& state) {
+  static const std::map<std::string, int64_t> sizes = {
+      {"hour", kRowsAnHour}, {"day", 24 * kRowsAnHour}, {"full", 400'000'000}};
+  const auto set_size = [&state](const std::string& name) { state.rows = sizes.at(name); };
+  const auto set_hours = [&state](double hours) { state.rows = std::llround(hours * kRowsAnHour); };
+  state.rows = kRowsAnHour;
+  auto* size = app.add_option_function<std::string>("--size", set_size, "Length of the ledger [hour]");
+  auto* hours = app.add_option_function<double>("--hours", set_hours, "The same, in hours");
+  size->check(CLI::IsMember(sizes))->excludes(hours->check(CLI::Range(0.0, 400.0)));
+  app.add_option("--rows", state.rows, "The same, in rows")->check(CLI::Range(0, 2'000'000'000))->excludes(size, hours);
+  LedgerShape& shape = state.ledger;
+  app.add_option("--ledger-seed", shape.seed, "Seed of the rows");
+  app.add_option("--accounts", shape.accounts)->check(CLI::Range(1, 100'000'000));
+  app.add_option("--merchants", shape.merchants)->check(CLI::Range(1, 100'000'000));
+  app.add_option("--account-skew", shape.account_skew, "Zipf exponent; 0 is flat")->check(CLI::Range(0.0, 4.0));
+  app.add_option("--merchant-skew", shape.merchant_skew, "Zipf exponent; 0 is flat")->check(CLI::Range(0.0, 4.0));
+  app.add_option("--refund-share", shape.refund_share, "Rows with a negative amount")->check(CLI::Range(0.0, 1.0));
+  app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
+}
+
+void add_traffic_options(CLI::App& app, RunOptions& run) {
+  app.add_option("--seed", run.traffic.seed, "Seed of the calls")->default_str("new each run");
+  app.add_option("--window-scale", run.traffic.window_scale, "Multiplies every window")->check(CLI::Range(0.0, 100.0));
+  app.add_option("--check-threads", run.check.threads, "Threads of the oracle")->check(CLI::Range(1, 1024));
+}
+
+void add_driver_options(CLI::App& app, RunOptions& run) {
+  const auto set_class = [&run](const std::string& name) { run.types = name == "mix" ? kMix : name; };
+  app.add_option_function<std::string>("--class", set_class, "The mix, one class, or V for velocity [mix]")
+      ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "V"}));
+  app.add_flag("--whales", run.traffic.whales, "Allow the 100 busiest accounts in the lists");
+  app.add_option("--threads", run.threads, "Threads that make calls")->check(CLI::Range(1, 256));
+  app.add_option("--warmup", run.warmup_s, "Untimed seconds first")->check(CLI::Range(0.0, 600.0));
+  app.add_option("--write-rate", run.write_rate, "Rows a second")->check(CLI::Range(0.0, 1e7));
+  app.add_option("--write-rows", run.write_body_rows, "Rows a body")->check(CLI::Range(1, 500'000));
+  app.add_option("--deadline-ms", run.policy.deadline_ms)->check(CLI::Range(1, 600'000));
+  app.add_option("--hedge-ms", run.policy.hedge_ms, "Repeat a call on another node after this silence; 0 is never")
+      ->check(CLI::Range(0, 600'000));
+  app.add_flag("--retry-refusals", run.policy.retry_refusals, "Retry a refused call at once, until its deadline");
+  app.add_flag("--foreign-writes", run.policy.foreign_writes, "Write nothing, and allow for another driver's writes");
+  app.add_option("--check", run.check.sample, "Answers a class to check; 0 is all");
+  app.add_option("--exact", run.check.exact, "Unraced answers a class to compare in full; 0 is all");
+  app.add_option("--min-exact", run.min_exact, "Add untimed calls until a class has this many unraced answers");
+}
+
+void locate_cluster(Arguments& args) {
+  Setup& setup = args.setup;
+  if (setup.state_file.empty()) setup.state_file = args.dir / "tallybench.json";
+  if (!args.dir.empty()) {
+    setup.cluster_file = args.dir / "cluster.json";
+    const Json cluster = read_json(setup.cluster_file);
+    setup.target.token = cluster.at("token");
+    setup.target.urls.clear();
+    for (const Json& node : cluster.at("nodes")) setup.target.urls.push_back(node.at("url"));
+  }
+  if (setup.target.urls.empty()) throw std::runtime_error("name a cluster with --dir, or with --url and --token");
+}
+
+void open_loaded_cluster(Arguments& args) {
+  locate_cluster(args);
+  if (!std::filesystem::exists(args.setup.state_file)) {
+    throw std::runtime_error(args.setup.state_file.string() + " is missing: run `tallybench load`, or give --state");
+  }
+  args.setup.state = read_json(args.setup.state_file);
+  if (!args.run.policy.foreign_writes) return;
+  args.run.write_rate = 0;
+  args.setup.state.rows_sent = args.setup.state.rows;
+  args.setup.state_file += ".reader";  // the writing driver owns the real one
+}
+
+Json load(Arguments& args) {
+  locate_cluster(args);
+  Setup& setup = args.setup;
+  if (args.load.part >= args.load.parts) throw std::runtime_error("--part I/N needs 0 <= I < N");
+  create_table(setup.target);
+  const Json result = load_rows(setup.target, Ledger(setup.state.ledger), 0, setup.state.rows, args.load);
+  setup.state.rows_sent = setup.state.rows;
+  // Where the rows were already there, so are those that earlier runs wrote after them.
+  if (result["duplicates"] != 0 && std::filesystem::exists(setup.state_file)) {
+    setup.state.rows_sent = std::max(setup.state.rows, read_json(setup.state_file).get<State>().rows_sent);
+  }
+  setup.save();
+  fmt::print("loaded {} rows in {:.1f} s: {} rows/s, {} duplicates, {} retries\n", result["rows"].dump(),
+             result["seconds"].get<double>(), result["rows_s"].dump(), result["duplicates"].dump(),
+             result["retries"].dump());
+  return result;
+}
+
+Json run(Arguments& args) {
+  args.run.schedule = parse_schedule(args.rate, args.seconds);
+  open_loaded_cluster(args);
+  const Json report = measure(args.setup, args.run);
+  if (args.timeline) print_timeline(report);
+  print_run(report);
+  return report;
+}
+
+void add_load(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = *app.add_subcommand("load", "Create the table and load the ledger");
+  add_target_options(command, args);
+  add_ledger_options(command, args.setup.state);
+  command.add_option("--body-rows", args.load.body_rows)->check(CLI::Range(1, 600'000));
+  command.add_option("--parallel", args.load.parallel, "Bodies in flight")->check(CLI::Range(1, 1024));
+  const auto set_part = [&args](std::pair<size_t, size_t> part) { std::tie(args.load.part, args.load.parts) = part; };
+  command.add_option_function<std::pair<size_t, size_t>>("--part", set_part, "I/N: load share I of N, from 0")
+      ->delimiter('/');
+  command.callback([&] { result = load(args); });
+}
+
+CLI::App& add_measurement(CLI::App& app, Arguments& args, const std::string& name, const std::string& about) {
+  CLI::App& command = *app.add_subcommand(name, about);
+  add_target_options(command, args);
+  add_traffic_options(command, args.run);
+  return command;
+}
+
+void add_run(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = add_measurement(app, args, "run", "Offer calls at a rate, beside the write stream");
+  add_driver_options(command, args.run);
+  command.add_option("--rate", args.rate, "Calls a second, or a schedule such as 2000:10s,12000:10s");
+  command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
+  command.add_flag("--timeline", args.timeline, "Print a line for each second");
+  command.callback([&] { result = run(args); });
+}
+
+void add_goodput(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = add_measurement(app, args, "goodput", "Find and hold the highest rate with 99.9% on time");
+  add_driver_options(command, args.run);
+  command.add_option("--start", args.goodput.start_rate, "Rate of the first probe")->check(CLI::Range(5.0, 1e6));
+  command.add_option("--probe", args.goodput.probe_s, "Seconds a probe")->check(CLI::Range(0.1, 600.0));
+  command.add_option("--hold", args.goodput.hold_s, "Seconds to hold the result")->check(CLI::Range(0.1, 86'400.0));
+  command.add_option("--precision", args.goodput.precision)->check(CLI::Range(0.005, 1.0));
+  command.callback([&] {
+    open_loaded_cluster(args);
+    result = find_goodput(args.setup, args.run, args.goodput);
+  });
+}
+
+void add_idle(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = add_measurement(app, args, "idle", "Time single calls on an idle cluster");
+  command.add_option("--calls", args.idle_calls, "Calls of each sort")->check(CLI::Range(1, 1'000'000));
+  command.callback([&] {
+    open_loaded_cluster(args);
+    result = measure_idle(args.setup, args.run, args.idle_calls);
+  });
+}
+
+void add_export(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = *app.add_subcommand("export", "Write the ledger as .npy columns, with calls and their answers");
+  command.add_option("folder", args.export_folder)->required();
+  add_ledger_options(command, args.setup.state);
+  add_traffic_options(command, args.run);
+  command.add_option("--calls", args.export_calls, "Calls of each class");
+  command.add_option("--answers", args.export_answers, "How many of them get an answer");
+  command.callback([&] {
+    result = export_ledger(args.setup.state, args.run, args.export_folder, args.export_calls, args.export_answers);
+  });
+}
+
+void prepare_process() {
+  // An open loop needs a connection for every call in flight.
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+    // Growing the descriptor table stalls every thread for milliseconds, so grow it before there are any.
+    close(dup2(STDERR_FILENO, static_cast<int>(std::min<rlim_t>(files.rlim_cur, kDescriptors)) - 1));
+  }
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  std::ignore = std::setvbuf(stdout, nullptr, _IOLBF, 0);
+}
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Loads a ledger into Tallyhost, drives the risk service and checks its answers.", "tallybench");
+  app.require_subcommand(1)->option_defaults()->always_capture_default();
+  Arguments args;
+  Json result;
+  for (const auto add : {add_load, add_run, add_goodput, add_idle, add_export}) add(app, args, result);
+  prepare_process();
+  CLI11_PARSE(app, argc, argv);
+  if (!args.json_file.empty()) write_json(args.json_file, result);
+  return result.value("void", false) ? kExitVoid : 0;
+}
+
+}  // namespace
+}  // namespace tallybench
+
+int main(int argc, char** argv) try { return tallybench::dispatch(argc, argv); } catch (const std::exception& error) {
+  std::ignore = std::fprintf(stderr, "tallybench: %s\n", error.what());
+  return tallybench::kExitError;
+}

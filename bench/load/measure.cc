@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+
+#include "commands.h"
+#include "report.h"
+#include "usage.h"
+
+namespace tallybench {
+namespace {
+
+constexpr int64_t kLeadUs = 20 * kMillisecondUs;  // for the threads to start
+constexpr int64_t kWriteTimeoutUs = 5 * kSecondUs;
+constexpr int64_t kSampleEveryUs = 250 * kMillisecondUs;
+constexpr int kMaxTopUpFailures = 20;
+
+void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::microseconds(time_us - now_us())); }
+
+Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
+  sleep_until(start_us);
+  const double unix_s = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  fmt::print(stderr, "timed part started at {:.3f}, for {:.0f} s\n", unix_s, seconds(length_us));
+  Usage usage(setup.cluster_file);
+  for (int64_t elapsed_us = 0; elapsed_us < length_us;) {
+    elapsed_us = std::min(length_us, elapsed_us + kSampleEveryUs);
+    sleep_until(start_us + elapsed_us);
+    usage.sample();
+  }
+  Json report = usage.report();
+  report["started_unix_s"] = unix_s;
+  return report;
+}
+
+// A short or slow run has few calls that no write raced. This adds untimed ones, now that the writes have stopped.
+void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, const Records& records) {
+  Random random(options.traffic.seed, 1);
+  for (const char type : std::set(options.types.begin(), options.types.end())) {
+    int64_t have = std::ranges::count_if(records, [&](const Record& record) {
+      const Call& call = record.question.call;
+      return record.answered && call.type == type && call.settled && call.to_us > Ledger::clock(kRowsAnHour);
+    });
+    for (int failures = 0; have < options.min_exact && failures < kMaxTopUpFailures;) {
+      const Call call = traffic.draw(random, {&type, 1}, caller.present_us(), false);
+      Record& record = caller.call(call);
+      record.timed = false;
+      record.answered ? ++have : ++failures;
+    }
+  }
+}
+
+void move_records(Caller& caller, Records& records) {
+  std::ranges::move(caller.records(), std::back_inserter(records));
+  caller.records().clear();
+}
+
+// Reserves the rows that a run may write. If the driver is killed, the next command finds them in doubt.
+Writer::Options reserve_writes(Setup& setup, const RunOptions& options) {
+  const double bodies = options.write_rate * (seconds(length_us(options.schedule)) + options.warmup_s) /
+                        static_cast<double>(options.write_body_rows);
+  setup.state.rows_sent += std::llround(bodies + (6 * std::sqrt(bodies))) * options.write_body_rows;
+  if (setup.state.rows_sent > INT32_MAX) throw std::runtime_error("the ledger would pass 2^31 rows");
+  setup.save();
+  // With hedging on, a write also leaves a silent node early.
+  const int64_t hedge_us = options.policy.hedge_ms * kMillisecondUs;
+  return {options.write_body_rows, setup.state.rows_sent,
+          hedge_us > 0 ? std::max(hedge_us, kSecondUs) : kWriteTimeoutUs};
+}
+
+}  // namespace
+
+void Setup::save() const {
+  const std::filesystem::path draft = state_file.string() + ".new";
+  write_json(draft, state);
+  std::filesystem::rename(draft, state_file);
+}
+
+void Setup::settle() {
+  if (state.rows == state.rows_sent) return;
+  fmt::print(stderr, "writing {} rows again that an earlier command left in doubt\n", state.rows_sent - state.rows);
+  load_rows(target, Ledger(state.ledger), state.rows, state.rows_sent, {.body_rows = 20'000, .parallel = 4});
+  state.rows = state.rows_sent;
+  save();
+}
+
+Json measure(Setup& setup, const RunOptions& options) {
+  setup.settle();
+  const Ledger ledger(setup.state.ledger);
+  const Traffic traffic(ledger, options.traffic);
+  const uint64_t seed = options.traffic.seed;
+  const int64_t run_us = length_us(options.schedule);
+  const int64_t warmup_us = std::llround(options.warmup_s * kSecondUs);
+  Progress progress{static_cast<uint32_t>(setup.state.rows), static_cast<uint32_t>(setup.state.rows)};
+
+  std::deque<Caller> callers;
+  while (callers.size() < options.threads) callers.emplace_back(setup.target, traffic, progress, options.policy);
+  const Schedule bodies = {{options.write_rate / static_cast<double>(options.write_body_rows), run_us}};
+  Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)),
+                reserve_writes(setup, options));
+
+  const int64_t start_us = now_us() + kLeadUs + warmup_us;
+  auto writing = std::async(std::launch::async, [&] { return writer.run(start_us); });
+  auto watching = std::async(std::launch::async, [&] { return watch_usage(setup, start_us, run_us); });
+  parallel_for(callers.size(), callers.size(), [&](size_t i) {
+    const double share = 1 / static_cast<double>(callers.size());
+    callers[i].run(Arrivals(options.schedule, share, warmup_us, Random(seed, 3 + (2 * i))), Random(seed, 4 + (2 * i)),
+                   options.types, start_us);
+  });
+  const WriteLog writes = writing.get();
+  Json report = watching.get();
+  setup.state.rows = progress.acknowledged;
+  setup.state.rows_sent = progress.sent;
+  setup.save();
+
+  Records records;
+  for (Caller& caller : callers) move_records(caller, records);
+  top_up(callers[0], traffic, options, records);
+  move_records(callers[0], records);
+
+  report.update(summarise_calls(records, run_us, options.policy.deadline_ms));
+  add_writes(report, writes, options.write_body_rows, run_us);
+  add_check(report, check_answers(traffic, records, options.check));
+  report.update({{"seed", seed}, {"seconds", seconds(run_us)}, {"void", report["check"]["wrong"] != 0}});
+  return report;
+}
+
+}  // namespace tallybench

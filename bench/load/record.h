@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+
+#include "oracle.h"
+
+namespace tallybench {
+
+// What became of one call.
+struct Record {
+  Question question;
+  int64_t scheduled_us = 0;  // from the start of the timed part
+  int64_t lag_us = 0;        // how late the driver sent it
+  int64_t latency_us = 0;    // from the scheduled time
+  int attempts = 0;
+  int refusals = 0;  // retried ones too
+  bool timed = true;
+  bool answered = false;
+  bool replay_differed = false;
+  std::string text;  // the answer, or "code/reason"
+};
+
+using Records = std::deque<Record>;
+
+}  // namespace tallybench

@@ -1,0 +1,1 @@
+"""The systems that Tallyhost is compared with. Run them through bench/run."""

@@ -1,0 +1,137 @@
+"""A stand-in for a cluster: the table and the risk service in DuckDB's SQL, behind HTTP ports that can misbehave."""
+
+import io
+import json
+import ssl
+import threading
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import duckdb
+import pyarrow.csv
+
+COLUMNS = (
+    "txn_id BIGINT, account_id BIGINT, ts TIMESTAMPTZ, merchant_id BIGINT, amount BIGINT, kind TEXT, country TEXT, "
+    "risk_score INT"
+)
+FILTERS = {
+    "from": "ts >= ?",
+    "to": "ts < ?",
+    "min_amount": "amount >= ?",
+    "min_risk": "risk_score >= ?",
+    "country": "country = ?",
+}
+
+
+class Ledger:
+    def __init__(self):
+        self.database = duckdb.connect(config={"threads": 2})
+        self.database.execute(f"CREATE TABLE activity ({COLUMNS})")
+        self.stored = set()
+
+    def insert(self, body):
+        rows = pyarrow.csv.read_csv(io.BytesIO(body))
+        ids = rows["txn_id"].to_pylist()
+        fresh = rows.filter(pyarrow.array([number not in self.stored for number in ids]))
+        self.stored.update(ids)
+        self.database.from_arrow(fresh).insert_into("activity")
+        return {"inserted": len(fresh), "duplicates": len(rows) - len(fresh)}
+
+    def answer(self, route, args):
+        args |= {name: datetime.fromisoformat(args[name]) for name in ("from", "to")}
+        used = [name for name in FILTERS if name in args]
+        rows = "activity WHERE " + " AND ".join(FILTERS[name] for name in used)
+        if "accounts" in args:
+            rows += f" AND account_id IN (SELECT unnest(from_json('{args['accounts']}', '[\"BIGINT\"]')))"
+
+        def select(query):
+            return self.database.execute(query, [args[name] for name in used]).fetchall()
+
+        if route == "summary":
+            kinds = select(f"SELECT kind, count(*), sum(amount), min(amount), max(amount) FROM {rows} GROUP BY 1")
+            return {
+                "count": sum(kind[1] for kind in kinds),
+                "sum": sum(kind[2] for kind in kinds),
+                "min": min((kind[3] for kind in kinds), default=None),
+                "max": max((kind[4] for kind in kinds), default=None),
+                "by_kind": {kind[0]: {"count": kind[1], "sum": kind[2]} for kind in kinds},
+            }
+        key, name, value = ("merchant_id" if route == "top-merchants" else "account_id"), "sum", "sum(amount)"
+        if route == "velocity":
+            frame = f"ORDER BY epoch_us(ts) RANGE BETWEEN CURRENT ROW AND {args['window_s'] * 10**6 - 1} FOLLOWING"
+            rows = f"(SELECT account_id, count(*) OVER (PARTITION BY account_id {frame}) AS n FROM {rows})"
+            name, value = "peak", "max(n)"
+        top = select(f"SELECT {key}, {value} FROM {rows} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {args['k']}")
+        return {"top": [{key: row[0], name: row[1]} for row in top]}
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_POST(self):
+        cluster, body = self.server.cluster, self.rfile.read(int(self.headers["Content-Length"]))
+        key, fault = self.headers["Idempotency-Key"], self.server.fault
+        if key:
+            cluster.attempts.append((key, self.server.server_port))
+        if self.headers["Authorization"] != "Bearer secret":
+            self.reply(401, {"code": "unauthenticated", "reason": "token", "retryable": False})
+        elif key and fault == "refuse":
+            self.reply(503, {"code": "unavailable", "reason": "overloaded", "retryable": True})
+        elif key and fault in ("break", "hang"):
+            if fault == "hang":
+                cluster.stopped.wait()
+            self.close_connection = True
+        else:
+            with cluster.lock:
+                replayed = key in cluster.results
+                result = cluster.serve(self.path, key, body)
+            self.reply(200, result, replayed)
+
+    do_PUT = do_POST
+
+    def reply(self, status, value, replayed=False):
+        body = json.dumps(value).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        if replayed:
+            self.send_header("Idempotent-Replayed", "true")
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 512
+
+
+class MockCluster:
+    def __init__(self, certificate=None):
+        self.ledger, self.lock, self.stopped = Ledger(), threading.Lock(), threading.Event()
+        self.results, self.attempts = {}, []
+        self.tamper = lambda answer: answer
+        self.loses_writes = False
+        self.nodes = [Server(("127.0.0.1", 0), Handler) for _ in range(2)]
+        self.urls = ",".join(f"http{'s' if certificate else ''}://127.0.0.1:{n.server_port}" for n in self.nodes)
+        for node in self.nodes:
+            node.cluster, node.fault = self, None
+            if certificate:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+                context.load_cert_chain(*certificate)
+                node.socket = context.wrap_socket(node.socket, server_side=True)
+            threading.Thread(target=node.serve_forever, args=(0.02,), daemon=True).start()
+
+    def serve(self, path, key, body):
+        if path.endswith("/rows"):
+            return {"inserted": body.count(b"\n") - 1} if self.loses_writes else self.ledger.insert(body)
+        if key and key not in self.results:
+            self.results[key] = self.tamper(self.ledger.answer(path.rsplit("/", 1)[1], json.loads(body)))
+        return self.results.get(key, {})
+
+    def close(self):
+        self.stopped.set()
+        for node in self.nodes:
+            node.shutdown()
+            node.server_close()

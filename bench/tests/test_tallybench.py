@@ -1,0 +1,154 @@
+"""The driver and its oracle against a mock whose answers come from DuckDB. TALLYBENCH names the program."""
+
+import json
+import os
+import subprocess
+from collections import defaultdict
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+from mock_cluster import MockCluster
+
+PROGRAM = os.environ.get("TALLYBENCH", Path(__file__).resolve().parents[2] / "build/bin/tallybench")
+ROWS = 60_000
+# 47 s of a small ledger. The windows shrink with it, and the deadline is far enough off not to matter.
+LEDGER = ["--rows", ROWS, "--accounts", 3000, "--merchants", 500, "--body-rows", 7000]
+CALLS = ["--window-scale", 0.0005, "--check-threads", 2]
+RUN = [*CALLS, "--rate", 40, "--seconds", 1, "--warmup", 0, "--write-rate", 2000, "--deadline-ms", 30_000]
+QUICK = [*RUN, "--min-exact", 0]
+VOID = 3
+
+
+def tallybench(cluster, folder, *arguments, status=0):
+    target = ["--url", cluster.urls, "--token", "secret", "--json", "out.json"]
+    done = subprocess.run(
+        [PROGRAM, *map(str, arguments), *target], cwd=folder, capture_output=True, text=True, check=False
+    )
+    assert done.returncode == status, done.stdout + done.stderr
+    return done.stderr if status == 1 else json.loads((folder / "out.json").read_text())
+
+
+@pytest.fixture
+def cluster():
+    with closing(MockCluster()) as mock:
+        yield mock
+
+
+@pytest.fixture
+def bench(cluster, tmp_path):
+    for part in ("0/2", "1/2"):
+        tallybench(cluster, tmp_path, "load", *LEDGER, "--part", part)
+    assert cluster.ledger.stored == set(range(ROWS))
+    return lambda *arguments, **options: tallybench(cluster, tmp_path, *arguments, **options)
+
+
+def test_oracle_agrees_with_duckdb_while_rows_arrive(bench, cluster):
+    first = bench("run", *RUN, "--min-exact", 25)
+    assert all(first["check"]["classes"][name]["exact"] >= 20 for name in "ABCD")
+    assert first["overall"]["on_time"] == first["overall"]["offered"] > 0
+    written = len(cluster.ledger.stored)
+    bench("run", *QUICK, "--whales")
+    assert len(cluster.ledger.stored) > written > ROWS
+    assert cluster.ledger.stored == set(range(len(cluster.ledger.stored)))
+
+
+def test_idle_checks_velocity_and_replays(bench, cluster):
+    report = bench("idle", "--calls", 3, "--window-scale", 0.02, "--check-threads", 2)
+    assert report["check"]["classes"]["V"]["exact"] > 0
+    assert len(cluster.attempts) == len(cluster.results) + 8
+
+
+@pytest.mark.parametrize("traffic", ["A", "B", "C", "D", "V"])
+def test_one_answer_off_by_one_voids_the_run(bench, cluster, traffic):
+    spoiled = []
+
+    def spoil_once(answer):
+        if not spoiled and (answer.get("count") or answer.get("top")):
+            place = answer["top"][-1] if "top" in answer else answer
+            place[next(name for name in ("max", "peak", "sum") if name in place)] -= 1
+            spoiled.append(answer)
+        return answer
+
+    cluster.tamper = spoil_once
+    report = bench("run", *CALLS, "--class", traffic, "--write-rate", 0, "--rate", 0, "--seconds", 0.1,
+                   "--deadline-ms", 30_000, "--min-exact", 10, status=VOID)  # fmt: skip
+    assert report["check"]["wrong"] == 1
+    assert json.loads(report["check"]["examples"][0]["got"]) == spoiled[0]
+
+
+def test_lost_writes_void_the_run(bench, cluster):
+    cluster.loses_writes = True
+    assert bench("run", *RUN, "--class", "B", "--min-exact", 10, status=VOID)["check"]["wrong"] > 0
+
+
+@pytest.mark.parametrize(("fault", "options"), [("break", []), ("refuse", ["--retry-refusals"])])
+def test_a_failed_call_moves_to_another_node_under_its_key(bench, cluster, fault, options):
+    cluster.nodes[0].fault = fault
+    overall = bench("run", *QUICK, *options)["overall"]
+    ports = defaultdict(list)
+    for key, port in cluster.attempts:
+        ports[key].append(port)
+    assert overall["attempts"] > overall["offered"] == overall["on_time"] == len(ports)
+    assert all(tried[-1] == cluster.nodes[1].server_port for tried in ports.values())
+
+
+def test_a_silent_node_is_hedged(bench, cluster):
+    cluster.nodes[0].fault = "hang"
+    overall = bench("run", *CALLS, "--rate", 20, "--seconds", 1, "--warmup", 0, "--min-exact", 0, "--write-rate", 0,
+                    "--deadline-ms", 3000, "--hedge-ms", 100)["overall"]  # fmt: skip
+    assert overall["attempts"] > overall["offered"] == overall["on_time"]
+
+
+def test_refusals_are_misses_and_the_schedule_is_followed(bench, cluster):
+    for node in cluster.nodes:
+        node.fault = "refuse"
+    report = bench("run", *CALLS, "--rate", "30:1s,0:1s,300:1s", "--deadline-ms", 30_000, "--seed", 1)
+    low, none, high = (second["offered"] for second in report["timeline"])
+    assert (low, none, high) == (pytest.approx(30, abs=20), 0, pytest.approx(300, abs=60))
+    assert report["overall"]["misses"] == {"unavailable/overloaded": low + high}
+
+
+def test_goodput_is_zero_when_every_call_is_refused(bench, cluster):
+    for node in cluster.nodes:
+        node.fault = "refuse"
+    report = bench("goodput", *CALLS, "--start", 20, "--probe", 0.2, "--warmup", 0)
+    assert report["goodput"] == 0
+    assert [trial["rate"] for trial in report["trials"]] == [20, 10, 5]
+
+
+def test_rows_left_in_doubt_are_written_before_the_next_run(bench, cluster, tmp_path):
+    state = tmp_path / "tallybench.json"
+    state.write_text(json.dumps(json.loads(state.read_text()) | {"rows_sent": ROWS + 5000}))
+    bench("run", *QUICK)
+    assert cluster.ledger.stored >= set(range(ROWS + 5000))
+
+
+def test_https(tmp_path):
+    certificate, key = tmp_path / "cert.pem", tmp_path / "key.pem"
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=mock -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-out", certificate, "-keyout", key], check=True, capture_output=True)
+    with closing(MockCluster((certificate, key))) as cluster:
+        assert tallybench(cluster, tmp_path, "load", *LEDGER, "--ca", certificate)["rows"] == ROWS
+        report = tallybench(cluster, tmp_path, "run", *QUICK, "--write-rows", 50, "--ca", certificate)
+        assert report["overall"]["on_time"] > 0
+
+
+def test_the_ledger_has_the_stated_shape(tmp_path):
+    command = [PROGRAM, "export", tmp_path, "--rows", "1140000", "--calls", "1", "--answers", "0"]
+    subprocess.run(command, check=True, capture_output=True)
+    ts, amount, account, merchant = (
+        np.load(tmp_path / f"{n}.npy") for n in ("ts", "amount", "account_id", "merchant_id")
+    )
+    lateness = np.maximum.accumulate(ts) - ts
+    assert ts.max() - np.median(ts[:11]) == pytest.approx(900e6, rel=1e-4)
+    assert (lateness > 0).mean() == pytest.approx(0.02, rel=0.03)
+    assert lateness.max() == pytest.approx(3600e6, rel=0.01)
+    assert (amount < 0).mean() == pytest.approx(0.08, rel=0.02)
+    assert np.log(np.abs(amount)).std() == pytest.approx(1.5, rel=0.01)
+    for column, size, exponent in ((account, 10**7, 0.8), (merchant, 200_000, 1.0)):
+        weights = np.arange(1, size + 1) ** -exponent
+        counts = np.sort(np.unique(column, return_counts=True)[1])[::-1]
+        assert counts[:3] / len(column) == pytest.approx(weights[:3] / weights.sum(), rel=0.05)
+        assert len(counts) == pytest.approx(-np.expm1(-len(column) * weights / weights.sum()).sum(), rel=0.01)
