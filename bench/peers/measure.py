@@ -1,7 +1,7 @@
 """Checks a peer's answers, then finds its best closed-loop rate with p99 inside the deadline."""
 
+import itertools
 import os
-import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -61,12 +61,13 @@ class Trial:
     def closed_loop(self, threads: int, clients: int, seconds: float) -> Point:
         self.peer.use_threads(threads)
         sessions = self.open_sessions(clients)
+        turns = itertools.count()  # every run gets the same calls, so that short probes compare
         cpu_before, start = cpu_seconds(self.peer.pids), time.perf_counter()
 
         def keep_calling(session: Session) -> list[float]:
             times = [time.perf_counter()]
             while times[-1] < start + seconds:
-                session(random.choice(self.requests))
+                session(self.requests[next(turns) % len(self.requests)])
                 times.append(time.perf_counter())
             return times
 
@@ -89,7 +90,8 @@ class Trial:
             for clients in sorted({max(1, round(share * len(self.peer.cores))) for share in CLIENTS_A_CORE}):
                 probes.append(self.closed_loop(threads, clients, seconds * PROBE_SHARE))
                 peak = max(peak, probes[-1].calls_s)
-                if probes[-1].p99_ms > DEADLINE_MS or probes[-1].calls_s < 0.9 * peak:
+                declining = probes[-1].calls_s < 0.9 * peak and probes[-1].cores > 0.8 * len(self.peer.cores)
+                if declining or probes[-1].p99_ms > DEADLINE_MS:
                     break
         choice = max(probes, key=lambda p: p.calls_s if p.p99_ms <= DEADLINE_MS else -p.p99_ms)
         held = self.closed_loop(choice.threads, choice.clients, seconds)

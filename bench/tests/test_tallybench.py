@@ -83,6 +83,15 @@ def test_lost_writes_void_the_run(bench, cluster):
     assert bench("run", *RUN, "--class", "B", "--min-exact", 10, status=VOID)["check"]["wrong"] > 0
 
 
+def test_late_rows_of_another_writer_race_a_window_that_has_ended(bench, cluster, tmp_path):
+    # This driver knows of half the rows. Of the rest, only late ones fall into its windows.
+    state = tmp_path / "tallybench.json"
+    state.write_text(json.dumps(json.loads(state.read_text()) | {"rows": ROWS // 2, "rows_sent": ROWS // 2}))
+    options = ["--check-threads", 2, "--class", "B", "--rate", 0, "--seconds", 0.1, "--deadline-ms", 30_000]
+    assert bench("run", *options, "--min-exact", 10, "--foreign-writes")["check"]["classes"]["B"]["bounds"] > 0
+    assert bench("run", *options, "--min-exact", 10, "--write-rate", 0, status=VOID)["check"]["wrong"] > 0
+
+
 @pytest.mark.parametrize(("fault", "options"), [("break", []), ("refuse", ["--retry-refusals"])])
 def test_a_failed_call_moves_to_another_node_under_its_key(bench, cluster, fault, options):
     cluster.nodes[0].fault = fault
