@@ -27,3 +27,12 @@ function(th_module name)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
 endfunction()
+
+# Turns <name>_fuzz.cc into a libFuzzer program, in a build with -DTH_SANITIZE=address,undefined,fuzzer-no-link.
+function(th_fuzzer name)
+  if(TH_SANITIZE MATCHES "fuzzer-no-link")
+    add_executable(${name}_fuzz ${name}_fuzz.cc)
+    target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
+    target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
+  endif()
+endfunction()
