@@ -3,6 +3,7 @@ include(cmake/toolchain.cmake)
 project(tallyhost VERSION 0.1.0 LANGUAGES C CXX)
 include(cmake/options.cmake)
 include(cmake/modules.cmake)
+include(cmake/native.cmake)
 
 # One tier a line, lowest first. A module includes only modules of lower tiers.
 set(TH_TIERS

@@ -19,16 +19,18 @@ class RowSource {
 
 // The bounds of one invocation.
 struct Allowance {
-  abi::Budget budget;  // With no zeros. cpu_ms starts again with each partition.
-  Duration time_left;  // After this the invocation ends with Code::deadline.
+  abi::Budget budget;  // With no zeros. cpu_ms includes the RowSource's time; it and rows restart each partition.
+  Duration time_left;  // After this the invocation ends with Code::deadline, once it has had 20 ms of CPU.
 };
 
 // A compiled artifact, loaded into this process. Safe from any thread; each call blocks and gets a fresh instance.
 // A cap gives Code::budget. A trap gives Code::failed with reason "function_trapped" and names the function.
 class Program {
  public:
-  // `native` is what Compiler::compile() made. Reads and checks the manifest.
+  // `native` is what Compiler::compile() made. Reads and checks the manifest. A fault of the service gives
+  // Code::bad_request. Loads of the same bytes in one process share one Program.
   static Result<std::shared_ptr<const Program>> load(std::string_view native);
+  ~Program();
 
   const abi::Manifest& manifest() const;
 
@@ -38,6 +40,14 @@ class Program {
   Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input, const Allowance& allowance) const;
   Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
                                const Allowance& allowance) const;
+
+  // Frees the pooled instances that have been idle since the last trim.
+  void trim() const;
+
+ private:
+  struct Parts;
+  explicit Program(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace th

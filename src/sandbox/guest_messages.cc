@@ -1,0 +1,139 @@
+#include "sandbox/guest_messages.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sandbox/guest_log.h"
+#include "tallyhost/abi/codec.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMaxRoutes = 256;
+constexpr std::size_t kMaxStages = 256;
+constexpr std::size_t kMaxInputs = 16;
+constexpr std::size_t kMaxTables = 64;
+constexpr std::size_t kMaxColumns = 1024;
+constexpr std::size_t kMaxFilters = 256;
+constexpr std::size_t kMaxNameBytes = 255;
+
+bool is_plain_text(std::string_view text) {
+  return text.size() <= kMaxNameBytes && std::ranges::all_of(text, [](char c) { return c >= ' ' && c <= '~'; });
+}
+
+bool is_name(std::string_view text) { return !text.empty() && is_plain_text(text); }
+
+template <class... Args>
+std::unexpected<Error> bad_manifest(fmt::format_string<Args...> cause, Args&&... args) {
+  return fail(Code::bad_request, "bad_manifest", "the service's manifest is refused: {}",
+              printable_guest_text(fmt::format(cause, std::forward<Args>(args)...)));
+}
+
+Result<> check_count(std::size_t count, std::size_t most, std::string_view what) {
+  if (count > most) return bad_manifest("it has {} {}, and the limit is {}", count, what, most);
+  return {};
+}
+
+Result<> check_routes(const std::vector<abi::Route>& routes) {
+  if (routes.empty()) return bad_manifest("it has no routes");
+  TH_TRY(check_count(routes.size(), kMaxRoutes, "routes"));
+  std::set<std::pair<std::string_view, std::string_view>> seen;
+  for (const abi::Route& route : routes) {
+    const bool is_method =
+        is_name(route.method) && std::ranges::all_of(route.method, [](char c) { return c >= 'A' && c <= 'Z'; });
+    if (!is_method || !is_name(route.path) || route.path[0] != '/' ||
+        route.path.find_first_of(" ?#") != std::string::npos) {
+      return bad_manifest(R"(the route "{} {}" is not of the form "POST /path")", route.method, route.path);
+    }
+    if (!seen.emplace(route.method, route.path).second) {
+      return bad_manifest(R"(the route "{} {}" appears twice)", route.method, route.path);
+    }
+  }
+  return {};
+}
+
+Result<> check_columns(const std::vector<abi::ColumnUse>& columns, std::string_view table) {
+  TH_TRY(check_count(columns.size(), kMaxColumns, "columns of one table"));
+  for (const abi::ColumnUse& column : columns) {
+    if (!is_name(column.name) || column.type > abi::ColumnType::decimal) {
+      return bad_manifest(R"(the column "{}" of {} has a bad name or type)", column.name, table);
+    }
+  }
+  return {};
+}
+
+Result<> check_tables(const std::vector<abi::TableUse>& tables) {
+  TH_TRY(check_count(tables.size(), kMaxTables, "tables"));
+  for (const abi::TableUse& table : tables) {
+    if (!is_name(table.name)) return bad_manifest(R"("{}" is not a table's name)", table.name);
+    TH_TRY(check_columns(table.columns, table.name));
+  }
+  return {};
+}
+
+Result<> check_stage(const abi::Stage& stage, const std::vector<abi::TableUse>& tables) {
+  if (stage.inputs.empty()) return bad_manifest(R"(the stage "{}" has no inputs)", stage.name);
+  TH_TRY(check_count(stage.inputs.size(), kMaxInputs, "inputs in one stage"));
+  for (const abi::Input& input : stage.inputs) {
+    if (std::ranges::find(tables, input.table, &abi::TableUse::name) == tables.end()) {
+      return bad_manifest(R"(the stage "{}" reads "{}", which is not among its tables)", stage.name, input.table);
+    }
+    TH_TRY(check_columns(input.columns, input.table));
+    if (!std::ranges::all_of(input.assumed_partition_columns, is_name)) {
+      return bad_manifest(R"(the stage "{}" assumes a partition column with a bad name)", stage.name);
+    }
+  }
+  return {};
+}
+
+std::unexpected<Error> bad_decision(std::string_view what) {
+  return fail(Code::failed, "function_trapped", "the function returned {}", what);
+}
+
+Result<> check(const abi::Response& response, const abi::Manifest& /*manifest*/) {
+  if (response.status < 200 || response.status > 599) return bad_decision("a status outside 200 to 599");
+  const bool bodiless = response.status == 204 || response.status == 205 || response.status == 304;
+  if (bodiless && !response.body.empty()) return bad_decision("a body with a status that cannot have one");
+  if (!is_plain_text(response.content_type)) return bad_decision("a content type that is not short, printable ASCII");
+  return {};
+}
+
+Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
+  if (plan.stage >= manifest.stages.size()) return bad_decision("a plan for a stage that its manifest lacks");
+  if (plan.filters.size() != manifest.stages[plan.stage].inputs.size()) {
+    return bad_decision("a plan without one list of filters for each input");
+  }
+  for (const auto& filters : plan.filters) {
+    if (filters.size() > kMaxFilters) return bad_decision(fmt::format("more than {} filters on an input", kMaxFilters));
+    for (const abi::Filter& filter : filters) {
+      if (!is_name(filter.column) || filter.compare > abi::Compare::not_null) return bad_decision("a malformed filter");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<abi::Manifest> read_manifest(std::string_view bytes) {
+  abi::Reader head(bytes);
+  head.varint();
+  if (const auto version = head.get<std::uint32_t>(); head.ok() && version != abi::kVersion) {
+    return bad_manifest("it is for guest ABI {}, and this release runs {}", version, abi::kVersion);
+  }
+  auto manifest = abi::decode<abi::Manifest>(bytes);
+  if (!manifest) return bad_manifest("it cannot be decoded");
+  TH_TRY(check_routes(manifest->routes));
+  TH_TRY(check_tables(manifest->tables));
+  TH_TRY(check_count(manifest->stages.size(), kMaxStages, "stages"));
+  for (const abi::Stage& stage : manifest->stages) TH_TRY(check_stage(stage, manifest->tables));
+  return *std::move(manifest);
+}
+
+Result<abi::Decision> read_decision(std::string_view bytes, const abi::Manifest& manifest) {
+  auto decision = abi::decode<abi::Decision>(bytes);
+  if (!decision) return bad_decision("neither a response nor a plan");
+  TH_TRY(std::visit([&](const auto& choice) { return check(choice, manifest); }, *decision));
+  return *std::move(decision);
+}
+
+}  // namespace th

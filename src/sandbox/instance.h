@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "sandbox/native_abi.h"
+
+namespace th {
+
+// A guest's state after _initialize.
+struct Image {
+  struct Piece {
+    std::size_t offset = 0;
+    Bytes bytes;
+  };
+  Bytes globals;
+  std::size_t memory_bytes = 0;
+  std::vector<Piece> pieces;  // In order. The rest of the memory is zero.
+};
+
+// The address range of one guest instance, laid out as in native_abi.h. One thread at a time.
+//
+// Changing page protections is slow, so memory that one invocation grew stays open for the next. A stray access past
+// the guest's size may then not trap. It cannot leak, since reset() wipes all that is open, and whatever is closed
+// is zero. To keep that cheap, memory that goes unused for a while is closed again.
+class Instance {
+ public:
+  static Result<std::unique_ptr<Instance>> create();
+  Instance(const Instance&) = delete;
+  Instance& operator=(const Instance&) = delete;
+  ~Instance();
+
+  std::byte* memory() const { return memory_; }
+  std::size_t size_bytes() const { return size_bytes_; }
+  // An upper bound of the linear memory that is backed by pages.
+  std::size_t resident_bytes() const { return resident_bytes_; }
+  ThControl& control() const { return *reinterpret_cast<ThControl*>(memory_ - TH_CONTROL_BELOW_MEMORY); }
+  // The native stack, with its guard, runs from here up to control().
+  std::uintptr_t stack_floor() const;
+  // Whether a frame record at this address can be read.
+  bool holds_frame(std::uintptr_t address) const;
+
+  Result<> grow_to(std::size_t size_bytes);
+  Image capture(std::size_t globals_bytes) const;
+  Result<> reset(const Image& image);
+
+ private:
+  explicit Instance(std::byte* reservation);
+  void close_unused(std::size_t used_bytes);
+
+  std::byte* reservation_;
+  std::byte* memory_;
+  std::size_t size_bytes_ = 0;  // As the guest sees it.
+  std::size_t open_bytes_ = 0;
+  std::size_t resident_bytes_ = 0;
+  // Since the last look at whether to close memory:
+  std::size_t needlessly_wiped_bytes_ = 0;
+  std::size_t largest_use_bytes_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,63 @@
+#include "sandbox/instance_pool.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace th {
+namespace {
+
+constexpr std::size_t kLargestKeptBytes = 64_MiB;
+constexpr std::size_t kIdleBytes = 512_MiB;
+// Counted for each instance's native stack and page tables. It also keeps their number within the address space.
+constexpr std::size_t kOverheadBytes = 1_MiB;
+
+std::atomic<std::size_t> all_idle_bytes{0};
+
+std::size_t weight(const Instance& instance) { return instance.resident_bytes() + kOverheadBytes; }
+
+}  // namespace
+
+InstancePool::~InstancePool() {
+  for (const Idle& idle : idle_) all_idle_bytes -= weight(*idle.instance);
+}
+
+Result<std::unique_ptr<Instance>> InstancePool::take(const Image& image) {
+  std::unique_ptr<Instance> instance = take_idle();
+  if (!instance) instance = TH_TRY(Instance::create());
+  TH_TRY(instance->reset(image));
+  return instance;
+}
+
+// Prefers the one that this thread used last, which may still be in its core's cache.
+std::unique_ptr<Instance> InstancePool::take_idle() {
+  const std::lock_guard lock(mutex_);
+  if (idle_.empty()) return nullptr;
+  const auto own = std::ranges::find(idle_.rbegin(), idle_.rend(), std::this_thread::get_id(), &Idle::last_thread);
+  const auto chosen = std::prev(own == idle_.rend() ? idle_.end() : own.base());
+  std::unique_ptr<Instance> instance = std::move(chosen->instance);
+  idle_.erase(chosen);
+  all_idle_bytes -= weight(*instance);
+  return instance;
+}
+
+void InstancePool::give_back(std::unique_ptr<Instance> instance) {
+  if (instance->resident_bytes() > kLargestKeptBytes || all_idle_bytes + weight(*instance) > kIdleBytes) return;
+  all_idle_bytes += weight(*instance);
+  const std::lock_guard lock(mutex_);
+  idle_.push_back({std::move(instance), std::this_thread::get_id()});
+}
+
+void InstancePool::trim() {
+  std::vector<std::unique_ptr<Instance>> freed;  // Outlives the lock, as unmapping is slow.
+  const std::lock_guard lock(mutex_);
+  for (Idle& idle : idle_) {
+    if (!std::exchange(idle.stale, true)) continue;
+    all_idle_bytes -= weight(*idle.instance);
+    freed.push_back(std::move(idle.instance));
+  }
+  std::erase_if(idle_, [](const Idle& idle) { return !idle.instance; });
+}
+
+std::size_t InstancePool::idle_bytes() { return all_idle_bytes; }
+
+}  // namespace th

@@ -1,0 +1,203 @@
+#include "sandbox/invocation.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "sandbox/guest_log.h"
+#include "tallyhost/abi/chunk.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kNamedFrames = 3;
+constexpr std::size_t kWalkedFrames = 16;
+constexpr std::size_t kSavedRegisterBytes = 5 * sizeof(std::uintptr_t);
+constexpr std::uint64_t kLongestCpuMs = 3'600'000;
+
+std::string_view describe(ThTrap trap) {
+  switch (trap) {
+    case TH_TRAP_OOB:
+      return "memory access out of bounds";
+    case TH_TRAP_INT_OVERFLOW:
+      return "integer overflow";
+    case TH_TRAP_DIV_BY_ZERO:
+      return "integer division by zero";
+    case TH_TRAP_INVALID_CONVERSION:
+      return "conversion of NaN to an integer";
+    case TH_TRAP_UNREACHABLE:
+      return "unreachable code reached";
+    case TH_TRAP_CALL_INDIRECT:
+      return "call through a bad function pointer";
+    case TH_TRAP_EXHAUSTION:
+      return "call stack exhausted";
+  }
+  return "unknown trap";
+}
+
+}  // namespace
+
+Invocation::Invocation(const NativeCode& code, Instance& instance, const Allowance& allowance)
+    : code_(code),
+      instance_(instance),
+      budget_(allowance.budget),
+      watch_(code.module(), instance, std::chrono::milliseconds(std::min(budget_.cpu_ms, kLongestCpuMs)),
+             allowance.time_left) {
+  instance.control() = {};
+}
+
+void Invocation::feed(const abi::Stage& stage, RowSource& rows) {
+  stage_ = &stage;
+  rows_ = &rows;
+}
+
+Result<Bytes> Invocation::run(ThEntry entry) {
+  std::ignore = TH_TRY(call(entry));
+  return std::move(output_);
+}
+
+Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_view input) {
+  TH_TRY(grow(instance_.size_bytes()));  // The image may already be over this budget.
+  if (input.size() > std::min<std::uint64_t>(budget_.memory_bytes, UINT32_MAX)) {
+    return fail(Code::budget, "memory", "an input of {} bytes exceeds the memory limit of {} bytes", input.size(),
+                budget_.memory_bytes);
+  }
+  const auto size = static_cast<std::uint32_t>(input.size());
+  const std::uint32_t address = TH_TRY(call(TH_ALLOC, size));
+  std::ranges::copy(std::as_bytes(std::span(input)), TH_TRY(guest_bytes(address, size)).begin());
+  std::ignore = TH_TRY(call(entry, index, address, size));
+  return std::move(output_);
+}
+
+Result<std::uint32_t> Invocation::call(ThEntry entry, std::uint32_t a, std::uint32_t b, std::uint32_t c) {
+  ThControl& control = instance_.control();
+  control = {.what = entry, .args = {a, b, c}};
+  code_.module().start(&control);
+  while (watch_.stop() == Stop::none) {
+    if (control.what == TH_RETURNED) return control.args[0];
+    control.args[0] = TH_TRY(serve(control));
+    if (watch_.stop() == Stop::none) code_.module().resume(&control);
+  }
+  return stopped();
+}
+
+Result<std::uint32_t> Invocation::serve(const ThControl& request) {
+  const auto [a, b, c] = request.args;
+  switch (request.what) {
+    case TH_GROW:
+      TH_TRY(grow(std::uint64_t{a} * TH_PAGE_BYTES));
+      return 0;
+    case TH_OUTPUT:
+      TH_TRY(append_output(TH_TRY(guest_text(a, b))));
+      return 0;
+    case TH_NEXT_PARTITION:
+      return TH_TRY(next_partition()) ? 1 : 0;
+    case TH_NEXT_CHUNK:
+      return next_chunk(a, b, c);
+    case TH_LOG:
+      write_guest_log(TH_TRY(guest_text(a, b)));
+      return 0;
+    default:
+      return guest_failure(a, TH_TRY(guest_text(b, c)));
+  }
+}
+
+Result<> Invocation::grow(std::uint64_t size_bytes) {
+  if (size_bytes > budget_.memory_bytes) {
+    return fail(Code::budget, "memory", "the function needs more than its {} bytes of memory{}", budget_.memory_bytes,
+                whereabouts());
+  }
+  return instance_.grow_to(size_bytes);
+}
+
+Result<> Invocation::append_output(std::string_view bytes) {
+  if (output_.size() + bytes.size() > budget_.partial_bytes) {
+    return fail(Code::budget, "partial_bytes", "the function's output exceeds {} bytes", budget_.partial_bytes);
+  }
+  output_ += bytes;
+  return {};
+}
+
+Result<bool> Invocation::next_partition() {
+  if (rows_ == nullptr) return trapped("next_partition outside a per-partition function");
+  if (position_ == Position::after_partitions) return false;
+  if (!TH_TRY(rows_->next_partition())) {
+    position_ = Position::after_partitions;
+    return false;
+  }
+  position_ = Position::in_partition;
+  partition_rows_ = 0;
+  watch_.restart_cpu_limit();
+  return true;
+}
+
+Result<std::uint32_t> Invocation::next_chunk(std::uint32_t input, std::uint32_t address, std::uint32_t size) {
+  if (position_ != Position::in_partition) return trapped("next_chunk without a current partition");
+  if (input >= stage_->inputs.size()) return trapped("next_chunk for an input that the stage does not have");
+  const auto columns = static_cast<std::uint32_t>(stage_->inputs[input].columns.size());
+  if (address % abi::kChunkAlignment != 0 || size < abi::chunk_buffer_bytes(columns)) {
+    return trapped("next_chunk with a misaligned or short buffer");
+  }
+  const std::uint32_t count = TH_TRY(rows_->next_chunk(input, TH_TRY(guest_bytes(address, size))));
+  partition_rows_ += count;
+  if (partition_rows_ > budget_.rows) {
+    return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
+  }
+  return count;
+}
+
+std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::string_view message) const {
+  const std::string text = printable_guest_text(message);
+  switch (failure) {
+    case std::to_underlying(abi::Failure::memory):
+      return fail(Code::budget, "memory", "{}", text);
+    case std::to_underlying(abi::Failure::overflow):
+      return fail(Code::budget, "overflow", "{}", text);
+    case std::to_underlying(abi::Failure::keys):
+      return fail(Code::budget, "keys", "{}", text);
+    default:
+      return trapped(text);
+  }
+}
+
+Result<std::span<std::byte>> Invocation::guest_bytes(std::uint32_t address, std::uint64_t size) const {
+  if (address + size > instance_.size_bytes()) return trapped("a buffer outside the instance's memory");
+  return std::span(instance_.memory() + address, size);
+}
+
+Result<std::string_view> Invocation::guest_text(std::uint32_t address, std::uint32_t size) const {
+  return std::string_view(reinterpret_cast<const char*>(TH_TRY(guest_bytes(address, size)).data()), size);
+}
+
+std::unexpected<Error> Invocation::stopped() const {
+  if (watch_.stop() == Stop::trap) return trapped(describe(watch_.trap()));
+  if (watch_.stop() == Stop::cpu) {
+    return fail(Code::budget, "cpu", "the function used more than its {} ms of CPU{}", budget_.cpu_ms, whereabouts());
+  }
+  return fail(Code::deadline, "slow_function", "the deadline passed while the function ran{}", whereabouts());
+}
+
+std::unexpected<Error> Invocation::trapped(std::string_view cause) const {
+  return fail(Code::failed, "function_trapped", "{}{}", cause, whereabouts());
+}
+
+// The innermost guest functions, from the chain of frame records on the guest's stack.
+std::string Invocation::whereabouts() const {
+  std::vector<std::string_view> names;
+  const auto note = [&](std::uintptr_t address) {
+    const std::string_view name = code_.function_at(address);
+    if (!name.empty() && (names.empty() || names.back() != name)) names.push_back(name);
+  };
+  note(watch_.instruction());
+  std::uintptr_t frame =
+      watch_.instruction() != 0 ? watch_.frame() : instance_.control().guest_stack + kSavedRegisterBytes;
+  for (std::size_t i = 0; i < kWalkedFrames && names.size() < kNamedFrames && instance_.holds_frame(frame); ++i) {
+    const auto* record = reinterpret_cast<const std::uintptr_t*>(frame);  // NOLINT(performance-no-int-to-ptr)
+    note(record[1] - 1);
+    frame = record[0];
+  }
+  std::string text;
+  for (const std::string_view name : names) text += fmt::format(", {} {}", text.empty() ? "in" : "called from", name);
+  return text;
+}
+
+}  // namespace th

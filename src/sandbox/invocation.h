@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+
+#include "sandbox/instance.h"
+#include "sandbox/native_code.h"
+#include "sandbox/program.h"
+#include "sandbox/watch.h"
+
+namespace th {
+
+// One use of an instance: calls the guest's exports, serves its imports and holds it to its allowance.
+// Nothing that the guest passes is trusted. Lives on one thread, after Watch::prepare_thread().
+class Invocation {
+ public:
+  Invocation(const NativeCode& code, Instance& instance, const Allowance& allowance);
+
+  // Lets the guest pull rows.
+  void feed(const abi::Stage& stage, RowSource& rows);
+  // Runs an export to its end and returns its output. After an error, the instance must be reset.
+  Result<Bytes> run(ThEntry entry);
+  Result<Bytes> run(ThEntry entry, std::uint32_t index, std::string_view input);
+
+ private:
+  Result<std::uint32_t> call(ThEntry entry, std::uint32_t a = 0, std::uint32_t b = 0, std::uint32_t c = 0);
+  Result<std::uint32_t> serve(const ThControl& request);
+  Result<> grow(std::uint64_t size_bytes);
+  Result<> append_output(std::string_view bytes);
+  Result<bool> next_partition();
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::uint32_t address, std::uint32_t size);
+  std::unexpected<Error> guest_failure(std::uint32_t failure, std::string_view message) const;
+
+  Result<std::span<std::byte>> guest_bytes(std::uint32_t address, std::uint64_t size) const;
+  Result<std::string_view> guest_text(std::uint32_t address, std::uint32_t size) const;
+  std::unexpected<Error> stopped() const;
+  std::unexpected<Error> trapped(std::string_view cause) const;
+  std::string whereabouts() const;
+
+  const NativeCode& code_;
+  Instance& instance_;
+  const abi::Budget& budget_;
+  Watch watch_;
+  Bytes output_;
+  const abi::Stage* stage_ = nullptr;
+  RowSource* rows_ = nullptr;
+  enum class Position : std::uint8_t { before_partitions, in_partition, after_partitions };
+  Position position_ = Position::before_partitions;
+  std::uint64_t partition_rows_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "sandbox/native_abi.h"
+
+namespace th {
+
+// A compiled guest's library, mapped into this process. Immutable, so safe from any thread.
+class NativeCode {
+ public:
+  // The bytes are trusted: they must come from the cluster's own compiler.
+  static Result<std::unique_ptr<NativeCode>> open(std::string_view library);
+  NativeCode(const NativeCode&) = delete;
+  NativeCode& operator=(const NativeCode&) = delete;
+  ~NativeCode();
+
+  const ThModule& module() const { return *module_; }
+  // The name of the guest's function at this address; empty for glue code.
+  std::string_view function_at(std::uintptr_t address) const;
+
+ private:
+  NativeCode() = default;
+
+  int file_ = -1;  // Kept open, as the loader would take a reused descriptor's path for this library.
+  void* library_ = nullptr;
+  const ThModule* module_ = nullptr;
+  std::vector<ThFunction> by_address_;
+};
+
+}  // namespace th

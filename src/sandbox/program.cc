@@ -1,0 +1,140 @@
+#include "sandbox/program.h"
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "sandbox/guest_messages.h"
+#include "sandbox/instance_pool.h"
+#include "sandbox/invocation.h"
+
+namespace th {
+namespace {
+
+// For _initialize and th_manifest. Every invocation pays for restoring the memory that the first leaves.
+constexpr Allowance kLoadAllowance{.budget = {.cpu_ms = 1000, .memory_bytes = 32_MiB, .partial_bytes = 1_MiB},
+                                   .time_left = 1h};
+
+std::unexpected<Error> failed_to_start(const Error& error) {
+  if (error.retryable()) return std::unexpected(error);
+  return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
+}
+
+// The programs that are loaded in this process.
+class Registry {
+ public:
+  std::shared_ptr<const Program> find(const Digest& hash) {
+    const std::lock_guard lock(mutex_);
+    const auto found = programs_.find(hash);
+    return found == programs_.end() ? nullptr : found->second.lock();
+  }
+
+  void add(const Digest& hash, const std::shared_ptr<const Program>& program) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(programs_, [](const auto& entry) { return entry.second.expired(); });
+    programs_[hash] = program;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<Digest, std::weak_ptr<const Program>> programs_;
+};
+
+}  // namespace
+
+struct Program::Parts {
+  struct StagePools {
+    InstancePool partition;
+    InstancePool reduce;
+  };
+
+  Result<> start() {
+    TH_TRY(Watch::prepare_thread());
+    const auto instance = TH_TRY(Instance::create());
+    Invocation invocation(*code, *instance, kLoadAllowance);
+    if (const auto started = invocation.run(TH_INITIALIZE); !started) return failed_to_start(started.error());
+    image = instance->capture(code->module().globals_bytes);
+    const auto output = invocation.run(TH_MANIFEST);
+    if (!output) return failed_to_start(output.error());
+    manifest = TH_TRY(read_manifest(*output));
+    stages.resize(manifest.stages.size());
+    return {};
+  }
+
+  Result<Bytes> invoke(InstancePool& pool, ThEntry entry, std::uint32_t index, std::string_view input,
+                       const Allowance& allowance, RowSource* rows = nullptr) const {
+    if (allowance.time_left <= Duration::zero()) {
+      return fail(Code::deadline, "slow_function", "the deadline passed before the function could start");
+    }
+    TH_TRY(Watch::prepare_thread());
+    auto instance = TH_TRY(pool.take(image));
+    Result<Bytes> output = [&] {
+      Invocation invocation(*code, *instance, allowance);
+      if (rows != nullptr) invocation.feed(manifest.stages[index], *rows);
+      return invocation.run(entry, index, input);
+    }();
+    pool.give_back(std::move(instance));
+    return output;
+  }
+
+  Result<StagePools*> pools_of(std::uint32_t stage) {
+    if (stage >= stages.size()) return fail(Code::internal, "no_such_stage", "the service has no stage {}", stage);
+    return &stages[stage];
+  }
+
+  std::unique_ptr<NativeCode> code;
+  Image image;
+  abi::Manifest manifest;
+  InstancePool handlers;
+  std::deque<StagePools> stages;
+};
+
+Program::Program(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Program::~Program() = default;
+
+Result<std::shared_ptr<const Program>> Program::load(std::string_view native) {
+  static auto* const registry = new Registry;  // Never destroyed: threads may load during exit.
+  const Digest hash = sha256(native);
+  if (auto loaded = registry->find(hash)) return loaded;
+  auto parts = std::make_unique<Parts>();
+  parts->code = TH_TRY(NativeCode::open(native));
+  TH_TRY(parts->start());
+  std::shared_ptr<const Program> program(new Program(std::move(parts)));
+  registry->add(hash, program);
+  return program;
+}
+
+const abi::Manifest& Program::manifest() const { return parts_->manifest; }
+
+Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
+                                      const Allowance& allowance) const {
+  if (route >= manifest().routes.size()) {
+    return fail(Code::internal, "no_such_route", "the service has no route {}", route);
+  }
+  const Bytes output = TH_TRY(parts_->invoke(parts_->handlers, TH_HANDLE, route, encode(request), allowance));
+  return read_decision(output, manifest());
+}
+
+Result<abi::Decision> Program::reduce(std::uint32_t stage, const abi::Reduction& input,
+                                      const Allowance& allowance) const {
+  InstancePool& pool = TH_TRY(parts_->pools_of(stage))->reduce;
+  const Bytes output = TH_TRY(parts_->invoke(pool, TH_REDUCE, stage, encode(input), allowance));
+  return read_decision(output, manifest());
+}
+
+Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
+                                      const Allowance& allowance) const {
+  return parts_->invoke(TH_TRY(parts_->pools_of(stage))->partition, TH_PARTITION, stage, args, allowance, &rows);
+}
+
+void Program::trim() const {
+  parts_->handlers.trim();
+  for (Parts::StagePools& pools : parts_->stages) {
+    pools.partition.trim();
+    pools.reduce.trim();
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "sandbox/instance.h"
+
+namespace th {
+
+enum class Stop : std::uint8_t { none, trap, cpu, deadline };
+
+// Stops the guest that this thread runs when it faults or is out of time. One a thread at a time.
+//
+// Guest code has no checks of its own. A timer on the thread's CPU clock raises a signal every few milliseconds.
+// If a signal finds the thread in the guest's code and on its stack, where no lock is held, the handler makes start()
+// or resume() return. In host code it only sets stop(), and a fault there goes to the process's earlier handler.
+//
+// Time counts from the first tick, so an invocation makes no system call, and one that ends within
+// kDeadlineGrace of CPU time is never stopped by its deadline. That keeps simulations deterministic.
+class Watch {
+ public:
+  static constexpr Duration kDeadlineGrace = 20ms;
+
+  // Must succeed on a thread before its first Watch. Cheap to repeat.
+  static Result<> prepare_thread();
+
+  Watch(const ThModule& module, const Instance& instance, Duration cpu_limit, Duration time_left);
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
+
+  void restart_cpu_limit() { cpu_start_us_ = 0; }
+
+  Stop stop() const { return stop_; }
+  ThTrap trap() const { return trap_; }
+  // Where a signal interrupted the guest; zero if none did.
+  std::uintptr_t instruction() const { return instruction_; }
+  std::uintptr_t frame() const { return frame_; }
+
+ private:
+  friend struct SignalHandlers;
+
+  const ThModule& module_;
+  ThControl& control_;
+  const std::uintptr_t stack_floor_;
+  const std::int64_t cpu_limit_us_;
+  const std::int64_t deadline_us_;
+
+  // Shared with signal handlers on the same thread.
+  volatile std::int64_t first_tick_us_ = 0;
+  volatile std::int64_t cpu_start_us_ = 0;
+  volatile Stop stop_ = Stop::none;
+  volatile ThTrap trap_ = TH_TRAP_OOB;
+  volatile std::uintptr_t instruction_ = 0;
+  volatile std::uintptr_t frame_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,24 @@
+find_path(TH_SIMDE_PARENT simde/wasm/simd128.h REQUIRED)
+
+# Only wabt's headers: the rest of the conda environment would shadow the system's libraries.
+file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/include)
+file(CREATE_LINK ${TH_CONDA_PREFIX}/include/wabt ${CMAKE_CURRENT_BINARY_DIR}/include/wabt SYMBOLIC)
+
+set(embedded "")
+foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c ${PROJECT_SOURCE_DIR}/src/sandbox/native_abi.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  get_filename_component(name ${path} NAME)
+  file(READ ${path} text)
+  string(APPEND embedded "{\"${name}\", R\"embedded(${text})embedded\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT sources.cc @ONLY
+     CONTENT "#include \"sources.h\"\nth::Sources th::runtime_sources() { return {\n@embedded@}; }\n")
+
+add_executable(tallyhost-compile main.cc clang.cc module_rules.cc translate.cc ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
+target_include_directories(tallyhost-compile PRIVATE . ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(tallyhost-compile SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
+target_compile_definitions(tallyhost-compile PRIVATE TH_SIMDE_FOLDER="${TH_SIMDE_PARENT}/simde")
+target_link_libraries(tallyhost-compile PRIVATE ${TH_CONDA_PREFIX}/lib/libwabt.a fmt::fmt OpenSSL::Crypto)
+# A sanitizer's shadow memory would not fit the address-space limit that the tool runs under.
+target_compile_options(tallyhost-compile PRIVATE -fno-sanitize=all)
+target_link_options(tallyhost-compile PRIVATE -fno-sanitize=all)

@@ -1,0 +1,81 @@
+#include "clang.h"
+
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <ranges>
+#include <vector>
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Strict aliasing, signed overflow, fused arithmetic and loops that never end must all behave as they do in Wasm.
+// Functions stay whole and keep their frames, so that a trap can name them. Stack probes keep frames out of the guard.
+constexpr std::string_view kCommonFlags =
+    "-O2 -march=x86-64-v3 -std=gnu11 -w -fPIC -fvisibility=hidden -ffreestanding -nostdlibinc -I. "
+    "-fno-strict-aliasing -fwrapv -ffp-contract=off -fno-math-errno -fno-finite-loops -fno-delete-null-pointer-checks "
+    "-fno-optimize-sibling-calls -fno-omit-frame-pointer -fno-asynchronous-unwind-tables -fstack-clash-protection";
+constexpr std::string_view kGuestFlags = "-finline-hint-functions -c guest.c";
+constexpr std::string_view kLinkFlags =
+    "-shared -nostdlib -fuse-ld=lld -Wl,-z,defs,--gc-sections,-z,nostart-stop-gc "
+    "guest.o memory.c -o guest.so";
+
+struct Toolchain {
+  std::string clang = "clang-19";
+  fs::path simde = TH_SIMDE_FOLDER;
+};
+
+Toolchain find_toolchain() {
+  const fs::path bundled = fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "toolchain";
+  if (!fs::exists(bundled / "bin/clang-19")) return {};
+  return {.clang = bundled / "bin/clang-19", .simde = bundled / "include/simde"};
+}
+
+Result<> run_clang(const std::string& clang, std::string_view flags, const fs::path& work) {
+  std::vector<std::string> words{clang};
+  for (const std::string_view group : {kCommonFlags, flags}) {
+    for (const auto word : std::views::split(group, ' ')) words.emplace_back(word.begin(), word.end());
+  }
+  std::vector<char*> arguments;
+  arguments.reserve(words.size() + 1);
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addchdir_np(&actions, work.c_str());
+  pid_t child = 0;
+  const int refusal = posix_spawnp(&child, clang.c_str(), &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (refusal != 0) return fail(Code::io, "no_compiler", "cannot run {}: {}", clang, std::strerror(refusal));
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || status != 0) return fail(Code::io, "compiler_failed", "{} failed", clang);
+  return {};
+}
+
+Result<> write_sources(const Sources& sources, const fs::path& work) {
+  for (const auto& [name, text] : sources) {
+    std::ofstream file(work / name);
+    if (!(file << text).flush()) return fail(Code::io, "io", "cannot write {}", (work / name).string());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<fs::path> build_library(const Sources& translated, const fs::path& work) {
+  const Toolchain toolchain = find_toolchain();
+  TH_TRY(write_sources(runtime_sources(), work));
+  TH_TRY(write_sources(translated, work));
+  fs::create_directory_symlink(toolchain.simde, work / "simde");
+  TH_TRY(run_clang(toolchain.clang, kGuestFlags, work));
+  TH_TRY(run_clang(toolchain.clang, kLinkFlags, work));
+  return work / "guest.so";
+}
+
+}  // namespace th

@@ -1,0 +1,129 @@
+// Follows the translated module in one translation unit: its imports, its entry points and its descriptor.
+
+#pragma clang section text = ""
+
+void th_start(struct ThControl* control);
+void th_resume(struct ThControl* control);
+void th_yield(struct ThControl* control);
+void th_leave(void);
+
+#define TH_SAVE "push %rbp; push %rbx; push %r12; push %r13; push %r14; push %r15\n"
+#define TH_RESTORE "pop %r15; pop %r14; pop %r13; pop %r12; pop %rbx; pop %rbp; ret\n"
+// clang-format off
+__asm__(".text\n"
+        "th_start:  " TH_SAVE "mov %rsp, (%rdi); lea -64(%rdi), %rsp; xor %ebp, %ebp; call th_main\n"
+        "th_resume: " TH_SAVE "mov %rsp, (%rdi); mov 8(%rdi), %rsp\n" TH_RESTORE
+        "th_yield:  " TH_SAVE "mov %rsp, 8(%rdi); mov (%rdi), %rsp\n"
+        "th_leave:  vzeroupper\n" TH_RESTORE);
+// clang-format on
+
+_Static_assert(sizeof(struct ThControl) <= TH_CONTROL_BELOW_MEMORY - TH_GLOBALS_BELOW_MEMORY, "");
+_Static_assert(sizeof(w2c_g) <= TH_GLOBALS_BELOW_MEMORY, "too many globals");
+
+static inline u32 th_request(void* instance, enum ThRequest what, u32 a, u32 b, u32 c) {
+  struct ThControl* control = (struct ThControl*)((u8*)instance + TH_GLOBALS_BELOW_MEMORY - TH_CONTROL_BELOW_MEMORY);
+  control->what = what;
+  control->args[0] = a;
+  control->args[1] = b;
+  control->args[2] = c;
+  th_yield(control);
+  return control->args[0];
+}
+
+// An import's first argument is the instance itself.
+void w2c_tallyhost_output(struct w2c_tallyhost* self, u32 address, u32 size) {
+  th_request(self, TH_OUTPUT, address, size, 0);
+}
+u32 w2c_tallyhost_next_partition(struct w2c_tallyhost* self) { return th_request(self, TH_NEXT_PARTITION, 0, 0, 0); }
+u32 w2c_tallyhost_next_chunk(struct w2c_tallyhost* self, u32 input, u32 address, u32 size) {
+  return th_request(self, TH_NEXT_CHUNK, input, address, size);
+}
+void w2c_tallyhost_log(struct w2c_tallyhost* self, u32 address, u32 size) {
+  th_request(self, TH_LOG, address, size, 0);
+}
+void w2c_tallyhost_fail(struct w2c_tallyhost* self, u32 failure, u32 address, u32 size) {
+  th_request(self, TH_FAIL, failure, address, size);
+}
+
+uint64_t wasm_rt_grow_memory(wasm_rt_memory_t* memory, uint64_t pages) {
+  const uint64_t before = memory->pages;
+  if (pages > memory->max_pages - before) return (uint64_t)-1;
+  th_request(TH_INSTANCE_OF(memory), TH_GROW, (u32)(before + pages), 0, 0);
+  memory->pages = before + pages;
+  memory->size = memory->pages * TH_PAGE_BYTES;
+  return before;
+}
+
+void wasm_rt_allocate_memory(wasm_rt_memory_t* memory, uint64_t pages, uint64_t max_pages, bool is64,
+                             uint32_t page_bytes) {
+  *memory = (wasm_rt_memory_t){.max_pages = max_pages};
+  wasm_rt_grow_memory(memory, pages);
+}
+
+// Filled by the one instantiation after loading. Modules that could change it are refused.
+void wasm_rt_allocate_funcref_table(wasm_rt_funcref_table_t* table, uint32_t size, uint32_t max_size) {
+  static wasm_rt_funcref_t entries[TH_TABLE_SIZE + 1];
+  *table = (wasm_rt_funcref_table_t){entries, size};
+}
+
+static inline u32 th_dispatch(w2c_g* instance, enum ThEntry entry, const u32* args) {
+  switch (entry) {
+    case TH_INITIALIZE:
+#if TH_HAS_IMPORTS
+      wasm2c_g_instantiate(instance, (struct w2c_tallyhost*)instance);
+#else
+      wasm2c_g_instantiate(instance);
+#endif
+#if TH_HAS_INITIALIZE
+      w2c_g_initialize(instance);
+#endif
+      break;
+    case TH_ALLOC:
+      return w2c_g_alloc(instance, args[0]);
+    case TH_MANIFEST:
+      w2c_g_manifest(instance);
+      break;
+    case TH_HANDLE:
+      w2c_g_handle(instance, args[0], args[1], args[2]);
+      break;
+    case TH_PARTITION:
+      w2c_g_partition(instance, args[0], args[1], args[2]);
+      break;
+    case TH_REDUCE:
+      w2c_g_reduce(instance, args[0], args[1], args[2]);
+      break;
+  }
+  return 0;
+}
+
+__attribute__((used)) void th_main(struct ThControl* control) {
+  w2c_g* instance = (w2c_g*)((u8*)control + TH_CONTROL_BELOW_MEMORY - TH_GLOBALS_BELOW_MEMORY);
+#if TH_HAS_IMPORTS
+  instance->w2c_tallyhost_instance = (struct w2c_tallyhost*)instance;
+#endif
+  th_request(instance, TH_RETURNED, th_dispatch(instance, control->what, control->args), 0, 0);
+}
+
+static const struct ThFunction th_functions[] = {
+#include "functions.inc"
+};
+
+// Defined by the linker.
+extern const char __ehdr_start[] __attribute__((visibility("hidden")));
+extern const char _etext[] __attribute__((visibility("hidden")));
+extern const char __start_th_guest[] __attribute__((visibility("hidden")));
+extern const char __stop_th_guest[] __attribute__((visibility("hidden")));
+
+__attribute__((visibility("default"))) const struct ThModule tallyhost_module = {
+    .format = TH_NATIVE_FORMAT,
+    .globals_bytes = sizeof(w2c_g),
+    .start = th_start,
+    .resume = th_resume,
+    .leave = th_leave,
+    .code_begin = __ehdr_start,
+    .code_end = _etext,
+    .functions_begin = __start_th_guest,
+    .functions_end = __stop_th_guest,
+    .functions = th_functions,
+    .function_count = sizeof(th_functions) / sizeof(th_functions[0]),
+};
