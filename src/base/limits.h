@@ -9,7 +9,17 @@ namespace th {
 struct Limits {
   // ---- Network and HTTP
   std::uint64_t message_bytes = 96_MiB;
+  std::uint64_t peer_queue_bytes = 128_MiB;  // Unsent, for one peer and lane. More is dropped.
+  Duration peer_connect_timeout = 400ms;     // Then a new attempt starts, instead of TCP's slower retries.
+  Duration peer_handshake_timeout = 4s;
+  Duration peer_silence = 1500ms;  // A connection whose bytes stay unacknowledged for this long is replaced.
   std::uint64_t body_bytes = 64_MiB;
+  std::uint64_t bodies_in_flight_bytes = 512_MiB;
+  std::uint64_t header_bytes = 32_KiB;
+  std::uint64_t http_connections = 20'000;
+  Duration http_idle_timeout = 5min;
+  Duration slow_client_grace = 10s;               // For a header, or for a transfer before its rate counts.
+  std::uint64_t slow_client_rate_bytes = 32_KiB;  // The least that a body or response must move a second.
 
   // ---- Log
   std::uint64_t log_segment_bytes = 16_MiB;
@@ -24,6 +34,8 @@ struct Limits {
   // ---- Results
   Duration result_retention = 24h;
   Duration tombstone_retention = 30 * 24h;
+  std::uint64_t result_cache_bytes = 256_MiB;
+  std::uint64_t result_dump_file_bytes = 8_MiB;
 
   // ---- Cluster
   Duration replace_absent_after = 5min;

@@ -1,81 +1,90 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <variant>
-#include <vector>
+#include <mutex>
 
-#include "base/hash.h"
 #include "env/env.h"
 #include "replica/state_machine.h"
-#include "tallyhost/abi/messages.h"
+#include "results/commands.h"
+#include "results/records.h"
 
 namespace th {
 
-// Given out by the leader of a result group, and so never twice: a term has one leader, in one run of its process.
-struct CallId {
-  GroupId group;
-  Term term;
-  std::uint64_t serial = 0;  // Counts up from a random start.
-  auto operator<=>(const CallId&) const = default;
-};
-
-std::string to_string(const CallId& id);
-// Accepts only ids of result groups.
-std::optional<CallId> parse_call_id(std::string_view text);
-
-struct PartitionReceipt {
-  PartitionId id;
-  Term epoch;
-  LogIndex index;
-  NodeId node;
-  std::uint64_t rows = 0;
-  std::uint64_t run_us = 0;
-  std::uint32_t round = 0;  // Which of the call's plans.
-};
-
-struct StoredResult {
-  CallId id;
-  PrincipalId principal;
-  Digest artifact{};
-  abi::Response response;
-  std::optional<std::vector<PartitionReceipt>> receipt;
-};
-
-// An idempotency key in its scope, and the request that used it.
-struct CallKey {
-  Digest key{};
-  Digest fingerprint{};
-};
-
-// Put-if-absent under the key; without one, a plain put.
-struct Publish {
-  std::optional<CallKey> key;
-  StoredResult result;
-};
-
-// Its outcome is an encoded PublishOutcome: nothing if this result was stored, else the one that was there, or
-// Code::key_reused or Code::expired.
-using PublishOutcome = Result<std::optional<StoredResult>>;
-
-// Ages every result by time that a leader measured on its monotonic clock, and expires those past their retention.
-struct AgeResults {
-  std::int64_t elapsed_us = 0;
-  std::int64_t result_retention_us = 0;
-  std::int64_t tombstone_retention_us = 0;
-};
-
-using ResultCommand = std::variant<Publish, AgeResults>;
-
 // The state machine of one result group, over Env::key_values.
+//
+// The store is written without a log of its own, so after a crash it is somewhere between the last checkpoint and the
+// last command applied. It records where, and replay skips what it already has. A store that is behind its checkpoint,
+// or that vanishes while the node runs, is damage.
 class ResultStore final : public StateMachine {
  public:
+  // Loop thread only.
   ResultStore(Env& env, GroupId group, std::string folder, std::shared_ptr<Host> host);
 
-  // Both block and are safe from any thread. "Nothing there" is only known to be current after a fence.
+  // Both block and are safe from any thread. "Nothing there" is only known to be current after a fence. A fault of
+  // this replica is Code::unavailable.
   PublishOutcome find(const CallKey& key) const;
   // Code::not_found or Code::expired if it is not there.
   Result<StoredResult> read(const CallId& id) const;
+
+  // Whether AgeResults has anything left to do. Safe from any thread.
+  bool needs_ageing() const;
+
+  Result<> restore(const Checkpoint& checkpoint) override;
+  Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
+  Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
+  void discard() override;
+
+ private:
+  class Batch;
+
+  // What readers on other threads need beside the store.
+  struct View {
+    std::uint64_t restore_count = 0;  // Zero while there is nothing to read from.
+    bool written = false;
+    bool needs_ageing = false;
+    CallOrder expired;
+    CallOrder forgotten;
+  };
+
+  // Removes forgotten keys, a part of the range at a time. It is local, and no outcome depends on it.
+  struct Sweep {
+    Bytes next;        // Empty between passes.
+    CallOrder target;  // What was forgotten when the pass began.
+    CallOrder done;
+  };
+
+  Result<> load(const Checkpoint& checkpoint);
+  Result<> clear();
+  Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
+  Result<> sweep(const AgeResults& pace);
+  Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number) const;
+  Result<> check_present(bool written) const;
+  Result<View> confirm(const View& before) const;
+  Result<PublishOutcome> look_up(const CallKey& key) const;
+  Result<Result<StoredResult>> look_up(CallOrder call) const;
+
+  View view() const;
+  void show(View view);
+  void show_state();
+  template <class T>
+  Result<T> reported(Result<T> outcome) const;
+
+  Env& env_;
+  const GroupId group_;
+  const results::Keys keys_;
+  const std::string folder_;
+  const std::shared_ptr<Host> host_;
+
+  // Used by one of restore(), apply() and freeze() at a time.
+  std::uint64_t dump_number_;
+  std::uint64_t restore_count_ = 0;
+  LogIndex applied_;
+  results::Progress progress_;
+  Retention retention_;
+  Sweep sweep_;
+
+  mutable std::mutex mutex_;
+  View view_;
 };
 
 }  // namespace th

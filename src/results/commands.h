@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "tallyhost/abi/messages.h"
+
+namespace th {
+
+// Given out by the leader of a result group, and so never twice: a term has one leader, in one run of its process.
+struct CallId {
+  GroupId group;
+  Term term;
+  std::uint64_t serial = 0;  // Counts up from a random start.
+  auto operator<=>(const CallId&) const = default;
+};
+
+std::string to_string(const CallId& id);
+// Accepts only ids of result groups.
+std::optional<CallId> parse_call_id(std::string_view text);
+
+struct PartitionReceipt {
+  PartitionId id;
+  Term epoch;
+  LogIndex index;
+  NodeId node;
+  std::uint64_t rows = 0;
+  std::uint64_t run_us = 0;
+  std::uint32_t round = 0;  // Which of the call's plans.
+};
+
+struct StoredResult {
+  CallId id;
+  PrincipalId principal;
+  Digest artifact{};
+  abi::Response response;
+  std::optional<std::vector<PartitionReceipt>> receipt;
+};
+
+// An idempotency key in its scope, and the request that used it.
+struct CallKey {
+  Digest key{};
+  Digest fingerprint{};
+};
+
+// Put-if-absent under the key; without one, a plain put.
+struct Publish {
+  std::optional<CallKey> key;
+  StoredResult result;
+};
+
+// Its outcome is an encoded PublishOutcome: nothing if this result was stored, else the one that was there, or
+// Code::key_reused or Code::expired. A call that outlasted the retention of results gets Code::unavailable.
+using PublishOutcome = Result<std::optional<StoredResult>>;
+
+// Ages every result by time that a leader measured on its monotonic clock, and expires those past their retention.
+struct AgeResults {
+  std::int64_t elapsed_us = 0;
+  std::int64_t result_retention_us = 0;
+  std::int64_t tombstone_retention_us = 0;
+};
+
+using ResultCommand = std::variant<Publish, AgeResults>;
+
+}  // namespace th

@@ -1,0 +1,87 @@
+#include "results/dump.h"
+
+#include "base/limits.h"
+
+namespace th::results {
+namespace {
+
+class DumpWriter {
+ public:
+  DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
+
+  Result<> add(std::string_view key, std::string_view value) {
+    abi::Writer writer(pending_);
+    writer.put(key);
+    writer.put(value);
+    return pending_.size() < env_.limits.result_dump_file_bytes ? Result<>() : finish_file();
+  }
+
+  Result<> finish_file() {
+    if (pending_.empty()) return {};
+    files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending_.size(), checksum(pending_)});
+    const auto file = TH_TRY(env_.disk.open(folder_ + "/" + files_.back().name, FileSystem::Mode::create));
+    TH_TRY(file->write(0, pending_));
+    pending_.clear();
+    return file->sync();
+  }
+
+  const std::vector<CheckpointFile>& files() const { return files_; }
+
+ private:
+  Env& env_;
+  const std::string& folder_;
+  const std::string& stem_;
+  Bytes pending_;
+  std::vector<CheckpointFile> files_;
+};
+
+Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
+  Result<> written;
+  TH_TRY(env.key_values.scan(keys.begin(), keys.end(), [&](std::string_view key, std::string_view value) {
+    written = writer.add(key, value);
+    return written.has_value();
+  }));
+  TH_TRY(written);
+  return writer.finish_file();
+}
+
+}  // namespace
+
+Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
+                                               const std::string& stem) {
+  TH_TRY(env.disk.make_folder(folder));
+  DumpWriter writer(env, folder, stem);
+  Result<> dumped = dump_range(env, keys, writer);
+  if (dumped) dumped = env.disk.sync_folder(folder);
+  if (dumped) return writer.files();
+  for (const auto& file : writer.files()) std::ignore = env.disk.remove(folder + "/" + file.name);
+  return std::unexpected(dumped.error());
+}
+
+Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files) {
+  const Bytes progress_key = keys.progress();
+  std::optional<Bytes> progress;
+  // First, so that it is missing if the store is set aside at any point of the load.
+  TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
+  for (const CheckpointFile& file : files) {
+    const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder, file.name); };
+    const Result<Bytes> bytes = read_file(env.disk, folder + "/" + file.name);
+    if (!bytes && bytes.error().code == Code::io) return std::unexpected(bytes.error());
+    if (!bytes || checksum(*bytes) != file.sum) return damaged();
+
+    std::vector<KeyValueStore::Change> batch;
+    for (abi::Reader reader(*bytes); !reader.rest().empty();) {
+      auto [key, value] = reader.get<std::pair<Bytes, Bytes>>();
+      if (!reader.ok() || !key.starts_with(keys.begin())) return damaged();
+      if (key == progress_key) {
+        progress = std::move(value);
+      } else if (key != keys.origin()) {
+        batch.push_back({std::move(key), std::move(value)});
+      }
+    }
+    TH_TRY(env.key_values.write(batch));
+  }
+  return env.key_values.write({{progress_key, std::move(progress)}});
+}
+
+}  // namespace th::results

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/codec.h"
+#include "env/key_value.h"
+#include "results/retention.h"
+
+// What a result group keeps in the key-value store. docs/formats/results.md describes it.
+namespace th::results {
+
+inline constexpr std::uint32_t kFormat = 1;
+
+// Under an idempotency key. Once the result has expired, it is the tombstone.
+struct KeyRecord {
+  Digest fingerprint{};
+  CallOrder call;
+};
+
+// Written with every batch.
+struct Progress {
+  LogIndex index;                 // Of the last command in the store.
+  std::uint64_t command_sum = 0;  // Of that command, to notice a store that came from another history.
+  CallOrder newest;
+  std::uint64_t keys_written = 0;  // Less those swept. It only paces the sweep.
+};
+
+// The keys of one group, which are one range of the store.
+class Keys {
+ public:
+  explicit Keys(GroupId group) : prefix_(1, static_cast<char>(group.value)) {}
+
+  const Bytes& begin() const { return prefix_; }
+  Bytes end() const { return prefix_ + '~'; }
+
+  // Holds the format. Only the first write to an empty range makes it, so a range that has it has never been lost.
+  Bytes origin() const { return prefix_ + 'f'; }
+  Bytes progress() const { return prefix_ + 'p'; }
+  Bytes retention() const { return prefix_ + 'a'; }
+
+  Bytes key_records_begin() const { return prefix_ + 'k'; }
+  Bytes key_records_end() const { return prefix_ + 'l'; }
+  Bytes key_record(const Digest& key) const { return key_records_begin().append(key.begin(), key.end()); }
+
+  Bytes results_begin() const { return prefix_ + 'r'; }
+  Bytes result(CallOrder call) const {
+    Bytes key = results_begin();
+    for (const std::uint64_t number : {call.term.value, call.serial}) {
+      for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
+    }
+    return key;
+  }
+
+ private:
+  static_assert(kResultGroups < 128);
+  Bytes prefix_;
+};
+
+template <class Record>
+Result<std::optional<Record>> get_record(KeyValueStore& store, std::string_view key) {
+  const std::optional<Bytes> bytes = TH_TRY(store.get(key));
+  if (!bytes) return std::nullopt;
+  return TH_TRY(decode<Record>(*bytes));
+}
+
+}  // namespace th::results

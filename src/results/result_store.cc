@@ -1,0 +1,329 @@
+#include "results/result_store.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/planted.h"
+#include "results/dump.h"
+
+namespace th {
+namespace {
+
+using results::get_record;
+using results::KeyRecord;
+using results::Progress;
+
+struct CheckpointMeta {
+  std::uint32_t format = results::kFormat;
+  LogIndex written;  // The store must have reached this command.
+};
+
+std::unexpected<Error> lost(GroupId group, std::string_view what) {
+  return fail(Code::corrupt, "results_lost", "the result store of group {} {}", group, what);
+}
+
+std::unexpected<Error> expired() {
+  return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired");
+}
+
+// The answer for a key that has a record which is not forgotten, given the record's result if that is still stored.
+Result<PublishOutcome> answer_for(GroupId group, const CallKey& key, const KeyRecord& record, CallOrder expired_through,
+                                  std::optional<StoredResult> stored) {
+  if (record.call <= expired_through) return PublishOutcome(expired());
+  if (record.fingerprint != key.fingerprint) {
+    return PublishOutcome(fail(Code::key_reused, "key_reused", "this idempotency key was used for another request"));
+  }
+  if (!stored) return lost(group, "has a key without its result");
+  return PublishOutcome(std::move(stored));
+}
+
+// To a caller, a fault of one replica is a reason to try again.
+template <class T>
+Result<T> for_caller(Result<Result<T>> outcome) {
+  if (outcome) return *std::move(outcome);
+  return fail(Code::unavailable, "result_store", "{}", outcome.error().detail);
+}
+
+}  // namespace
+
+// The effects of consecutive commands, which reach the store in one write. A Result's own error is a local fault.
+class ResultStore::Batch {
+ public:
+  explicit Batch(const ResultStore& store) : progress(store.progress_), retention(store.retention_), store_(store) {}
+
+  Result<Bytes> add(const Command& command) {
+    if (command.index <= store_.progress_.index) return skip(command);
+    if (command.bytes.empty()) return Bytes();
+    const ResultCommand decoded = TH_TRY(decode<ResultCommand>(command.bytes));
+    progress.index = command.index;
+    progress.command_sum = checksum(command.bytes);
+    if (const auto* const publication = std::get_if<Publish>(&decoded)) return encode(TH_TRY(publish(*publication)));
+    ageing = std::get<AgeResults>(decoded);
+    retention.age(*ageing, progress.newest);
+    retention_changed_ = true;
+    return Bytes();
+  }
+
+  Result<> commit() {
+    if (progress.index == store_.progress_.index) return {};
+    if (!store_.progress_.index) changes_.push_back({store_.keys_.origin(), encode(results::kFormat)});
+    if (retention_changed_) changes_.push_back({store_.keys_.retention(), encode(retention)});
+    changes_.push_back({store_.keys_.progress(), encode(progress)});
+    return store_.env_.key_values.write(changes_);
+  }
+
+  Progress progress;
+  Retention retention;
+  std::optional<AgeResults> ageing;
+
+ private:
+  // The store had this command before the restore, so whoever proposed it is no longer waiting.
+  Result<Bytes> skip(const Command& command) const {
+    TH_PROBE("results: replay over a store that is ahead");
+    if (command.index == store_.progress_.index && checksum(command.bytes) != store_.progress_.command_sum) {
+      return lost(store_.group_, "does not match the log");
+    }
+    return encode(PublishOutcome(fail(Code::unavailable, "replayed", "the command was applied before a restart")));
+  }
+
+  Result<PublishOutcome> publish(const Publish& command) {
+    const results::Keys& keys = store_.keys_;
+    const CallOrder call = order_of(command.result.id);
+    if (command.key && !planted(PlantedFault::second_result)) {
+      const auto record = TH_TRY(get<KeyRecord>(keys.key_record(command.key->key)));
+      if (record && record->call > retention.tombstones.passed) {
+        TH_PROBE("results: a second publication under a key");
+        return answer_for(store_.group_, *command.key, *record, retention.results.passed,
+                          TH_TRY(get<StoredResult>(keys.result(record->call))));
+      }
+    }
+    if (call <= retention.results.passed) {
+      return PublishOutcome(fail(Code::unavailable, "stale_call", "the call outlasted the retention of results"));
+    }
+    if (call <= progress.newest) {
+      if (auto stored = TH_TRY(get<StoredResult>(keys.result(call)))) return PublishOutcome(std::move(stored));
+      retention_changed_ |= retention.results.exclude(call);
+    }
+
+    progress.newest = std::max(progress.newest, call);
+    put(keys.result(call), encode(command.result));
+    if (command.key) {
+      put(keys.key_record(command.key->key), encode(KeyRecord{command.key->fingerprint, call}));
+      ++progress.keys_written;
+    }
+    return PublishOutcome();
+  }
+
+  template <class Record>
+  Result<std::optional<Record>> get(const Bytes& key) const {
+    const auto pending = positions_.find(key);
+    if (pending == positions_.end()) return get_record<Record>(store_.env_.key_values, key);
+    return TH_TRY(decode<Record>(changes_[pending->second].value.value_or("")));
+  }
+
+  void put(Bytes key, Bytes value) {
+    positions_[key] = changes_.size();
+    changes_.push_back({std::move(key), std::move(value)});
+  }
+
+  const ResultStore& store_;
+  std::vector<KeyValueStore::Change> changes_;
+  absl::flat_hash_map<Bytes, std::size_t> positions_;
+  bool retention_changed_ = false;
+};
+
+ResultStore::ResultStore(Env& env, GroupId group, std::string folder, std::shared_ptr<Host> host)
+    : env_(env),
+      group_(group),
+      keys_(group),
+      folder_(std::move(folder)),
+      host_(std::move(host)),
+      dump_number_(env.loop.random()) {}
+
+template <class T>
+Result<T> ResultStore::reported(Result<T> outcome) const {
+  if (!outcome && outcome.error().code == Code::corrupt) host_->report_damage(outcome.error());
+  return outcome;
+}
+
+ResultStore::View ResultStore::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+void ResultStore::show(View view) {
+  const std::lock_guard lock(mutex_);
+  view_ = view;
+}
+
+void ResultStore::show_state() {
+  show({.restore_count = restore_count_,
+        .written = static_cast<bool>(progress_.index),
+        .needs_ageing = sweep_.done < progress_.newest,
+        .expired = retention_.results.passed,
+        .forgotten = retention_.tombstones.passed});
+}
+
+bool ResultStore::needs_ageing() const { return view().needs_ageing; }
+
+// Asked after a read, this shows that what the read missed was not there.
+Result<> ResultStore::check_present(bool written) const {
+  if (written && !TH_TRY(env_.key_values.get(keys_.origin()))) return lost(group_, "has vanished");
+  return {};
+}
+
+// The view to judge reads by, if the store has been whole since `before`.
+Result<ResultStore::View> ResultStore::confirm(const View& before) const {
+  const Result<> present = check_present(before.written);
+  const View after = view();
+  if (after.restore_count == 0 || after.restore_count != before.restore_count) {
+    return fail(Code::unavailable, "restoring", "result group {} is being restored on this node", group_);
+  }
+  TH_TRY(present);
+  return after;
+}
+
+PublishOutcome ResultStore::find(const CallKey& key) const { return for_caller(reported(look_up(key))); }
+
+Result<StoredResult> ResultStore::read(const CallId& id) const { return for_caller(reported(look_up(order_of(id)))); }
+
+Result<PublishOutcome> ResultStore::look_up(const CallKey& key) const {
+  const View before = view();
+  const auto record = TH_TRY(get_record<KeyRecord>(env_.key_values, keys_.key_record(key.key)));
+  std::optional<StoredResult> stored;
+  if (record) stored = TH_TRY(get_record<StoredResult>(env_.key_values, keys_.result(record->call)));
+  const View now = TH_TRY(confirm(before));
+  if (!record || record->call <= now.forgotten) return PublishOutcome();
+  return answer_for(group_, key, *record, now.expired, std::move(stored));
+}
+
+Result<Result<StoredResult>> ResultStore::look_up(CallOrder call) const {
+  const View before = view();
+  auto stored = TH_TRY(get_record<StoredResult>(env_.key_values, keys_.result(call)));
+  const View now = TH_TRY(confirm(before));
+  if (call > now.forgotten && call <= now.expired) {
+    return Result<StoredResult>(fail(Code::expired, "result_expired", "results of calls this old have expired"));
+  }
+  if (!stored || call <= now.forgotten) {
+    return Result<StoredResult>(fail(Code::not_found, "no_result", "no result is stored under this call id"));
+  }
+  return Result<StoredResult>(*std::move(stored));
+}
+
+Result<> ResultStore::restore(const Checkpoint& checkpoint) {
+  show({});
+  progress_ = {};
+  retention_ = {};
+  sweep_ = {};
+  TH_TRY(load(checkpoint));
+  applied_ = checkpoint.index;
+  ++restore_count_;
+  show_state();
+  // A checkpoint that leans on the store frees the files, and spares the next start from loading them again.
+  if (!checkpoint.files.empty()) host_->request_checkpoint();
+  return {};
+}
+
+Result<> ResultStore::load(const Checkpoint& checkpoint) {
+  const auto meta = checkpoint.meta.empty() ? CheckpointMeta() : TH_TRY(decode<CheckpointMeta>(checkpoint.meta));
+  if (meta.format > results::kFormat) {
+    return fail(Code::failed, "newer_format", "result group {} has format {}, and this release reads up to {}", group_,
+                meta.format, results::kFormat);
+  }
+  if (!meta.written) return clear();
+  if (!checkpoint.files.empty()) {
+    TH_TRY(clear());
+    TH_TRY(results::load_dump(env_, keys_, folder_, checkpoint.files));
+  }
+  progress_ = TH_TRY(get_record<Progress>(env_.key_values, keys_.progress())).value_or(Progress());
+  retention_ = TH_TRY(get_record<Retention>(env_.key_values, keys_.retention())).value_or(Retention());
+  if (progress_.index < meta.written) return lost(group_, "is missing or older than its checkpoint");
+  return check_present(true);
+}
+
+Result<> ResultStore::clear() {
+  bool empty = true;
+  const Result<> scanned = env_.key_values.scan(keys_.begin(), keys_.end(), [&](auto /*key*/, auto /*value*/) {
+    empty = false;
+    return false;
+  });
+  return scanned && empty ? Result<>() : env_.key_values.erase_range(keys_.begin(), keys_.end());
+}
+
+void ResultStore::discard() {
+  show({});
+  std::ignore = clear();  // What a failure leaves is cleared if the group ever comes back.
+}
+
+Result<std::vector<Bytes>> ResultStore::apply(std::span<const Command> commands) {
+  return reported(apply_batch(commands));
+}
+
+Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> commands) {
+  Batch batch(*this);
+  std::vector<Bytes> outcomes;
+  outcomes.reserve(commands.size());
+  for (const Command& command : commands) outcomes.push_back(TH_TRY(batch.add(command)));
+  TH_TRY(check_present(static_cast<bool>(progress_.index)));
+  TH_TRY(batch.commit());
+
+  const CallOrder was_expired = retention_.results.passed;
+  progress_ = batch.progress;
+  retention_ = std::move(batch.retention);
+  if (!commands.empty()) applied_ = commands.back().index;
+  show_state();  // Before the results go, so that a reader who misses one knows why.
+  if (retention_.results.passed != was_expired) {
+    TH_PROBE("results: expired");
+    TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.result(retention_.results.passed) + '\0'));
+  }
+  if (batch.ageing) TH_TRY(sweep(*batch.ageing));
+  return outcomes;
+}
+
+Result<> ResultStore::sweep(const AgeResults& pace) {
+  const CallOrder forgotten = retention_.tombstones.passed;
+  if (sweep_.done == forgotten) return {};
+  if (sweep_.next.empty()) sweep_ = {keys_.key_records_begin(), forgotten, sweep_.done};
+
+  // Four passes in a retention, so that about a quarter more tombstones are stored than are needed.
+  const double share = 4.0 * static_cast<double>(pace.elapsed_us) /
+                       static_cast<double>(std::max<std::int64_t>(pace.tombstone_retention_us, 1));
+  auto left = static_cast<int>(std::clamp(share * static_cast<double>(progress_.keys_written), 256.0, 50'000.0));
+  std::vector<KeyValueStore::Change> erasures;
+  const Bytes from = std::exchange(sweep_.next, {});
+  TH_TRY(env_.key_values.scan(from, keys_.key_records_end(), [&](std::string_view key, std::string_view value) {
+    if (left-- == 0) {
+      sweep_.next = key;
+      return false;
+    }
+    if (const auto record = decode<KeyRecord>(value); record && record->call <= forgotten) {
+      erasures.push_back({Bytes(key), std::nullopt});
+    }
+    return true;
+  }));
+  if (sweep_.next.empty()) sweep_.done = sweep_.target;
+  progress_.keys_written -= std::min<std::uint64_t>(progress_.keys_written, erasures.size());
+  show_state();
+  return erasures.empty() ? Result<>() : env_.key_values.write(erasures);
+}
+
+// Nothing needs pinning: a store or dump that is ahead of its checkpoint is as good as one that matches it.
+Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose) {
+  Checkpoint checkpoint{.index = applied_, .meta = encode(CheckpointMeta{.written = progress_.index})};
+  if (!progress_.index) return [checkpoint] { return checkpoint; };
+  return [this, purpose, checkpoint, number = ++dump_number_] { return reported(save(purpose, checkpoint, number)); };
+}
+
+Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number) const {
+  if (purpose == Purpose::restart) {
+    TH_TRY(env_.key_values.flush());
+  } else {
+    checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, fmt::format("{:016x}", dump_number)));
+  }
+  TH_TRY(check_present(true));
+  return checkpoint;
+}
+
+}  // namespace th
