@@ -44,6 +44,11 @@ struct Limits {
   Duration write_deadline = 30s;
 
   // ---- User code
+  std::uint64_t wasm_bytes = 16_MiB;
+  std::uint64_t compile_memory_bytes = 4_GiB;
+  Duration compile_timeout = 2min;
+  Duration warm_timeout = 1500ms;           // How long a deploy waits for one node.
+  Duration unlisted_artifact_life = 10min;  // Must exceed the time from a deploy's compile to its activation.
   abi::Budget default_budget{.rows = 100'000'000,
                              .cpu_ms = 500,
                              .memory_bytes = 256_MiB,

@@ -1,1 +1,1 @@
-th_module(deploy DEPS th_cluster th_sandbox TEST_DEPS th_fake)
+th_module(deploy DEPS th_cluster th_rows th_sandbox TEST_DEPS th_fake unruly_guest)

@@ -1,23 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
-#include "cluster/cluster.h"
-#include "sandbox/program.h"
+#include "deploy/artifacts.h"
 
 namespace th {
-
-// The compiled artifacts of this node, by ServiceVersion::native: stored, fetched from peers and kept loaded while
-// the catalog has them live. Loop thread only. A Program stays usable for as long as it is held.
-class Artifacts {
- public:
-  Artifacts(Env& env, Bus& bus, Cluster& cluster);
-
-  // Null unless it is loaded.
-  std::shared_ptr<const Program> find(const Digest& native) const;
-  // Loads it from disk, else from `source` or other peers. Concurrent loads share their work.
-  void load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done);
-};
 
 struct Deployment {
   std::string service;
@@ -26,7 +14,9 @@ struct Deployment {
   std::vector<std::string> grantable_tables;  // What the principal may let the service read; "*" for all.
 };
 
-// Compiles once, checks the manifest against the tables, warms every reachable node, then switches the catalog.
+// Compiles once, checks the manifest against the tables, stores the artifact on a majority of the catalog's replicas,
+// warms every reachable node, then switches the catalog. Nothing is stored or sent before the checks pass.
+// Loop thread only.
 class Deployer {
  public:
   Deployer(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
@@ -35,6 +25,35 @@ class Deployer {
   // Makes an earlier version live again, as a new version. Zero means the one before the live one.
   void roll_back(const std::string& service, std::uint32_t number, const std::string& principal,
                  Done<ServiceVersion> done);
+
+ private:
+  struct Job;
+  using JobPtr = std::shared_ptr<Job>;
+
+  JobPtr admit(Deployment deployment, Done<ServiceVersion> done);
+  template <class T>
+  Done<T> step(JobPtr job, Fn<void(const JobPtr&, T)> next);
+  Done<> step(JobPtr job, Fn<void(const JobPtr&)> next);
+
+  // The steps, in order.
+  void find_version(const JobPtr& job, std::uint32_t number);
+  void reuse_or_compile(const JobPtr& job);
+  void compile(const JobPtr& job);
+  void compile_next();
+  void load(const JobPtr& job, deploy::Blob native, Done<> done);
+  void store(const JobPtr& job);
+  void warm(const JobPtr& job);
+  void activate(const JobPtr& job);
+  void finish(const JobPtr& job, Result<ServiceVersion> outcome);
+
+  Env& env_;
+  Bus& bus_;
+  Cluster& cluster_;
+  Artifacts& artifacts_;
+  std::size_t running_ = 0;
+  std::deque<JobPtr> compiling_;  // One at a time: the first.
+  // So that a deploy that was refused, say for a missing table, is not compiled again when it is repeated.
+  std::pair<Digest, deploy::Blob> last_compiled_;
 };
 
 }  // namespace th

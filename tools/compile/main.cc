@@ -1,6 +1,11 @@
-// tallyhost-compile IN.wasm OUT.so: turns a service into the native code that the sandbox loads.
+// tallyhost-compile IN.wasm OUT.so [MEMORY_BYTES CPU_SECONDS]: turns a service into the native code that the sandbox
+// loads. With limits, it and the compiler that it starts also run at low priority, and it ends with its parent.
 // Exits with 1 if the module is at fault and with 2 for any other failure, and says why on standard error.
 
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
 #include <cstdio>
 #include <fstream>
 #include <iterator>
@@ -12,6 +17,22 @@ namespace th {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kNiceness = 10;
+constexpr rlim_t kFileBytes = 1_GiB;
+
+bool lower_limit(int resource, rlim_t value) {
+  rlimit limit{};
+  if (getrlimit(resource, &limit) != 0) return false;
+  limit.rlim_cur = limit.rlim_max = std::min(value, limit.rlim_max);
+  return setrlimit(resource, &limit) == 0;
+}
+
+bool confine(rlim_t memory_bytes, rlim_t cpu_s) {
+  setpriority(PRIO_PROCESS, 0, kNiceness);  // Refused only if the priority is lower already.
+  return prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && lower_limit(RLIMIT_AS, memory_bytes) &&
+         lower_limit(RLIMIT_CPU, cpu_s) && lower_limit(RLIMIT_FSIZE, kFileBytes) && lower_limit(RLIMIT_CORE, 0);
+}
 
 Result<> compile(const fs::path& input, const fs::path& output, const fs::path& work) try {
   std::ifstream file(input, std::ios::binary);
@@ -29,8 +50,12 @@ Result<> compile(const fs::path& input, const fs::path& output, const fs::path& 
 }  // namespace th
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    std::fputs("usage: tallyhost-compile IN.wasm OUT.so\n", stderr);
+  if (argc != 3 && argc != 5) {
+    std::fputs("usage: tallyhost-compile IN.wasm OUT.so [MEMORY_BYTES CPU_SECONDS]\n", stderr);
+    return 2;
+  }
+  if (argc == 5 && !th::confine(std::strtoull(argv[3], nullptr, 10), std::strtoull(argv[4], nullptr, 10))) {
+    std::perror("cannot limit the compiler");
     return 2;
   }
   const std::string work = std::string(argv[2]) + ".work";

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/cluster.h"
+#include "deploy/blobs.h"
+#include "sandbox/program.h"
+
+namespace th {
+
+// The compiled artifacts of this node, by ServiceVersion::native: stored, fetched from peers and kept loaded while
+// the catalog has them live. Loop thread only. A Program stays usable for as long as it is held.
+class Artifacts {
+ public:
+  Artifacts(Env& env, Bus& bus, Cluster& cluster);
+
+  // Null unless it is loaded.
+  std::shared_ptr<const Program> find(const Digest& native) const;
+  // Loads it from disk, else from `source` or other peers. Concurrent loads share their work. If it is loaded,
+  // `done` is called at once.
+  void load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done);
+
+  deploy::Blobs& blobs() { return blobs_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const Program> program;
+    std::vector<Done<std::shared_ptr<const Program>>> waiters;  // Some exactly while it is loading.
+    Instant last_wanted;
+    unsigned failures = 0;
+  };
+
+  void finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program);
+  void load_live();
+  void report_warmth();
+  void tidy();
+
+  Env& env_;
+  Cluster& cluster_;
+  deploy::Blobs blobs_;
+  std::map<Digest, Entry> entries_;
+  Timer retry_;
+  Timer next_tidy_;
+};
+
+}  // namespace th

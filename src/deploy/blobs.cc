@@ -1,0 +1,195 @@
+#include "deploy/blobs.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+
+namespace th::deploy {
+namespace {
+
+constexpr Duration kAskNextAfter = 250ms;
+constexpr Duration kFetchTimeout = 10s;
+constexpr std::size_t kOtherPeersAsked = 8;
+constexpr std::size_t kRecentBlobs = 8;
+constexpr Duration kRecentFor = 10s;
+constexpr Duration kFirstSweepAfter = 5s;
+constexpr Duration kSweepInterval = 1min;
+constexpr Duration kRefreshTimeout = 5s;
+
+Blob share(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
+
+std::set<Digest> listed_blobs(const Catalog& catalog) {
+  std::set<Digest> listed;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) listed.insert({version.artifact, version.native});
+  }
+  return listed;
+}
+
+}  // namespace
+
+const std::vector<NodeId>& keepers(const Catalog& catalog) {
+  static const std::vector<NodeId> none;
+  return catalog.placement.empty() ? none : catalog.placement[kCatalogGroup.value];
+}
+
+Blobs::Blobs(Env& env, Bus& bus, Cluster& cluster)
+    : env_(env), bus_(bus), cluster_(cluster), files_(env.disk), forget_recent_(env.loop), next_sweep_(env.loop) {
+  bus.serve<Fetch>([this](NodeId /*from*/, const Fetch& request, Done<Bytes> done) {
+    get_local(request.blob, [done = std::move(done)](const Result<Blob>& blob) mutable {
+      if (!blob) return done(std::unexpected(blob.error()));
+      done(**blob);
+    });
+  });
+  bus.serve<Keep>(
+      [this](NodeId /*from*/, const Keep& request, Done<Keep::Reply> done) { keep(request, std::move(done)); });
+  next_sweep_.start(kFirstSweepAfter, [this] { sweep(); });
+}
+
+void Blobs::get(const Digest& hash, NodeId source, Done<Blob> done) {
+  auto& search = searches_[hash];
+  const bool first = search == nullptr;
+  if (first) search = std::make_shared<Search>(env_.loop);
+  search->waiters.push_back(std::move(done));
+  if (!first) {
+    if (source && source != env_.self && std::ranges::count(search->unasked, source) == 0)
+      search->unasked.push_back(source);
+    return;
+  }
+  search->unasked = peers_to_ask(source);
+  get_local(hash, [this, hash](const Result<Blob>& blob) {
+    if (blob) return finish(hash, blob);
+    if (blob.error().code != Code::not_found) log::warn("{}; fetching it again", blob.error().detail);
+    ask_next(hash);
+  });
+}
+
+void Blobs::add(const Digest& hash, const Blob& blob) {
+  if (recent_.size() >= kRecentBlobs) recent_.clear();
+  recent_[hash] = blob;
+  forget_recent_.start(kRecentFor, [this] { recent_.clear(); });
+  unlisted_since_.erase(hash);
+  env_.executor.post(Pool::storage, [this, blob] {
+    if (const auto written = files_.write(*blob); !written)
+      log::warn("cannot store a service: {}", written.error().detail);
+  });
+}
+
+// Not on Pool::storage, where a call that waits for its code could queue behind compactions.
+void Blobs::get_local(const Digest& hash, Done<Blob> done) {
+  if (const auto found = recent_.find(hash); found != recent_.end()) {
+    return env_.loop.post([blob = found->second, done = std::move(done)]() mutable { done(blob); });
+  }
+  const auto read = [this, hash]() -> Result<Blob> { return share(TH_TRY(files_.read(hash))); };
+  offload(env_, Pool::request, read, std::move(done));
+}
+
+std::vector<NodeId> Blobs::peers_to_ask(NodeId source) {
+  const Catalog& catalog = *cluster_.catalog();
+  std::vector<NodeId> peers;
+  const auto add_some = [&](std::vector<NodeId> nodes, std::size_t most) {
+    std::erase_if(nodes,
+                  [&](NodeId node) { return !node || node == env_.self || std::ranges::count(peers, node) > 0; });
+    for (; most > 0 && !nodes.empty(); --most) {
+      std::swap(nodes[env_.loop.random() % nodes.size()], nodes.back());
+      peers.push_back(nodes.back());
+      nodes.pop_back();
+    }
+  };
+  std::vector<NodeId> others;
+  for (const auto& [node, info] : catalog.nodes) {
+    if (info.state == NodeState::active) others.push_back(node);
+  }
+  add_some({source}, 1);
+  add_some(keepers(catalog), SIZE_MAX);
+  add_some(others, kOtherPeersAsked);
+  std::ranges::reverse(peers);
+  return peers;
+}
+
+void Blobs::ask_next(const Digest& hash) {
+  const std::shared_ptr<Search> search = searches_.at(hash);
+  if (search->unasked.empty()) {
+    if (search->unanswered > 0) return;
+    return finish(hash, fail(Code::unavailable, "no_artifact", "no reachable node has the artifact {}", to_hex(hash)));
+  }
+  const NodeId peer = search->unasked.back();
+  search->unasked.pop_back();
+  ++search->unanswered;
+  search->next_ask.start(kAskNextAfter, [this, hash] { ask_next(hash); });
+  bus_.ask(peer, Fetch{hash}, kFetchTimeout, [this, hash, weak = std::weak_ptr(search)](Result<Bytes> reply) {
+    auto verify = [hash, reply = std::move(reply)]() mutable -> Result<Blob> {
+      Blob blob = share(TH_TRY(std::move(reply)));
+      if (sha256(*blob) == hash) return blob;
+      TH_PROBE("deploy: fetched blob does not match its hash");
+      return fail(Code::corrupt, "checksum", "a peer sent other bytes than were asked for");
+    };
+    offload(env_, Pool::request, std::move(verify),
+            [this, hash, weak](Result<Blob> blob) { on_answer(hash, weak, std::move(blob)); });
+  });
+}
+
+void Blobs::on_answer(const Digest& hash, const std::weak_ptr<Search>& search, Result<Blob> blob) {
+  if (search.expired()) return;
+  --search.lock()->unanswered;
+  if (!blob) return ask_next(hash);
+  add(hash, *blob);
+  finish(hash, blob);
+}
+
+void Blobs::finish(const Digest& hash, const Result<Blob>& blob) {
+  auto waiters = std::move(searches_.extract(hash).mapped()->waiters);
+  for (Done<Blob>& waiter : waiters) waiter(blob);
+}
+
+void Blobs::keep(const Keep& request, Done<Keep::Reply> done) {
+  unlisted_since_.clear();
+  auto write = [this, blobs = std::vector<Bytes>(request.blobs.begin(), request.blobs.end())]() -> Result<Keep::Reply> {
+    for (const Bytes& blob : blobs) TH_TRY(files_.write(blob));
+    return {};
+  };
+  offload(env_, Pool::storage, std::move(write), std::move(done));
+}
+
+void Blobs::sweep() {
+  offload(
+      env_, Pool::storage, [this] { return files_.list(); },
+      [this](const Result<std::vector<Digest>>& stored) {
+        if (stored) reconcile(*stored);
+        next_sweep_.start(kSweepInterval, [this] { sweep(); });
+      });
+}
+
+void Blobs::reconcile(const std::vector<Digest>& stored) {
+  std::set<Digest> missing = listed_blobs(*cluster_.catalog());
+  std::map<Digest, Instant> unlisted;
+  bool any_expired = false;
+  for (const Digest& hash : stored) {
+    if (missing.erase(hash) > 0) continue;
+    const Instant since = unlisted_since_.try_emplace(hash, env_.loop.now()).first->second;
+    unlisted.emplace(hash, since);
+    any_expired |= env_.loop.now() - since >= env_.limits.unlisted_artifact_life;
+  }
+  unlisted_since_ = std::move(unlisted);
+
+  if (std::ranges::count(keepers(*cluster_.catalog()), env_.self) > 0) {
+    for (const Digest& hash : missing) get(hash, NodeId(), [](const Result<Blob>& /*blob*/) {});
+  }
+  // A stale copy of the catalog must never be the reason to delete a blob.
+  if (!any_expired) return;
+  cluster_.refresh(kRefreshTimeout, [this](const Result<>& fresh) {
+    if (fresh) remove_expired();
+  });
+}
+
+void Blobs::remove_expired() {
+  const std::set<Digest> listed = listed_blobs(*cluster_.catalog());
+  for (const auto& [hash, since] : unlisted_since_) {
+    if (listed.contains(hash) || env_.loop.now() - since < env_.limits.unlisted_artifact_life) continue;
+    env_.executor.post(Pool::storage, [this, hash] { std::ignore = files_.remove(hash); });
+  }
+}
+
+}  // namespace th::deploy

@@ -1,0 +1,224 @@
+#include "deploy/deployer.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "base/log.h"
+#include "base/metrics.h"
+#include "deploy/manifest_check.h"
+#include "deploy/spread.h"
+
+namespace th {
+namespace {
+
+using deploy::Blob;
+
+constexpr std::size_t kMostRunning = 8;
+constexpr Duration kRefreshTimeout = 5s;
+
+const ServiceVersion* find_compiled(const Catalog& catalog, const Digest& artifact) {
+  const ServiceVersion* latest = nullptr;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) {
+      if (version.artifact == artifact && (latest == nullptr || version.deployed_us > latest->deployed_us))
+        latest = &version;
+    }
+  }
+  return latest;
+}
+
+Result<ServiceVersion> earlier_version(const Catalog& catalog, const std::string& name, std::uint32_t number) {
+  const auto service = catalog.services.find(name);
+  if (service == catalog.services.end())
+    return fail(Code::not_found, "unknown_service", "there is no service {}", name);
+  const std::vector<ServiceVersion>& versions = service->second.versions;
+  if (number == 0 && versions.size() >= 2) return versions[versions.size() - 2];
+  const auto found = std::ranges::find(versions, number, &ServiceVersion::number);
+  if (found != versions.end()) return *found;
+  return fail(Code::not_found, "unknown_version", "{} has no such earlier version; it keeps versions {} to {}", name,
+              versions.front().number, versions.back().number);
+}
+
+// The catalog gives the number.
+ServiceVersion as_listed(const Catalog& catalog, const std::string& name, ServiceVersion version) {
+  if (const auto service = catalog.services.find(name); service != catalog.services.end()) {
+    for (const ServiceVersion& listed : service->second.versions) {
+      if (listed.native == version.native && listed.deployed_us == version.deployed_us) version.number = listed.number;
+    }
+  }
+  return version;
+}
+
+}  // namespace
+
+struct Deployer::Job {
+  std::string service;
+  std::vector<std::string> grantable_tables;
+  Done<ServiceVersion> done;
+  ServiceVersion version;
+  Blob wasm;
+  Blob native;
+  std::shared_ptr<const Program> program;
+  Instant began;
+  Instant storing_began;
+};
+
+Deployer::Deployer(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
+    : env_(env), bus_(bus), cluster_(cluster), artifacts_(artifacts) {}
+
+// A continuation that ends the job on an error.
+template <class T>
+Done<T> Deployer::step(JobPtr job, Fn<void(const JobPtr&, T)> next) {
+  return [this, job = std::move(job), next = std::move(next)](Result<T> result) mutable {
+    if (!result) return finish(job, std::unexpected(std::move(result).error()));
+    next(job, *std::move(result));
+  };
+}
+
+Done<> Deployer::step(JobPtr job, Fn<void(const JobPtr&)> next) {
+  return [this, job = std::move(job), next = std::move(next)](Result<> result) mutable {
+    if (!result) return finish(job, std::unexpected(std::move(result).error()));
+    next(job);
+  };
+}
+
+Deployer::JobPtr Deployer::admit(Deployment deployment, Done<ServiceVersion> done) {
+  if (running_ >= kMostRunning) {
+    done(fail(Code::unavailable, "overloaded", "{} deploys are already running on this node", running_));
+    return nullptr;
+  }
+  ++running_;
+  return std::make_shared<Job>(Job{.service = std::move(deployment.service),
+                                   .grantable_tables = std::move(deployment.grantable_tables),
+                                   .done = std::move(done),
+                                   .version = {.deployed_by = std::move(deployment.principal)},
+                                   .wasm = std::make_shared<const Bytes>(std::move(deployment.wasm)),
+                                   .began = env_.loop.now()});
+}
+
+void Deployer::deploy(Deployment deployment, Done<ServiceVersion> done) {
+  if (deployment.wasm.size() > env_.limits.wasm_bytes) {
+    return done(fail(Code::too_large, "wasm_bytes", "the module has {} bytes, and the limit is {}",
+                     deployment.wasm.size(), env_.limits.wasm_bytes));
+  }
+  const JobPtr job = admit(std::move(deployment), std::move(done));
+  if (!job) return;
+  offload(
+      env_, Pool::request, [wasm = job->wasm] { return sha256(*wasm); },
+      [this, job](const Digest& artifact) {
+        job->version.artifact = artifact;
+        cluster_.refresh(kRefreshTimeout, step(job, [this](const JobPtr& fresh) { reuse_or_compile(fresh); }));
+      });
+}
+
+void Deployer::roll_back(const std::string& service, std::uint32_t number, const std::string& principal,
+                         Done<ServiceVersion> done) {
+  const JobPtr job = admit({.service = service, .principal = principal}, std::move(done));
+  if (!job) return;
+  cluster_.refresh(kRefreshTimeout, step(job, [this, number](const JobPtr& fresh) { find_version(fresh, number); }));
+}
+
+void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
+  const Result<ServiceVersion> earlier = earlier_version(*cluster_.catalog(), job->service, number);
+  if (!earlier) return finish(job, earlier);
+  job->version.artifact = earlier->artifact;
+  job->grantable_tables = earlier->tables;
+  artifacts_.blobs().get(earlier->artifact, NodeId(), step<Blob>(job, [this](const JobPtr& found, Blob wasm) {
+                           found->wasm = std::move(wasm);
+                           reuse_or_compile(found);
+                         }));
+}
+
+// Native code that is lost, or that another release made, is compiled anew.
+void Deployer::reuse_or_compile(const JobPtr& job) {
+  const ServiceVersion* compiled = find_compiled(*cluster_.catalog(), job->version.artifact);
+  if (compiled == nullptr) return compile(job);
+  artifacts_.blobs().get(compiled->native, NodeId(), [this, job](const Result<Blob>& native) {
+    if (!native) return compile(job);
+    load(job, *native, [this, job](const Result<>& loaded) { loaded ? store(job) : compile(job); });
+  });
+}
+
+void Deployer::compile(const JobPtr& job) {
+  compiling_.push_back(job);
+  if (compiling_.size() == 1) compile_next();
+}
+
+void Deployer::compile_next() {
+  const JobPtr job = compiling_.front();
+  const Blob known = last_compiled_.first == job->version.artifact ? last_compiled_.second : nullptr;
+  const auto work = [this, wasm = job->wasm, known]() -> Result<Blob> {
+    if (known) return known;
+    Bytes native = TH_TRY(env_.compiler.compile(*wasm));
+    if (wasm->size() + native.size() + 1_KiB > env_.limits.message_bytes) {
+      return fail(Code::too_large, "native_bytes", "the module compiles to {} bytes, too many to send", native.size());
+    }
+    return std::make_shared<const Bytes>(std::move(native));
+  };
+  offload(env_, Pool::storage, work, [this, job](const Result<Blob>& native) {
+    if (native) last_compiled_ = {job->version.artifact, *native};
+    compiling_.pop_front();
+    if (!compiling_.empty()) compile_next();
+    if (!native) return finish(job, std::unexpected(native.error()));
+    load(job, *native, step(job, [this](const JobPtr& loaded) { store(loaded); }));
+  });
+}
+
+void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
+  job->native = std::move(native);
+  offload(
+      env_, Pool::storage, [native = job->native] { return std::pair(sha256(*native), Program::load(*native)); },
+      [job, done = std::move(done)](const auto& loaded) mutable {
+        const auto& [hash, program] = loaded;
+        if (!program) return done(std::unexpected(program.error()));
+        job->version.native = hash;
+        job->program = *program;
+        done({});
+      });
+}
+
+void Deployer::store(const JobPtr& job) {
+  const Catalog& catalog = *cluster_.catalog();
+  auto tables =
+      deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables, env_.limits.budget_ceiling);
+  if (!tables) return finish(job, std::unexpected(std::move(tables).error()));
+  job->version.tables = *std::move(tables);
+  job->storing_began = env_.loop.now();
+  artifacts_.blobs().add(job->version.native, job->native);
+  deploy::keep_on_majority(bus_, deploy::keepers(catalog), {job->wasm, job->native},
+                           step(job, [this](const JobPtr& stored) { warm(stored); }));
+}
+
+void Deployer::warm(const JobPtr& job) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, info] : cluster_.catalog()->nodes) {
+    if (info.state == NodeState::active || info.state == NodeState::draining) nodes.push_back(node);
+  }
+  const std::size_t asked = nodes.size();
+  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, [this, job, asked](std::size_t warmed) {
+    log::info("deploy of {}: compiled in {} ms, then stored and warm on {} of {} nodes in {} ms", job->service,
+              (job->storing_began - job->began) / 1ms, warmed, asked, (env_.loop.now() - job->storing_began) / 1ms);
+    activate(job);
+  });
+}
+
+void Deployer::activate(const JobPtr& job) {
+  if (env_.loop.now() - job->storing_began > env_.limits.unlisted_artifact_life / 2) {
+    return finish(job, fail(Code::unavailable, "stalled", "the deploy stalled for so long that its files may be gone"));
+  }
+  job->version.deployed_us = env_.loop.wall_us();
+  cluster_.change(ActivateService{job->service, job->version}, step(job, [this](const JobPtr& live) {
+                    finish(live, as_listed(*cluster_.catalog(), live->service, live->version));
+                  }));
+}
+
+void Deployer::finish(const JobPtr& job, Result<ServiceVersion> outcome) {
+  --running_;
+  env_.metrics
+      .counter("deploys_total", "Deploys and rollbacks that this node ran.",
+               {{"outcome", outcome ? "live" : "refused"}})
+      .Increment();
+  job->done(std::move(outcome));
+}
+
+}  // namespace th

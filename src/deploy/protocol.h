@@ -1,0 +1,32 @@
+#pragma once
+
+#include <variant>
+
+#include "base/hash.h"
+#include "wire/bus.h"
+
+// A blob is a .wasm or its native code, named by its SHA-256.
+namespace th::deploy {
+
+struct Fetch {
+  static constexpr MessageKind kKind{500, Lane::bulk};
+  using Reply = Bytes;
+  Digest blob{};
+};
+
+// Answered once the blobs are durable.
+struct Keep {
+  static constexpr MessageKind kKind{501, Lane::bulk};
+  using Reply = std::monostate;
+  std::vector<std::string_view> blobs;
+};
+
+// Answered once the program is loaded. By then the node can pass it on.
+struct Warm {
+  static constexpr MessageKind kKind{502, Lane::calls};
+  using Reply = std::monostate;
+  Digest native{};
+  NodeId source;
+};
+
+}  // namespace th::deploy

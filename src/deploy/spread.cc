@@ -1,0 +1,88 @@
+#include "deploy/spread.h"
+
+#include "base/limits.h"
+
+namespace th::deploy {
+namespace {
+
+constexpr Duration kKeepTimeout = 8s;
+constexpr std::size_t kFirstFanOut = 16;
+constexpr std::size_t kFanOut = 6;
+// After this, nodes no longer wait for their turn, in case the earlier ones are silent.
+constexpr Duration kAskAllAfter = 400ms;
+
+class Warming : public std::enable_shared_from_this<Warming> {
+ public:
+  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, Fn<void(std::size_t)> done)
+      : env_(env), bus_(bus), unasked_(std::move(nodes)), native_(native), done_(std::move(done)) {}
+
+  void start() {
+    if (unasked_.empty()) return done_(0);
+    ask(kFirstFanOut, env_.self);
+    env_.loop.start_timer(kAskAllAfter, [self = shared_from_this()] { self->ask_all(); });
+  }
+
+ private:
+  void ask(std::size_t count, NodeId source) {
+    for (; count > 0 && !unasked_.empty(); --count) {
+      const NodeId node = unasked_.back();
+      unasked_.pop_back();
+      ++unanswered_;
+      bus_.ask(node, Warm{native_, source}, env_.limits.warm_timeout,
+               [self = shared_from_this(), node](const Result<Warm::Reply>& reply) {
+                 self->on_reply(node, reply.has_value());
+               });
+    }
+  }
+
+  void ask_all() {
+    for (std::size_t turn = 0; !unasked_.empty(); ++turn)
+      ask(1, warm_.empty() ? env_.self : warm_[turn % warm_.size()]);
+  }
+
+  void on_reply(NodeId node, bool is_warm) {
+    --unanswered_;
+    if (is_warm) warm_.push_back(node);
+    ask(is_warm ? kFanOut : 1, is_warm ? node : env_.self);
+    if (unanswered_ == 0) done_(warm_.size());
+  }
+
+  Env& env_;
+  Bus& bus_;
+  std::vector<NodeId> unasked_;
+  std::vector<NodeId> warm_;
+  std::size_t unanswered_ = 0;
+  Digest native_;
+  Fn<void(std::size_t)> done_;
+};
+
+}  // namespace
+
+void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vector<Blob>& blobs, Done<> done) {
+  if (nodes.empty()) return done(fail(Code::unavailable, "not_formed", "the cluster is not formed yet"));
+  struct Tally {
+    std::size_t successes_needed;
+    std::size_t failures_allowed;
+    Done<> done;
+  };
+  const std::size_t majority = nodes.size() / 2 + 1;
+  const auto tally = std::make_shared<Tally>(Tally{majority, nodes.size() - majority, std::move(done)});
+  Keep request;
+  for (const Blob& blob : blobs) request.blobs.emplace_back(*blob);
+  for (const NodeId node : nodes) {
+    bus.ask(node, request, kKeepTimeout, [tally](const Result<Keep::Reply>& reply) {
+      if (!tally->done) return;
+      if (reply && --tally->successes_needed == 0) std::exchange(tally->done, nullptr)({});
+      if (reply || tally->failures_allowed-- > 0) return;
+      std::exchange(tally->done, nullptr)(fail(Code::unavailable, "no_quorum",
+                                               "a majority of the catalog's replicas cannot store the service: {}",
+                                               reply.error().detail));
+    });
+  }
+}
+
+void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, Fn<void(std::size_t)> done) {
+  std::make_shared<Warming>(env, bus, std::move(nodes), native, std::move(done))->start();
+}
+
+}  // namespace th::deploy

@@ -1,0 +1,143 @@
+#include "os/process_compiler.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/log.h"
+#include "os/posix_files.h"
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kDiagnosticBytes = 2_KiB;
+constexpr int kPollMs = 50;
+constexpr int kModuleRefused = 1;  // The tool's exit status.
+
+std::vector<char*> c_strings(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// The child leads a process group of its own, and inherits no descriptor, signal setting or secret.
+Result<pid_t> spawn(std::vector<std::string> command, const fs::path& folder, int output) {
+  const char* path = std::getenv("PATH");
+  std::vector<std::string> environment{"TMPDIR=" + folder.string(),
+                                       fmt::format("PATH={}", path != nullptr ? path : "/usr/bin:/bin")};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  pid_t child = 0;
+  const int refusal = posix_spawn(&child, command[0].c_str(), &actions, &attributes, c_strings(command).data(),
+                                  c_strings(environment).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (refusal != 0) return system_failure("run", command[0], refusal);
+  return child;
+}
+
+int reap(pid_t child) {
+  int status = -1;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  return status;
+}
+
+std::string last_line(std::string_view text) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  return std::string(text.substr(text.rfind('\n') + 1));
+}
+
+}  // namespace
+
+ProcessCompiler::ProcessCompiler(const Limits& limits, fs::path scratch, fs::path tool)
+    : limits_(limits), scratch_(fs::absolute(std::move(scratch))), tool_(std::move(tool)) {
+  std::error_code ignored;
+  fs::remove_all(scratch_, ignored);
+}
+
+fs::path ProcessCompiler::installed_tool() {
+  std::error_code ignored;
+  return fs::read_symlink("/proc/self/exe", ignored).parent_path() / "tallyhost-compile";
+}
+
+Result<Bytes> ProcessCompiler::compile(std::string_view wasm) {
+  const fs::path folder = scratch_ / std::to_string(++compiles_);
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) return system_failure("create", folder, error.value());
+  Result<Bytes> native = compile_in(folder, wasm);
+  fs::remove_all(folder, error);
+  return native;
+}
+
+Result<Bytes> ProcessCompiler::compile_in(const fs::path& folder, std::string_view wasm) const {
+  PosixFiles files(folder);
+  TH_TRY(TH_TRY(files.open("in.wasm", FileSystem::Mode::create))->write(0, wasm));
+
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("make a pipe for", tool_, errno);
+  const Descriptor from_child(ends[0]);
+  const auto cpu_s = std::chrono::ceil<std::chrono::seconds>(limits_.compile_timeout).count() + 1;
+  const pid_t child = TH_TRY(spawn({tool_, folder / "in.wasm", folder / "out.so",
+                                    std::to_string(limits_.compile_memory_bytes), std::to_string(cpu_s)},
+                                   folder, Descriptor(ends[1]).get()));
+  const Result<std::string> said = read_until_exit(from_child.get());
+  if (!said) kill(-child, SIGKILL);
+  const int status = reap(child);
+
+  if (!said) return std::unexpected(said.error());
+  if (status == 0) return read_file(files, "out.so");
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kModuleRefused) {
+    return fail(Code::bad_request, "bad_module", "{}", last_line(*said));
+  }
+  log::warn("the compiler ended with status {}: {}", status, *said);
+  if (WIFSIGNALED(status) || said->contains("out of memory") || said->contains("bad_alloc")) {
+    return fail(Code::bad_request, "compile_limit", "the module is too large or too deeply nested to compile in {} MiB",
+                limits_.compile_memory_bytes / 1_MiB);
+  }
+  return fail(Code::failed, "compile_failed", "the node cannot compile the module: {}", last_line(*said));
+}
+
+// Returns the end of what the child wrote.
+Result<std::string> ProcessCompiler::read_until_exit(int pipe) const {
+  const auto deadline = std::chrono::steady_clock::now() + limits_.compile_timeout;
+  std::string said;
+  while (!stopped_) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return fail(Code::bad_request, "compile_limit", "the module did not compile within {} ms",
+                  limits_.compile_timeout / 1ms);
+    }
+    pollfd readable{.fd = pipe, .events = POLLIN};
+    if (poll(&readable, 1, kPollMs) <= 0) continue;
+    std::array<char, kDiagnosticBytes> buffer{};
+    const ssize_t count = read(pipe, buffer.data(), buffer.size());
+    if (count == 0) return said;
+    if (count > 0) said.append(buffer.data(), static_cast<std::size_t>(count));
+    if (said.size() > kDiagnosticBytes) said.erase(0, said.size() - kDiagnosticBytes);
+  }
+  return fail(Code::unavailable, "stopping", "the node is stopping");
+}
+
+}  // namespace th
