@@ -38,7 +38,18 @@ struct Limits {
   std::uint64_t result_dump_file_bytes = 8_MiB;
 
   // ---- Cluster
+  Duration sweep_interval = 1s;  // How often the catalog's leader hears from every node.
+  Duration absent_after = 10s;
   Duration replace_absent_after = 5min;
+  Duration steady_after = 5s;  // How long a node is well before it takes its leaderships back.
+  Duration slow_lag = 50ms;    // A node that lags by this, and far more than the others, stops leading.
+  Duration formation_deadline = 20s;
+  Duration catalog_change_deadline = 20s;
+  Duration expire_rows_interval = 10min;
+  std::uint64_t moves_per_node = 4;              // Replicas on their way to one node at a time.
+  std::uint64_t coordinators = 0;                // Without gateways; zero is about the square root of the nodes.
+  std::uint64_t proposal_window_bytes = 16_MiB;  // Sent to one leader and not yet answered.
+  std::uint64_t proposal_queue_bytes = 1_GiB;
 
   // ---- Writes
   Duration write_deadline = 30s;

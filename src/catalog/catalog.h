@@ -11,7 +11,17 @@
 namespace th {
 
 enum class NodeRole : std::uint8_t { data, gateway };  // A gateway holds results and coordinates, but has no rows.
-enum class NodeState : std::uint8_t { active, absent, draining, removed };
+
+enum class NodeState : std::uint8_t {
+  active,
+  absent,    // Silent for a while. Its replicas wait for it.
+  draining,  // Its replicas are moving away, on the operator's word.
+  removed,   // Drained. It can only come back with an empty disk.
+  dead,      // Silent for too long, or declared lost. Its replicas are made again elsewhere.
+};
+
+std::string_view to_string(NodeState state);
+constexpr bool expected_up(NodeState state) { return state == NodeState::active || state == NodeState::draining; }
 
 // What a node says of itself.
 struct NodeProfile {
@@ -26,12 +36,19 @@ struct NodeInfo {
   Incarnation incarnation;
   NodeProfile profile;
   NodeState state = NodeState::active;
+  std::vector<Incarnation> former;  // The latest few.
 };
 
 struct TableInfo {
   TableId id;
   std::uint64_t version = 0;
   Schema schema;
+};
+
+// A create, alter or drop that is on its way to the partitions.
+struct TableJob {
+  TableInfo table;
+  bool drop = false;
 };
 
 struct ServiceVersion {
@@ -67,6 +84,15 @@ struct PrincipalInfo {
   std::vector<TokenInfo> tokens;
 };
 
+// How a recent change ended, so that a repeat of it gets the same answer.
+struct ChangeOutcome {
+  std::uint64_t id = 0;
+  std::uint64_t version = 0;
+  Result<> outcome;
+};
+
+using Placement = std::vector<std::vector<NodeId>>;
+
 // One version of the catalog. Every node keeps a copy, which may be a little behind.
 struct Catalog {
   ClusterId cluster;  // None until the cluster is formed.
@@ -74,10 +100,27 @@ struct Catalog {
   std::uint32_t partitions = 0;
   std::uint32_t replicas = 0;
   std::map<NodeId, NodeInfo> nodes;
-  std::vector<std::vector<NodeId>> placement;  // By GroupId: where its replicas should be, preferred leader first.
-  std::map<std::string, TableInfo> tables;     // Only those that every partition knows.
+  Placement placement;                      // By GroupId: where its replicas should be, preferred leader first.
+  std::map<std::string, TableInfo> tables;  // Only those that every partition knows.
   std::map<std::string, ServiceInfo> services;
   std::map<std::string, PrincipalInfo> principals;
+
+  std::map<GroupId, std::vector<NodeId>> moving;  // Groups not yet where `placement` says, and where they were.
+  std::vector<Member> lost;
+  std::map<std::string, TableJob> table_jobs;
+  TableId last_table;
+  PrincipalId last_principal;
+  std::vector<ChangeOutcome> outcomes;  // Of every change after version `forgotten`, oldest first.
+  std::uint64_t forgotten = 0;
+
+  // Null if there is no such node.
+  const NodeInfo* find(NodeId node) const;
+  // Whether this life of the node's disk is the one on record.
+  bool names(Member member) const;
+  // The group's placement, as the voters that it should have.
+  std::vector<Member> voters(GroupId group) const;
+  // Every node that may hold a replica of the group.
+  std::vector<NodeId> holders(GroupId group) const;
 };
 
 }  // namespace th

@@ -47,9 +47,10 @@ struct RevokeToken {
 struct DrainNode {
   NodeId node;
 };
-// The node's disk is gone for good.
+// The node's disk is gone for good. If the node runs on a new disk, this speaks of its earlier ones.
 struct DeclareLost {
   NodeId node;
+  Incarnation running;  // Filled in by Cluster::change().
 };
 
 using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,

@@ -3,44 +3,12 @@
 #include <memory>
 
 #include "catalog/changes.h"
+#include "cluster/options.h"
+#include "cluster/report.h"
 #include "cluster/router.h"
 #include "replica/replicas.h"
 
 namespace th {
-
-struct ClusterOptions {
-  NodeProfile profile;
-  std::vector<std::string> seeds;  // Peer addresses of a few nodes.
-};
-
-// Forms a cluster, once, from the nodes that have found this one through the seeds.
-struct Formation {
-  std::uint32_t nodes = 0;  // How many to wait for.
-  std::uint32_t partitions = 0;
-  std::uint32_t replicas = 3;
-  Digest admin_token{};  // The hash of the first token of the principal "admin".
-};
-
-struct GroupReport {
-  LeaderHint hint;  // No leader if none is known.
-  std::vector<NodeId> replicas;
-  std::vector<NodeId> lagging;
-  std::vector<NodeId> awaited;
-  std::uint64_t rows = 0;
-  std::uint64_t size_bytes = 0;
-};
-
-struct NodeReport {
-  NodeId id;
-  bool reachable = false;
-  bool ready = false;
-  std::uint64_t free_bytes = 0;
-};
-
-struct ClusterReport {
-  std::vector<NodeReport> nodes;
-  std::vector<GroupReport> groups;  // By GroupId.
-};
 
 // The state machine of kCatalogGroup.
 std::shared_ptr<StateMachine> make_catalog_machine(Env& env, const std::string& folder);
@@ -51,7 +19,10 @@ class Cluster {
  public:
   // Blocks while it reads the stored copy of the catalog. Never waits for another node.
   static Result<std::unique_ptr<Cluster>> open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options);
+  ~Cluster();
 
+  // Succeeds once every founder has stored the genesis. Repeating it, on any node, finishes a formation that was cut
+  // short; with other settings it is Code::conflict.
   void form(const Formation& formation, Done<> done);
 
   // Never null.
@@ -67,15 +38,20 @@ class Cluster {
   Router& router();
   Proposer& proposer();
 
-  // Whether this node has joined and its replicas have caught up.
+  // Whether this node has joined, is warm, and its replicas have caught up since it started. False once it is leaving.
   bool ready() const;
-  // Whether the live artifacts are loaded. A node avoids leading until they are.
+  // Whether the live artifacts are loaded. A node avoids leading until they are. Starts as true.
   void set_warm(bool warm);
   // Hands over every leadership before a stop, and calls `done` within a few seconds.
   void step_aside(Task done);
 
   // Asks the nodes how they are.
   void report(Fn<void(ClusterReport)> done);
+
+ private:
+  struct Parts;
+  explicit Cluster(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace th

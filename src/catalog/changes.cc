@@ -1,0 +1,194 @@
+#include <algorithm>
+
+#include "base/contains.h"
+#include "catalog/commands.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kServiceVersionsKept = 10;
+constexpr std::size_t kMostNames = 1000;  // Of tables, of services and of principals.
+constexpr std::size_t kMostTokens = 32;   // Of one principal.
+
+template <class Map>
+Result<> check_room(const Map& map, const std::string& name, std::string_view what) {
+  if (map.contains(name) || map.size() < kMostNames) return {};
+  return fail(Code::conflict, "too_many", "a cluster holds at most {} {}", kMostNames, what);
+}
+
+std::unexpected<Error> table_busy(const std::string& name) {
+  return fail(Code::unavailable, "table_busy", "an earlier change of table {} has not reached every partition", name);
+}
+
+Result<> check_alteration(const std::string& name, const Schema& now, const Schema& wanted) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(Code::conflict, "schema_differs", "table {} exists with another schema: {}", name, why);
+  };
+  if (wanted.columns.size() < now.columns.size()) return refuse("columns cannot be removed");
+  for (std::size_t i = 0; i < wanted.columns.size(); ++i) {
+    const Column& column = wanted.columns[i];
+    if (i < now.columns.size() && column != now.columns[i]) {
+      return refuse(fmt::format("column {} cannot be changed or moved", now.columns[i].name));
+    }
+    if (i >= now.columns.size() && !column.nullable) {
+      return refuse(fmt::format("the new column {} must be nullable", column.name));
+    }
+  }
+  if (wanted.partition_by != now.partition_by || wanted.order_by != now.order_by ||
+      wanted.primary_key != now.primary_key) {
+    return refuse("partition_by, order_by and primary_key cannot be changed");
+  }
+  return {};
+}
+
+Result<> run(Catalog& catalog, const DefineTable& define) {
+  TH_TRY(validate(define.schema));
+  if (const auto job = catalog.table_jobs.find(define.name); job != catalog.table_jobs.end()) {
+    if (!job->second.drop && job->second.table.schema == define.schema) return {};
+    return table_busy(define.name);
+  }
+  const auto existing = catalog.tables.find(define.name);
+  if (existing == catalog.tables.end()) {
+    TH_TRY(check_room(catalog.tables, define.name, "tables"));
+    TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
+    catalog.last_table = catalog.last_table.next();
+    catalog.table_jobs[define.name] = {.table = {catalog.last_table, 1, define.schema}};
+    return {};
+  }
+  const TableInfo& table = existing->second;
+  if (table.schema == define.schema) return {};
+  TH_TRY(check_alteration(define.name, table.schema, define.schema));
+  catalog.table_jobs[define.name] = {.table = {table.id, table.version + 1, define.schema}};
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RemoveTable& remove) {
+  if (const auto job = catalog.table_jobs.find(remove.name); job != catalog.table_jobs.end()) {
+    if (job->second.drop) return {};
+    return table_busy(remove.name);
+  }
+  const auto table = catalog.tables.extract(remove.name);
+  if (!table) return fail(Code::not_found, "unknown_table", "there is no table {}", remove.name);
+  catalog.table_jobs[remove.name] = {.table = {table.mapped().id, table.mapped().version + 1}, .drop = true};
+  return {};
+}
+
+Result<> run(Catalog& catalog, const ActivateService& activate) {
+  TH_TRY(check_room(catalog.services, activate.name, "services"));
+  std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
+  const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;
+  versions.emplace_back(activate.version).number = number;
+  if (versions.size() > kServiceVersionsKept) versions.erase(versions.begin());
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RemoveService& remove) {
+  if (catalog.services.erase(remove.name) > 0) return {};
+  return fail(Code::not_found, "unknown_service", "there is no service {}", remove.name);
+}
+
+Result<PrincipalInfo*> find_principal(Catalog& catalog, const std::string& name) {
+  const auto found = catalog.principals.find(name);
+  if (found == catalog.principals.end()) {
+    return fail(Code::not_found, "unknown_principal", "there is no principal {}", name);
+  }
+  return &found->second;
+}
+
+// For a change that leaves `name` without admin rights or without a token.
+Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
+  for (const auto& [other, principal] : catalog.principals) {
+    if (other != name && principal.rights.admin && !principal.tokens.empty()) return {};
+  }
+  return fail(Code::conflict, "last_admin", "this would leave the cluster without an admin's token");
+}
+
+Result<> run(Catalog& catalog, const PutPrincipal& put) {
+  TH_TRY(check_room(catalog.principals, put.name, "principals"));
+  if (!put.rights.admin) TH_TRY(check_other_admin(catalog, put.name));
+  PrincipalInfo& principal = catalog.principals[put.name];
+  if (!principal.id) principal.id = catalog.last_principal = catalog.last_principal.next();
+  principal.rights = put.rights;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RemovePrincipal& remove) {
+  std::ignore = TH_TRY(find_principal(catalog, remove.name));
+  TH_TRY(check_other_admin(catalog, remove.name));
+  catalog.principals.erase(remove.name);
+  return {};
+}
+
+Result<> run(Catalog& catalog, const AddToken& add) {
+  PrincipalInfo* principal = TH_TRY(find_principal(catalog, add.principal));
+  for (const auto& [name, other] : catalog.principals) {
+    if (std::ranges::find(other.tokens, add.token.hash, &TokenInfo::hash) == other.tokens.end()) continue;
+    if (name == add.principal) return {};
+    return fail(Code::conflict, "token_in_use", "that token belongs to another principal");
+  }
+  if (principal->tokens.size() >= kMostTokens) {
+    return fail(Code::conflict, "too_many", "a principal holds at most {} tokens", kMostTokens);
+  }
+  principal->tokens.push_back(add.token);
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RevokeToken& revoke) {
+  std::vector<TokenInfo>& tokens = TH_TRY(find_principal(catalog, revoke.principal))->tokens;
+  const auto token = std::ranges::find(tokens, revoke.hash, &TokenInfo::hash);
+  if (token == tokens.end()) return fail(Code::not_found, "unknown_token", "{} has no such token", revoke.principal);
+  if (tokens.size() == 1) TH_TRY(check_other_admin(catalog, revoke.principal));
+  tokens.erase(token);
+  return {};
+}
+
+std::unexpected<Error> unknown_node(NodeId node) {
+  return fail(Code::not_found, "unknown_node", "there is no node {}", node);
+}
+
+Result<> run(Catalog& catalog, const DrainNode& drain) {
+  const NodeInfo* node = catalog.find(drain.node);
+  if (node == nullptr) return unknown_node(drain.node);
+  if (node->state == NodeState::draining || node->state == NodeState::removed) return {};
+  const auto others = std::ranges::count_if(catalog.nodes, [&](const auto& other) {
+    return other.first != drain.node && other.second.profile.role == NodeRole::data &&
+           other.second.state == NodeState::active;
+  });
+  if (node->profile.role == NodeRole::data && others < catalog.replicas) {
+    return fail(Code::conflict, "too_few_nodes",
+                "that would leave {} active data nodes for {} replicas; add a node first", others, catalog.replicas);
+  }
+  catalog.nodes[drain.node].state = NodeState::draining;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const DeclareLost& declared) {
+  for (const Member& member : TH_TRY(lost_members(catalog, declared))) {
+    if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
+  }
+  NodeInfo& node = catalog.nodes[declared.node];
+  if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
+    node.state = NodeState::dead;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared) {
+  const NodeInfo* node = catalog.find(declared.node);
+  if (node == nullptr) return unknown_node(declared.node);
+  std::vector<Member> members{{declared.node, node->incarnation}};
+  for (const Incarnation former : node->former) members.push_back({declared.node, former});
+  std::erase(members, Member{declared.node, declared.running});
+  if (members.empty()) {
+    return fail(Code::conflict, "node_running", "node {} is running on its disk; drain it instead", declared.node);
+  }
+  return members;
+}
+
+Result<> apply_change(Catalog& catalog, const CatalogChange& change) {
+  return std::visit([&](const auto& asked) { return run(catalog, asked); }, change);
+}
+
+}  // namespace th

@@ -1,0 +1,98 @@
+#include "catalog/commands.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/contains.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kOutcomesKept = 256;
+constexpr std::size_t kFormerIncarnationsKept = 8;
+
+Result<> run(Catalog& catalog, const FoundCatalog& found) {
+  if (!catalog.cluster) catalog = found.genesis;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RequestChange& request) {
+  const auto earlier = std::ranges::find(catalog.outcomes, request.id, &ChangeOutcome::id);
+  if (earlier != catalog.outcomes.end()) {
+    TH_PROBE("catalog.repeated_change");
+    return earlier->outcome;
+  }
+  if (request.seen_version < catalog.forgotten) {
+    return fail(Code::unavailable, "catalog_busy", "too many other changes overtook this one; it may have been made");
+  }
+  Result<> outcome = apply_change(catalog, request.change);
+  catalog.outcomes.push_back({request.id, ++catalog.version, outcome});
+  if (catalog.outcomes.size() > kOutcomesKept) {
+    catalog.forgotten = catalog.outcomes.front().version;
+    catalog.outcomes.erase(catalog.outcomes.begin());
+  }
+  return outcome;
+}
+
+void replace_incarnation(NodeInfo& node, Incarnation incarnation) {
+  if (std::erase(node.former, incarnation) > 0) TH_PROBE("catalog.earlier_incarnation_returned");
+  if (node.incarnation) node.former.push_back(node.incarnation);
+  if (node.former.size() > kFormerIncarnationsKept) node.former.erase(node.former.begin());
+  node.incarnation = incarnation;
+  if (node.state != NodeState::draining) node.state = NodeState::active;
+}
+
+Result<> run(Catalog& catalog, const JoinNode& join) {
+  const NodeInfo* known = catalog.find(join.member.node);
+  const bool same_disk = catalog.names(join.member);
+  if (same_disk && known->profile == join.profile && !contains(catalog.lost, join.member)) return {};
+  if ((known != nullptr ? known->incarnation : Incarnation()) != join.replaces) {
+    return fail(Code::conflict, "stale_join", "node {} has joined again since", join.member.node);
+  }
+  if (known != nullptr && known->profile.role != join.profile.role && known->state != NodeState::removed) {
+    return fail(Code::conflict, "role_changed", "drain node {} before giving it another role", join.member.node);
+  }
+  NodeInfo& node = catalog.nodes[join.member.node];
+  if (!same_disk) replace_incarnation(node, join.member.incarnation);
+  node.profile = join.profile;
+  std::erase_if(catalog.lost, [&](const Member& lost) {
+    return lost.node == join.member.node && !contains(node.former, lost.incarnation);
+  });
+  ++catalog.version;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const Govern& govern) {
+  if (govern.seen_version != catalog.version) return fail(Code::conflict, "stale", "the catalog has changed since");
+  for (const auto& [node, state] : govern.states) catalog.nodes.at(node).state = state;
+  for (const GroupId group : govern.settled) catalog.moving.erase(group);
+  for (const auto& [group, nodes] : govern.placed) {
+    std::vector<NodeId>& placed = catalog.placement.at(group.value);
+    if (!std::ranges::is_permutation(placed, nodes)) catalog.moving.insert_or_assign(group, catalog.holders(group));
+    placed = nodes;
+  }
+  ++catalog.version;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const FinishTableJob& finish) {
+  const auto pending = catalog.table_jobs.find(finish.name);
+  if (pending == catalog.table_jobs.end()) return {};
+  const TableJob& job = pending->second;
+  if (job.table.id != finish.job.table.id || job.table.version != finish.job.table.version) return {};
+  if (!job.drop) catalog.tables[finish.name] = job.table;
+  catalog.table_jobs.erase(pending);
+  ++catalog.version;
+  return {};
+}
+
+}  // namespace
+
+Result<> apply_command(Catalog& catalog, const CatalogCommand& command) {
+  if (!catalog.cluster && !std::holds_alternative<FoundCatalog>(command)) {
+    return fail(Code::unavailable, "forming", "the cluster is still being formed");
+  }
+  return std::visit([&](const auto& entry) { return run(catalog, entry); }, command);
+}
+
+}  // namespace th

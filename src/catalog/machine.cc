@@ -1,0 +1,63 @@
+#include "catalog/machine.h"
+
+#include "base/codec.h"
+
+namespace th {
+namespace {
+
+struct CatalogFile {
+  std::uint32_t format = 1;
+  Catalog catalog;
+};
+
+}  // namespace
+
+CatalogMachine::CatalogMachine(Env& env, std::string folder)
+    : disk_(env.disk), folder_(std::move(folder)), file_serial_(env.loop.random()) {}
+
+Result<> CatalogMachine::restore(const Checkpoint& checkpoint) {
+  CatalogFile stored;
+  for (const CheckpointFile& file : checkpoint.files) {
+    const Bytes bytes = TH_TRY(read_file(disk_, folder_ + "/" + file.name));
+    if (checksum(bytes) != file.sum) return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder_, file.name);
+    stored = TH_TRY(decode<CatalogFile>(bytes));
+  }
+  if (stored.format > CatalogFile().format) {
+    return fail(Code::failed, "newer_format", "the catalog has format {}, which this release cannot read",
+                stored.format);
+  }
+  const std::lock_guard lock(mutex_);
+  history_.reset(std::move(stored.catalog));
+  applied_ = checkpoint.index;
+  return {};
+}
+
+Result<std::vector<Bytes>> CatalogMachine::apply(std::span<const Command> commands) {
+  std::vector<Bytes> outcomes;
+  for (const Command& command : commands) {
+    const std::lock_guard lock(mutex_);
+    const std::optional<Result<>> outcome = command.bytes.empty() ? Result<>() : history_.apply(command.bytes);
+    if (!outcome) return fail(Code::corrupt, "undecodable", "catalog entry {} cannot be read", command.index);
+    outcomes.push_back(encode(*outcome));
+    applied_ = command.index;
+  }
+  return outcomes;
+}
+
+Fn<Result<Checkpoint>()> CatalogMachine::freeze(Purpose /*purpose*/) {
+  const std::lock_guard lock(mutex_);
+  return [&disk = disk_, folder = folder_, name = fmt::format("catalog-{:016x}", ++file_serial_), index = applied_,
+          catalog = history_.catalog()]() -> Result<Checkpoint> {
+    const Bytes bytes = encode(CatalogFile{.catalog = *catalog});
+    TH_TRY(disk.make_folder(folder));
+    TH_TRY(write_file(disk, folder + "/" + name, bytes));
+    return Checkpoint{.index = index, .files = {{name, bytes.size(), checksum(bytes)}}};
+  };
+}
+
+CatalogUpdate CatalogMachine::since(std::uint64_t version) const {
+  const std::lock_guard lock(mutex_);
+  return history_.since(version);
+}
+
+}  // namespace th

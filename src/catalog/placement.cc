@@ -1,0 +1,190 @@
+#include "catalog/placement.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/codec.h"
+#include "base/contains.h"
+#include "catalog/balancer.h"
+
+namespace th {
+namespace {
+
+using Nodes = std::vector<NodeId>;
+using Groups = std::span<Nodes>;
+
+// Above this many data nodes, coordinators lead no partitions.
+constexpr std::size_t kLargeCluster = 50;
+constexpr std::size_t kLeastCatalogReplicas = 3;
+
+Nodes nodes_in(const Catalog& catalog, NodeRole role, std::initializer_list<NodeState> states) {
+  Nodes found;
+  for (const auto& [id, node] : catalog.nodes) {
+    if (node.profile.role == role && contains(states, node.state)) found.push_back(id);
+  }
+  return found;
+}
+
+std::set<NodeId> members_of(Groups groups) {
+  std::set<NodeId> members;
+  for (const Nodes& group : groups) members.insert(group.begin(), group.end());
+  return members;
+}
+
+// A node that is dead or leaving keeps its place while nobody can take it: a smaller group would be no safer.
+Nodes data_holders(const Catalog& catalog, Groups partitions) {
+  Nodes holders = nodes_in(catalog, NodeRole::data, {NodeState::active, NodeState::absent});
+  const std::set<NodeId> present = members_of(partitions);
+  for (const NodeState state : {NodeState::draining, NodeState::dead}) {
+    for (const NodeId id : nodes_in(catalog, NodeRole::data, {state})) {
+      if (holders.size() < catalog.replicas && present.contains(id)) holders.push_back(id);
+    }
+  }
+  return holders;
+}
+
+// Orders nodes so that each zone's are evenly spaced.
+Nodes ring_of(const Catalog& catalog, const Nodes& nodes) {
+  std::map<std::string_view, Nodes> zones;
+  for (const NodeId id : nodes) zones[catalog.nodes.at(id).profile.zone].push_back(id);
+  std::multimap<double, NodeId> by_angle;
+  for (const auto& [zone, members] : zones) {
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      by_angle.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(members.size()), members[i]);
+    }
+  }
+  Nodes ring;
+  for (const auto& [angle, id] : by_angle) ring.push_back(id);
+  return ring;
+}
+
+// Puts each group on neighbours in the ring, so a node has 2 * (width - 1) peers. Every lap gives each node one
+// leadership, and shifts the window around it so that another peer is next in line.
+void deal_around(const Nodes& ring, std::size_t replicas, Groups groups) {
+  const std::size_t size = ring.size();
+  const std::size_t width = std::min(replicas, size);
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const std::size_t lap = index / size;
+    const std::size_t leader = index % size * size / std::min(size, groups.size() - lap * size);
+    Nodes& members = groups[index] = {ring[leader]};
+    for (std::size_t i = 0; i < width; ++i) {
+      const NodeId member = ring[(leader + size - lap % width + i) % size];
+      if (member != members.front()) members.push_back(member);
+    }
+    if (lap / width % 2 == 1) std::reverse(members.begin() + 1, members.end());
+  }
+}
+
+// Grows `chosen` to `count` nodes: across zones, then incumbents, then those that share few partitions with the rest.
+Nodes choose(const Catalog& catalog, Nodes chosen, std::size_t count, const Nodes& candidates,
+             const std::set<NodeId>& incumbents, Groups partitions) {
+  while (chosen.size() < count) {
+    std::map<std::string_view, std::size_t> in_zone;
+    for (const NodeId id : chosen) ++in_zone[catalog.nodes.at(id).profile.zone];
+    std::map<NodeId, std::size_t> shared;
+    for (const Nodes& group : partitions) {
+      if (std::ranges::find_first_of(group, chosen) == group.end()) continue;
+      for (const NodeId id : group) ++shared[id];
+    }
+    const auto cost = [&](NodeId id) {
+      const NodeInfo& node = catalog.nodes.at(id);
+      const bool newcomer = !incumbents.contains(id);
+      return std::tuple(contains(chosen, id), in_zone[node.profile.zone], newcomer, node.state != NodeState::active,
+                        shared[id], checksum(encode(id)));
+    };
+    const auto best = std::ranges::min_element(candidates, {}, cost);
+    if (best == candidates.end() || contains(chosen, *best)) break;
+    chosen.push_back(*best);
+  }
+  return chosen;
+}
+
+// The least divisor of the result groups that reaches the square root, so that all coordinators have as many.
+std::size_t coordinators_for(std::size_t nodes) {
+  std::size_t count = 1;
+  while (count < kResultGroups && (count * count < nodes || kResultGroups % count != 0)) ++count;
+  return count;
+}
+
+// Returns the coordinators.
+Nodes plan_results(const Catalog& catalog, const PlanOptions& options, const Nodes& data, Groups results,
+                   Groups partitions) {
+  std::set<NodeId> leading;
+  for (const Nodes& group : results) {
+    if (!group.empty()) leading.insert(group.front());
+  }
+  const Nodes gateways = nodes_in(catalog, NodeRole::gateway, {NodeState::active, NodeState::absent});
+  std::size_t count = options.coordinators != 0 ? options.coordinators : coordinators_for(data.size());
+  if (!gateways.empty()) count = gateways.size();
+  count = std::min<std::size_t>(count, kResultGroups);
+
+  const Nodes coordinators = choose(catalog, {}, count, gateways.empty() ? data : gateways, leading, partitions);
+  const Nodes holders = choose(catalog, coordinators, catalog.replicas, data, members_of(results), partitions);
+  if (leading.empty()) deal_around(ring_of(catalog, holders), catalog.replicas, results);
+  Balancer balancer(catalog, holders, results, catalog.replicas, {});
+  balancer.balance_replicas();
+  balancer.balance_leaders(coordinators);
+  return coordinators;
+}
+
+bool has_quorum(const Catalog& catalog, const Nodes& group) {
+  const std::size_t up =
+      std::ranges::count_if(group, [&](NodeId id) { return expected_up(catalog.nodes.at(id).state); });
+  return up * 2 > group.size();
+}
+
+Nodes without(Nodes nodes, const Nodes& others) {
+  std::erase_if(nodes, [&](NodeId id) { return contains(others, id); });
+  return nodes;
+}
+
+}  // namespace
+
+Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
+  Placement placement = catalog.placement;
+  placement.resize(kFirstPartitionGroup + catalog.partitions);
+  const Groups partitions = Groups(placement).subspan(kFirstPartitionGroup);
+  const Nodes data = data_holders(catalog, partitions);
+  if (data.empty()) return placement;
+
+  if (catalog.placement.empty()) deal_around(ring_of(catalog, data), catalog.replicas, partitions);
+  Balancer balancer(catalog, data, partitions, catalog.replicas, options.size_bytes);
+  balancer.balance_replicas();
+  const Groups results = Groups(placement).subspan(result_group(0).value, kResultGroups);
+  const Nodes coordinators = plan_results(catalog, options, data, results, partitions);
+  balancer.balance_leaders(data.size() > kLargeCluster ? without(data, coordinators) : data);
+
+  const Groups own = Groups(placement).first(1);
+  const std::size_t width = std::max<std::size_t>(catalog.replicas, kLeastCatalogReplicas);
+  const Nodes holders = choose(catalog, {}, width, data, members_of(own), {});
+  Balancer(catalog, holders, own, width, {}).balance_replicas();
+  return placement;
+}
+
+Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
+                 std::size_t most_per_node) {
+  const auto is_down = [&](NodeId id) { return !expected_up(catalog.nodes.at(id).state); };
+  std::map<NodeId, std::size_t> arriving;
+  for (const auto& [group, before] : catalog.moving) {
+    // A move without a quorum is stuck, and must not hold up the others.
+    if (contains(settled, group) || !has_quorum(catalog, before)) continue;
+    for (const NodeId id : without(catalog.placement[group.value], before)) ++arriving[id];
+  }
+
+  Moves moves;
+  for (const bool repairs : {true, false}) {
+    for (std::uint32_t index = 0; index < target.size(); ++index) {
+      const Nodes& now = catalog.placement[index];
+      if (now == target[index] || std::ranges::any_of(now, is_down) != repairs) continue;
+      if (!repairs && catalog.moving.contains(GroupId(index))) continue;
+      const Nodes newcomers = without(target[index], now);
+      const auto cannot_take = [&](NodeId id) { return is_down(id) || arriving[id] >= most_per_node; };
+      if (std::ranges::any_of(newcomers, cannot_take) || !has_quorum(catalog, now)) continue;
+      for (const NodeId id : newcomers) ++arriving[id];
+      moves[GroupId(index)] = target[index];
+    }
+  }
+  return moves;
+}
+
+}  // namespace th

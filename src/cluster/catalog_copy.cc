@@ -1,0 +1,119 @@
+#include "cluster/catalog_copy.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "catalog/machine.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr Duration kFencePatience = 1s;
+
+}  // namespace
+
+Result<std::optional<Catalog>> read_catalog(FileSystem& disk, const std::string& name) {
+  const Result<Bytes> bytes = read_sealed(disk, "cluster/" + name, kFormat);
+  if (!bytes && bytes.error().code == Code::not_found) return std::nullopt;
+  return TH_TRY(decode<Catalog>(TH_TRY(bytes)));
+}
+
+Result<> write_catalog(FileSystem& disk, const std::string& name, const Catalog& catalog) {
+  TH_TRY(disk.make_folder("cluster"));
+  return write_sealed(disk, "cluster/" + name, kFormat, encode(catalog));
+}
+
+CatalogCopy::CatalogCopy(Env& env, Bus& bus, Replicas& replicas) : env_(env), bus_(bus), replicas_(replicas) {
+  bus.serve<FetchCatalog>(
+      [this](NodeId, FetchCatalog request, Done<Fetched> reply) { serve(request, std::move(reply)); });
+}
+
+Result<> CatalogCopy::load() {
+  auto stored = read_catalog(env_.disk, "catalog");
+  if (!stored && stored.error().code == Code::corrupt) {
+    TH_PROBE("cluster.damaged_copy");
+    log::warn("the copy of the catalog is damaged and will be fetched again");
+    was_damaged_ = true;
+    return {};
+  }
+  if (std::optional<Catalog> catalog = TH_TRY(std::move(stored))) {
+    stored_version_ = catalog->version;
+    absorb({.version = stored_version_, .whole = std::move(catalog)});
+  }
+  return {};
+}
+
+void CatalogCopy::absorb(CatalogUpdate update) {
+  const std::shared_ptr<const Catalog> before = shared();
+  if (before->cluster && update.whole && update.whole->cluster != before->cluster) return;
+  diverged_ = !history_.absorb(std::move(update));
+  if (shared() == before) return;
+
+  if (!before->cluster) env_.network.set_cluster(shared()->cluster);
+  for (const auto& [id, node] : shared()->nodes) {
+    const NodeInfo* known = before->find(id);
+    if (id != env_.self && (known == nullptr || known->profile.address != node.profile.address)) {
+      env_.network.set_address(id, node.profile.address);
+    }
+  }
+  store();
+  for (Task& listener : listeners_) listener();
+}
+
+std::uint64_t CatalogCopy::absorb_local() {
+  const auto machine = std::static_pointer_cast<CatalogMachine>(replicas_.machine(kCatalogGroup));
+  // A new node waits for the genesis, as it may have groups to found.
+  if (!machine || (!formed() && !was_damaged_)) return 0;
+  CatalogUpdate update = machine->since(diverged_ ? 0 : shared()->version);
+  const std::uint64_t version = update.version;
+  absorb(std::move(update));
+  return version;
+}
+
+void CatalogCopy::fetch(NodeId from, bool fence, Duration timeout, Done<Fetched> done) {
+  const FetchCatalog request{.version = diverged_ ? 0 : shared()->version, .fence = fence};
+  bus_.ask(from, request, timeout, [this, done = std::move(done)](Result<Fetched> fetched) mutable {
+    if (!fetched) return done(std::move(fetched));
+    absorb(std::exchange(fetched->update, {}));
+    fetched->fenced = fetched->fenced && !diverged_;
+    when_stored([done = std::move(done), fetched = *std::move(fetched)]() mutable { done(std::move(fetched)); });
+  });
+}
+
+void CatalogCopy::serve(FetchCatalog request, Done<Fetched> reply) {
+  if (!request.fence) return reply(Fetched{.update = history_.since(request.version)});
+  replicas_.fence({kCatalogGroup}, kFencePatience,
+                  [this, request, reply = std::move(reply)](const std::vector<Fenced>& fences) mutable {
+                    absorb_local();
+                    const bool passed = fences[0].passed && formed() && replicas_.machine(kCatalogGroup);
+                    reply(Fetched{history_.since(request.version), passed, fences[0].hint});
+                  });
+}
+
+void CatalogCopy::when_stored(Task done) {
+  if (stored_version_ >= shared()->version) return done();
+  awaiting_store_.emplace(shared()->version, std::move(done));
+  store();
+}
+
+void CatalogCopy::store() {
+  if (storing_ || stored_version_ >= shared()->version) return;
+  storing_ = true;
+  // Not Pool::storage, where it could wait for seconds behind a compaction.
+  offload(
+      env_, Pool::request, [&disk = env_.disk, catalog = shared()] { return write_catalog(disk, "catalog", *catalog); },
+      [this, version = shared()->version](const Result<>& written) {
+        storing_ = false;
+        if (written) {
+          stored_version_ = version;
+        } else {
+          log::warn("cannot store the catalog: {}", written.error().detail);
+        }
+        if (version < shared()->version) store();
+        while (!awaiting_store_.empty() && awaiting_store_.begin()->first <= version) {
+          awaiting_store_.extract(awaiting_store_.begin()).mapped()();
+        }
+      });
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,76 @@
+#include "cluster/cluster.h"
+
+#include "catalog/machine.h"
+#include "cluster/changer.h"
+#include "cluster/founder.h"
+#include "cluster/governor.h"
+#include "cluster/proposal_host.h"
+#include "cluster/reporter.h"
+#include "cluster/retention.h"
+#include "cluster/table_jobs.h"
+
+namespace th {
+
+std::shared_ptr<StateMachine> make_catalog_machine(Env& env, const std::string& folder) {
+  return std::make_shared<CatalogMachine>(env, folder);
+}
+
+// The parts hear of a new catalog in this order.
+struct Cluster::Parts {
+  Parts(Env& env, Bus& bus, Replicas& replicas, ClusterOptions given)
+      : options(std::move(given)), catalog(env, bus, replicas), context{env, bus, replicas, catalog} {}
+
+  cluster::Beat hear(const cluster::News& news) {
+    if (news.bulletin) {
+      router.learn(kCatalogGroup, news.bulletin->leader);
+      joiner.note_sweep();
+    }
+    return steward.hear(news);
+  }
+
+  ClusterOptions options;
+  cluster::CatalogCopy catalog;
+  cluster::Context context;
+  Router router{context};
+  Proposer proposer{context, router};
+  cluster::ProposalHost proposal_host{context};
+  cluster::Refresher refresher{context, router};
+  cluster::Enrolment enrolment{context, options};
+  cluster::Founder founder{context, enrolment};
+  cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
+  cluster::Steward steward{context};
+  cluster::Retention retention{context, steward};
+  cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
+  cluster::Governor governor{context, sweeper};
+  cluster::TableJobs table_jobs{context, proposer};
+  cluster::Changer changer{context, proposer, refresher, sweeper};
+  cluster::Reporter reporter{context, joiner, steward};
+};
+
+Result<std::unique_ptr<Cluster>> Cluster::open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options) {
+  auto parts = std::make_unique<Parts>(env, bus, replicas, std::move(options));
+  TH_TRY(parts->catalog.load());
+  TH_TRY(parts->enrolment.load());
+  return std::unique_ptr<Cluster>(new Cluster(std::move(parts)));
+}
+
+Cluster::Cluster(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Cluster::~Cluster() = default;
+
+void Cluster::form(const Formation& formation, Done<> done) { parts_->founder.form(formation, std::move(done)); }
+
+const std::shared_ptr<const Catalog>& Cluster::catalog() const { return parts_->catalog.shared(); }
+void Cluster::on_catalog(Task listener) { parts_->catalog.on_change(std::move(listener)); }
+void Cluster::refresh(Duration timeout, Done<> done) { parts_->refresher.refresh(timeout, std::move(done)); }
+void Cluster::change(CatalogChange change, Done<> done) { parts_->changer.change(std::move(change), std::move(done)); }
+
+Router& Cluster::router() { return parts_->router; }
+Proposer& Cluster::proposer() { return parts_->proposer; }
+
+bool Cluster::ready() const { return parts_->reporter.ready(); }
+void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
+void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
+
+void Cluster::report(Fn<void(ClusterReport)> done) { parts_->reporter.report(std::move(done)); }
+
+}  // namespace th

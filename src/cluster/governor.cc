@@ -1,0 +1,147 @@
+#include "cluster/governor.h"
+
+#include "base/log.h"
+#include "catalog/placement.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kFencePatience = 1s;
+constexpr Duration kLeastGap = 20ms;
+constexpr Duration kMovingGap = 250ms;
+constexpr Duration kReplanInterval = 10min;  // Sizes drift.
+constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
+
+Bytes roster_of(const Catalog& catalog) {
+  Bytes roster;
+  abi::Writer writer(roster);
+  for (const auto& [id, node] : catalog.nodes) {
+    writer.put(id);
+    writer.put(node.state == NodeState::absent ? NodeState::active : node.state);
+    writer.put(node.profile.zone);
+    writer.put(node.profile.role);
+  }
+  return roster;
+}
+
+std::vector<NodeId> drained_nodes(const Catalog& catalog) {
+  std::set<NodeId> idle;
+  for (const auto& [id, node] : catalog.nodes) {
+    if (node.state == NodeState::draining) idle.insert(id);
+  }
+  for (GroupId group; !idle.empty() && group.value < catalog.placement.size(); group = group.next()) {
+    for (const NodeId id : catalog.holders(group)) idle.erase(id);
+  }
+  return {idle.begin(), idle.end()};
+}
+
+}  // namespace
+
+Governor::Governor(Context context, Sweeper& sweeper)
+    : context_(context), sweeper_(sweeper), liveness_(context.env.limits), timer_(context.env.loop) {
+  context.catalog.on_change([this] { wake(); });
+  context.replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
+    if (group == kCatalogGroup) wake();
+  });
+}
+
+void Governor::wake() {
+  if (!context_.replicas.leads(kCatalogGroup) || std::exchange(woken_, true) || in_round_) return;
+  timer_.start(kLeastGap, [this] { start_round(); });
+}
+
+void Governor::start_round() {
+  woken_ = false;
+  if (!context_.replicas.leads(kCatalogGroup) || !context_.catalog.formed()) return;
+  in_round_ = true;
+  context_.replicas.fence({kCatalogGroup}, kFencePatience, [this](const std::vector<Fenced>& fences) {
+    if (!fences[0].passed) return end_round();
+    if (std::exchange(term_, fences[0].hint.term) != term_) {
+      liveness_.forget();
+      roster_.clear();
+    }
+    const bool founded = context_.catalog.absorb_local() > 0;
+    woken_ = !founded;
+    if (founded) return sweep();
+    commit(FoundCatalog{*context_.catalog});
+  });
+}
+
+bool Governor::plan_due() {
+  const Instant now = context_.env.loop.now();
+  if (Bytes roster = roster_of(*context_.catalog); roster != roster_) {
+    roster_ = std::move(roster);
+    target_.clear();
+    ++plan_serial_;
+    plan_at_ = now + kSweepsBeforePlan * context_.env.limits.sweep_interval;
+  }
+  return !planning_ && now >= plan_at_;
+}
+
+void Governor::sweep() {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : context_.catalog->nodes) {
+    if (node.state != NodeState::removed) nodes.push_back(id);
+  }
+  const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), plan_due()};
+  sweeper_.sweep({.bulletin = bulletin}, nodes,
+                 [this, with_sizes = bulletin.wants_sizes](const Sweeper::Beats& beats) { swept(beats, with_sizes); });
+}
+
+void Governor::swept(const std::vector<Beat>& beats, bool with_sizes) {
+  liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  if (plan_due() && with_sizes) plan(beats);
+  const Govern govern = decide(beats);
+  if (govern.empty()) return end_round();
+  for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
+  commit(govern);
+}
+
+void Governor::plan(const std::vector<Beat>& beats) {
+  PlanOptions options{context_.env.limits.coordinators, std::vector<std::uint64_t>(context_.catalog->partitions)};
+  for (const Beat& beat : beats) {
+    for (const auto& [partition, size_bytes] : beat.size_bytes) {
+      if (partition.value < options.size_bytes.size()) options.size_bytes[partition.value] = size_bytes;
+    }
+  }
+  planning_ = true;
+  target_.clear();
+  plan_at_ = context_.env.loop.now() + kReplanInterval;
+  offload(
+      context_.env, Pool::storage,
+      [catalog = context_.catalog.shared(), options = std::move(options)] { return plan_placement(*catalog, options); },
+      [this, serial = plan_serial_](Placement target) {
+        planning_ = false;
+        if (serial == plan_serial_) target_ = std::move(target);
+      });
+}
+
+Govern Governor::decide(const std::vector<Beat>& beats) const {
+  const Catalog& catalog = *context_.catalog;
+  Govern govern{.seen_version = catalog.version, .states = liveness_.verdicts(catalog, context_.env.loop.now())};
+  for (const NodeId id : drained_nodes(catalog)) govern.states[id] = NodeState::removed;
+  for (const Beat& beat : beats) {
+    if (beat.version != catalog.version) continue;
+    govern.settled.insert(govern.settled.end(), beat.settled.begin(), beat.settled.end());
+  }
+  if (govern.states.empty() && !target_.empty() && target_ != catalog.placement) {
+    govern.placed = next_moves(catalog, target_, govern.settled, context_.env.limits.moves_per_node);
+  }
+  return govern;
+}
+
+void Governor::commit(const CatalogCommand& command) {
+  context_.replicas.propose(kCatalogGroup, encode(command), [this](const Result<Bytes>& /*outcome*/) {
+    context_.catalog.absorb_local();
+    end_round();
+  });
+}
+
+void Governor::end_round() {
+  in_round_ = false;
+  Duration gap = context_.env.limits.sweep_interval;
+  if (!context_.catalog->moving.empty()) gap = std::min(gap, kMovingGap);
+  timer_.start(woken_ ? kLeastGap : gap, [this] { start_round(); });
+}
+
+}  // namespace th::cluster

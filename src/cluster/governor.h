@@ -1,0 +1,41 @@
+#pragma once
+
+#include "catalog/commands.h"
+#include "cluster/liveness.h"
+#include "cluster/sweeper.h"
+
+namespace th::cluster {
+
+// The work of the catalog's leader, in rounds: sweep the nodes, then commit what follows from their answers. It keeps
+// nothing that its successor needs. Loop thread only.
+class Governor {
+ public:
+  Governor(Context context, Sweeper& sweeper);
+
+ private:
+  void wake();
+  void start_round();
+  void sweep();
+  void swept(const std::vector<Beat>& beats, bool with_sizes);
+  void plan(const std::vector<Beat>& beats);
+  Govern decide(const std::vector<Beat>& beats) const;
+  void commit(const CatalogCommand& command);
+  void end_round();
+  bool plan_due();
+
+  Context context_;
+  Sweeper& sweeper_;
+  Liveness liveness_;
+  Term term_;
+  bool in_round_ = false;
+  bool woken_ = false;
+  Timer timer_;
+
+  Bytes roster_;  // What a plan depends on.
+  Instant plan_at_;
+  bool planning_ = false;
+  std::uint64_t plan_serial_ = 0;
+  Placement target_;  // Empty while there is no plan for the present roster.
+};
+
+}  // namespace th::cluster

@@ -1,0 +1,98 @@
+#include "cluster/liveness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/contains.h"
+
+namespace th::cluster {
+namespace {
+
+// Time alone is not enough, as the leader itself may have been paused.
+constexpr unsigned kLeastMissedSweeps = 3;
+
+// A lagging beat raises a node's score and a good one lowers it by one. The node is slow from the top of the scale
+// until it is back at zero: after about 4 bad sweeps, for at least 30 good ones.
+constexpr unsigned kLagPenalty = 8;
+constexpr unsigned kSlowScore = 30;
+constexpr std::int64_t kTimesTheMedian = 8;
+constexpr std::size_t kNodesPerSlowNode = 10;
+
+std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* field) {
+  std::vector<std::int64_t> values;
+  for (const Beat& beat : beats) values.push_back(beat.*field);
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now) {
+  std::set<NodeId> heard;
+  for (const Beat& beat : beats) {
+    if (catalog.names(beat.member) && !contains(catalog.lost, beat.member)) heard.insert(beat.member.node);
+  }
+  std::size_t expected = 0;
+  for (const auto& [id, node] : catalog.nodes) {
+    expected += expected_up(node.state) ? 1 : 0;
+    Record& record = records_[id];
+    if (record.missed == 0) record.silent_since = now;
+    record.missed = heard.contains(id) ? 0 : record.missed + 1;
+  }
+  wall_us_.reset();
+  if (beats.size() * 2 <= expected) return;
+  wall_us_ = lower_median(beats, &Beat::wall_us);
+  judge_lag(beats);
+}
+
+void Liveness::judge_lag(const std::vector<Beat>& beats) {
+  const std::int64_t bar_us = std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, &Beat::lag_us));
+  for (auto& [id, record] : records_) {
+    if (record.missed >= kLeastMissedSweeps) record.slow = false;
+  }
+  std::size_t room = std::max<std::size_t>(1, beats.size() / kNodesPerSlowNode);
+  room -= std::min(room, slow().size());
+  for (const Beat& beat : beats) {
+    Record& record = records_[beat.member.node];
+    if (beat.lag_us > bar_us) {
+      record.lag_score = std::min(record.lag_score + kLagPenalty, kSlowScore);
+    } else if (record.lag_score > 0) {
+      --record.lag_score;
+    }
+    if (record.lag_score == 0) record.slow = false;
+    if (record.lag_score == kSlowScore && !record.slow && room > 0) {
+      record.slow = true;
+      --room;
+    }
+  }
+}
+
+void Liveness::forget() {
+  records_.clear();
+  wall_us_.reset();
+}
+
+std::map<NodeId, NodeState> Liveness::verdicts(const Catalog& catalog, Instant now) const {
+  std::map<NodeId, NodeState> states;
+  for (const auto& [id, record] : records_) {
+    const NodeInfo* node = catalog.find(id);
+    if (node == nullptr || node->state == NodeState::draining || node->state == NodeState::removed) continue;
+    const Duration silence = record.missed >= kLeastMissedSweeps ? now - record.silent_since : Duration::min();
+    NodeState state = node->state;
+    if (record.missed == 0 && !contains(catalog.lost, Member{id, node->incarnation})) state = NodeState::active;
+    if (silence >= limits_.absent_after && state == NodeState::active) state = NodeState::absent;
+    if (silence >= limits_.replace_absent_after) state = NodeState::dead;
+    if (state != node->state) states[id] = state;
+  }
+  return states;
+}
+
+std::vector<NodeId> Liveness::slow() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, record] : records_) {
+    if (record.slow) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+}  // namespace th::cluster

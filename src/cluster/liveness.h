@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/limits.h"
+#include "cluster/protocol.h"
+
+namespace th::cluster {
+
+// What the catalog's leader concludes from its sweeps: who is away, who is slow, and what time it is. It does no IO.
+class Liveness {
+ public:
+  explicit Liveness(const Limits& limits) : limits_(limits) {}
+
+  void observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now);
+  void forget();
+
+  // The states that should change.
+  std::map<NodeId, NodeState> verdicts(const Catalog& catalog, Instant now) const;
+  std::vector<NodeId> slow() const;
+  // No clock of a minority can move it ahead. Empty unless most nodes answered.
+  std::optional<std::int64_t> wall_us() const { return wall_us_; }
+
+ private:
+  struct Record {
+    unsigned missed = 0;  // Sweeps in a row.
+    Instant silent_since;
+    unsigned lag_score = 0;
+    bool slow = false;
+  };
+
+  void judge_lag(const std::vector<Beat>& beats);
+
+  const Limits& limits_;
+  std::map<NodeId, Record> records_;
+  std::optional<std::int64_t> wall_us_;
+};
+
+}  // namespace th::cluster

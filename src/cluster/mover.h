@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/catalog_copy.h"
+
+namespace th::cluster {
+
+// Steers the groups that this node leads towards the voters that the catalog wants. Loop thread only.
+class Mover {
+ public:
+  explicit Mover(Context context);
+
+  // Call it only while the copy of the catalog is known to be recent: an old one would undo later moves.
+  void tick();
+  // The moving groups led here whose members are as the catalog wants.
+  std::vector<GroupId> settled() const;
+
+ private:
+  bool in_place(GroupId group) const;
+
+  Context context_;
+  bool check_all_ = true;
+  std::set<GroupId> unchecked_;
+  std::map<GroupId, Instant> started_;
+};
+
+}  // namespace th::cluster

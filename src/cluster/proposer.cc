@@ -1,0 +1,203 @@
+#include "cluster/proposer.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "cluster/router.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kLongestRest = 320ms;
+constexpr std::uint64_t kFullMessageBytes = 2_MiB;
+constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
+
+// After a flush to many hosts the next one waits, so that under load submits share messages.
+constexpr std::size_t kUnpacedHosts = 16;
+constexpr Duration kPaceAHost = 100us;
+constexpr Duration kLongestPace = 10ms;
+
+std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
+  const std::string what = kind_of(group) == GroupKind::partition ? fmt::format("partition {}", partition_of(group))
+                           : group == kCatalogGroup               ? "the catalog"
+                                                                  : fmt::format("group {}", group);
+  if (overloaded) return fail(Code::unavailable, "overloaded", "{} has too many writes waiting", what);
+  return fail(Code::unavailable, "no_leader", "no leader of {} confirmed the write in time", what);
+}
+
+}  // namespace
+
+Proposer::Proposer(cluster::Context context, Router& router)
+    : context_(context),
+      router_(router),
+      last_attempt_(context.env.loop.random() >> 16),
+      pace_timer_(context.env.loop),
+      tick_timer_(context.env.loop) {
+  router.on_change([this] { on_router_change(); });
+  context.bus.on<cluster::Proposed>(
+      [this](NodeId from, cluster::Proposed proposed) { on_outcomes(from, std::move(proposed)); });
+  context.bus.on_peer_reset([this](NodeId host, Lane lane) {
+    if (lane == Lane::bulk) on_reset(host);
+  });
+}
+
+void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done) {
+  const Limits& limits = context_.env.limits;
+  const Instant now = context_.env.loop.now();
+  const auto batch =
+      std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now + timeout, std::move(done));
+  const bool full = held_bytes_ >= limits.proposal_queue_bytes;
+  for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
+    const std::size_t size = proposals[slot].command.size();
+    if (full) {
+      batch->outcomes[slot] = fail(Code::unavailable, "overloaded", "this node has too many writes waiting");
+    } else if (size + kEnvelopeBytes > limits.message_bytes) {
+      batch->outcomes[slot] = fail(Code::too_large, "command", "{} bytes for one partition are too many at once", size);
+    } else {
+      held_bytes_ += size;
+      ++batch->open;
+      items_.emplace_hint(items_.end(), ++last_attempt_,
+                          Item{std::move(proposals[slot]), batch, slot, Stage::queued, {}, now + limits.suspect_after});
+      queued_.push_back(last_attempt_);
+    }
+  }
+  if (batch->open == 0) return context_.env.loop.post([batch] { batch->done(std::move(batch->outcomes)); });
+  schedule_flush();
+  if (!tick_timer_.pending()) tick_timer_.start(kTick, [this] { tick(); });
+}
+
+void Proposer::schedule_flush() {
+  if (queued_.empty() || pace_timer_.pending() || std::exchange(flush_scheduled_, true)) return;
+  context_.env.loop.at_end_of_turn([this] {
+    flush_scheduled_ = false;
+    flush();
+  });
+}
+
+void Proposer::flush() {
+  const Limits& limits = context_.env.limits;
+  const std::uint64_t full_bytes = std::min(kFullMessageBytes, limits.message_bytes / 2);
+  const Instant due = context_.env.loop.now() + limits.suspect_after;
+  std::map<NodeId, std::pair<cluster::Propose, std::uint64_t>> messages;
+  std::erase_if(queued_, [&](std::uint64_t attempt) {
+    const auto position = items_.find(attempt);
+    if (position == items_.end()) return true;
+    Item& item = position->second;
+    item.target = router_.hint(item.proposal.group);
+    const NodeId host = item.target.leader;
+    if (!host || unanswered_bytes_[host] >= limits.proposal_window_bytes) return false;
+
+    const Bytes& command = item.proposal.command;
+    auto& [message, size_bytes] = messages[host];
+    if (size_bytes > 0 && size_bytes + command.size() > full_bytes) {
+      context_.bus.send(host, std::exchange(message, {}));
+      size_bytes = 0;
+    }
+    message.entries.push_back({attempt, item.proposal.group, command});
+    size_bytes += command.size() + sizeof(cluster::Propose::Entry);
+    unanswered_bytes_[host] += command.size();
+    item.stage = Stage::sent;
+    item.due = due;
+    return true;
+  });
+  for (const auto& [host, message] : messages) context_.bus.send(host, message.first);
+  if (messages.size() > kUnpacedHosts) {
+    pace_timer_.start(std::min(kPaceAHost * static_cast<int>(messages.size()), kLongestPace), [this] { flush(); });
+  }
+}
+
+void Proposer::leave_host(Item& item) {
+  if (item.stage == Stage::sent) unanswered_bytes_[item.target.leader] -= item.proposal.command.size();
+}
+
+// Under a new number, so that a late failure of the last attempt does not count against this one.
+void Proposer::requeue(Items::iterator position) {
+  TH_PROBE("proposer.resent");
+  auto entry = items_.extract(position);
+  leave_host(entry.mapped());
+  entry.mapped().stage = Stage::queued;
+  entry.key() = ++last_attempt_;
+  items_.insert(items_.end(), std::move(entry));
+  queued_.push_back(last_attempt_);
+}
+
+void Proposer::rest(Item& item) {
+  leave_host(item);
+  item.stage = Stage::resting;
+  item.due = context_.env.loop.now() + std::min(kTick * (1 << std::min(item.failures++, 8U)) / 2, kLongestRest);
+  if (!item.overloaded) router_.doubt(item.proposal.group);
+}
+
+void Proposer::finish(Items::iterator position, Result<Bytes> outcome) {
+  Item& item = position->second;
+  leave_host(item);
+  held_bytes_ -= item.proposal.command.size();
+  item.batch->outcomes[item.slot] = std::move(outcome);
+  if (--item.batch->open == 0) {
+    context_.env.loop.at_end_of_turn([batch = item.batch] { batch->done(std::move(batch->outcomes)); });
+  }
+  items_.erase(position);
+}
+
+void Proposer::on_outcomes(NodeId from, cluster::Proposed proposed) {
+  for (auto& [attempt, outcome, hint] : proposed.entries) {
+    const auto position = items_.find(attempt);
+    if (position == items_.end() || position->second.target.leader != from) continue;
+    Item& item = position->second;
+    router_.learn(item.proposal.group, hint);
+    if (outcome || outcome.error().code == Code::disk_full || outcome.error().code == Code::too_large) {
+      finish(position, std::move(outcome));
+    } else if (router_.leader(item.proposal.group) != from) {
+      requeue(position);
+    } else if (item.stage == Stage::sent) {
+      item.overloaded = outcome.error().reason == "overloaded";
+      rest(item);
+    }
+  }
+  schedule_flush();
+}
+
+void Proposer::on_router_change() {
+  for (auto next = items_.begin(); next != items_.end();) {
+    const auto position = next++;
+    const Item& item = position->second;
+    const LeaderHint hint = router_.hint(item.proposal.group);
+    if (item.stage == Stage::queued) continue;
+    if (hint.leader != item.target.leader || (item.stage == Stage::resting && hint.term != item.target.term)) {
+      requeue(position);
+    }
+  }
+  schedule_flush();
+}
+
+void Proposer::on_reset(NodeId host) {
+  for (auto& [attempt, item] : items_) {
+    if (item.stage != Stage::sent || item.target.leader != host) continue;
+    item.overloaded = false;
+    rest(item);
+  }
+}
+
+void Proposer::tick() {
+  const Instant now = context_.env.loop.now();
+  std::map<NodeId, cluster::Propose> inquiries;
+  for (auto next = items_.begin(); next != items_.end();) {
+    const auto position = next++;
+    Item& item = position->second;
+    if (now >= item.batch->deadline) {
+      finish(position, timed_out(item.proposal.group, item.overloaded));
+    } else if (now >= item.due && item.stage == Stage::resting) {
+      item.due = now + context_.env.limits.suspect_after;
+      requeue(position);
+    } else if (now >= item.due) {
+      item.due = now + context_.env.limits.suspect_after;
+      router_.doubt(item.proposal.group);
+      if (item.stage == Stage::sent) inquiries[item.target.leader].overdue.push_back(position->first);
+    }
+  }
+  for (const auto& [host, inquiry] : inquiries) context_.bus.send(host, inquiry);
+  schedule_flush();
+  if (!items_.empty()) tick_timer_.start(kTick, [this] { tick(); });
+}
+
+}  // namespace th

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/catalog_copy.h"
+
+namespace th {
+
+class Router;
+
+struct Proposal {
+  GroupId group;
+  Bytes command;
+};
+
+// Gets commands committed wherever their groups' leaders are, in one message a host. It resends across changes of
+// leader, so a command must be harmless to repeat. Loop thread only.
+//
+// A host that is merely slow is not sent a command twice: it is asked whether it still has it.
+class Proposer {
+ public:
+  Proposer(cluster::Context context, Router& router);
+
+  // Gives each command's outcome, in order, or a retryable error for those not known to be applied in time. Never calls
+  // `done` from inside submit().
+  void submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done);
+
+ private:
+  struct Batch {
+    std::vector<Result<Bytes>> outcomes;
+    std::size_t open = 0;
+    Instant deadline;
+    Fn<void(std::vector<Result<Bytes>>)> done;
+  };
+
+  enum class Stage : std::uint8_t { queued, sent, resting };
+
+  struct Item {
+    Proposal proposal;
+    std::shared_ptr<Batch> batch;
+    std::size_t slot = 0;
+    Stage stage = Stage::queued;
+    LeaderHint target;  // Of the last attempt.
+    Instant due;        // When to try again if resting, and else when to suspect the host.
+    unsigned failures = 0;
+    bool overloaded = false;  // The last refusal was for that.
+  };
+  using Items = std::map<std::uint64_t, Item>;  // By attempt.
+
+  void schedule_flush();
+  void flush();
+  void leave_host(Item& item);
+  void requeue(Items::iterator position);
+  void rest(Item& item);
+  void finish(Items::iterator position, Result<Bytes> outcome);
+  void on_outcomes(NodeId from, cluster::Proposed proposed);
+  void on_router_change();
+  void on_reset(NodeId host);
+  void tick();
+
+  cluster::Context context_;
+  Router& router_;
+  Items items_;
+  std::uint64_t last_attempt_;
+  std::uint64_t held_bytes_ = 0;
+  std::vector<std::uint64_t> queued_;
+  std::map<NodeId, std::uint64_t> unanswered_bytes_;
+  bool flush_scheduled_ = false;
+  Timer pace_timer_;
+  Timer tick_timer_;
+};
+
+}  // namespace th

@@ -1,0 +1,160 @@
+#pragma once
+
+#include "catalog/history.h"
+#include "cluster/report.h"
+#include "wire/bus.h"
+
+namespace th::cluster {
+
+// ---- Forming and joining
+
+struct Candidate {
+  Member member;
+  NodeProfile profile;
+};
+
+// Empty from a node that has no cluster either.
+struct Welcome {
+  std::optional<Catalog> genesis;
+  std::optional<Catalog> latest;
+};
+
+// From a node that has no cluster, again and again.
+struct Announce {
+  static constexpr MessageKind kKind{200, Lane::bulk};
+  using Reply = Welcome;
+  Candidate candidate;
+};
+
+// Asks a seed who has announced itself.
+struct Gather {
+  static constexpr MessageKind kKind{201, Lane::bulk};
+  using Reply = std::vector<Candidate>;
+};
+
+// Makes a node refuse every genesis that was on its way to it. One that has a cluster answers with nothing.
+struct Claim {
+  static constexpr MessageKind kKind{202, Lane::bulk};
+  using Reply = std::optional<Candidate>;
+  ClusterId attempt;
+};
+
+// Taken only under the latest claim, and answered once it is stored.
+struct Install {
+  static constexpr MessageKind kKind{203, Lane::bulk};
+  using Reply = void;
+  Catalog genesis;
+};
+
+// Has the node announce itself to the sender now. Answered once it has a cluster.
+struct Summon {
+  static constexpr MessageKind kKind{204, Lane::bulk};
+  using Reply = void;
+};
+
+// ---- Copies of the catalog
+
+struct Fetched {
+  CatalogUpdate update;
+  bool fenced = false;
+  LeaderHint hint;
+};
+
+struct FetchCatalog {
+  static constexpr MessageKind kKind{210, Lane::calls};
+  using Reply = Fetched;
+  std::uint64_t version = 0;  // What the asker has.
+  bool fence = false;
+};
+
+// What the catalog's leader adds to its sweeps.
+struct Bulletin {
+  LeaderHint leader;
+  std::vector<NodeId> slow;
+  std::optional<std::int64_t> wall_us;  // The median of the nodes' clocks, a sweep ago.
+  bool wants_sizes = false;
+};
+
+struct News {
+  std::uint64_t version = 0;
+  std::optional<Bulletin> bulletin;
+  std::vector<Member> lost;  // Declared, though perhaps not yet in the catalog.
+};
+
+// One node's answer to a sweep.
+struct Beat {
+  Member member;
+  std::uint64_t version = 0;
+  std::int64_t wall_us = 0;
+  std::int64_t lag_us = 0;
+  std::vector<GroupId> settled;                     // Moving groups that it leads, and that have arrived.
+  std::map<PartitionId, std::uint64_t> size_bytes;  // Of the partitions that it leads, if wanted.
+};
+
+struct Swept {
+  std::vector<Beat> beats;  // The answerer's own comes first.
+  std::int64_t held_us = 0;
+};
+
+struct Sweep {
+  static constexpr MessageKind kKind{211, Lane::calls};
+  using Reply = Swept;
+  News news;
+  std::vector<NodeId> onward;
+};
+
+// ---- Leaders
+
+// Answered with Leaders where the receiver knows a later term, and for a moment with each election that it wins.
+struct WhoLeads {
+  static constexpr MessageKind kKind{220, Lane::calls};
+  std::vector<std::pair<GroupId, Term>> known;
+};
+
+struct Leaders {
+  static constexpr MessageKind kKind{221, Lane::calls};
+  std::vector<std::pair<GroupId, LeaderHint>> hints;
+};
+
+// From the preferred leader of these groups.
+struct Reclaim {
+  static constexpr MessageKind kKind{222, Lane::calls};
+  std::vector<GroupId> groups;
+};
+
+// ---- Proposals
+
+struct Propose {
+  static constexpr MessageKind kKind{230, Lane::bulk};
+  struct Entry {
+    std::uint64_t id = 0;
+    GroupId group;
+    std::string_view command;
+  };
+  std::vector<Entry> entries;
+  std::vector<std::uint64_t> overdue;  // Sent earlier. The receiver fails those that it is not working on.
+};
+
+struct Proposed {
+  static constexpr MessageKind kKind{231, Lane::bulk};
+  struct Entry {
+    std::uint64_t id = 0;
+    Result<Bytes> outcome;
+    LeaderHint hint;
+  };
+  std::vector<Entry> entries;
+};
+
+// ---- Reports
+
+struct Inspection {
+  NodeReport node;
+  std::map<GroupId, GroupReport> groups;  // Those that it leads, or is in doubt about.
+};
+
+struct Inspect {
+  static constexpr MessageKind kKind{240, Lane::calls};
+  using Reply = Inspection;
+};
+
+}  // namespace th::cluster

@@ -1,0 +1,84 @@
+#include "cluster/reclaimer.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::size_t kGroupsAtOnce = 16;
+constexpr Duration kGap = 250ms;
+constexpr int kMostPatience = 8;
+constexpr Duration kForgivenAfter = 2min;
+
+}  // namespace
+
+Reclaimer::Reclaimer(Context context)
+    : context_(context), next_at_(context.env.loop.now() + context.env.limits.steady_after) {
+  context.catalog.on_change([this] {
+    away_.clear();
+    for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
+      if (prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
+    }
+  });
+  context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
+  context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) {
+    for (const GroupId group : reclaim.groups) {
+      if (prefers(group, from) && context_.replicas.leads(group)) context_.replicas.transfer(group, from);
+    }
+  });
+}
+
+bool Reclaimer::prefers(GroupId group, NodeId node) const {
+  const Placement& placement = context_.catalog->placement;
+  return group.value < placement.size() && placement[group.value].front() == node;
+}
+
+void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
+  if (!prefers(group, context_.env.self)) return;
+  if (hint.leader == context_.env.self) {
+    away_.erase(group);
+  } else if (away_.insert(group).second && willing_) {
+    stumble();
+  }
+}
+
+void Reclaimer::stumble() {
+  const Instant now = context_.env.loop.now();
+  const Duration steady_after = context_.env.limits.steady_after;
+  if (!stumbled_at_ || now - *stumbled_at_ > kForgivenAfter) {
+    patience_ = 1;
+  } else if (now - *stumbled_at_ >= steady_after) {  // Sooner than that, it is the same mishap.
+    TH_PROBE("cluster.reclaim_backed_off");
+    patience_ = std::min(patience_ * 2, kMostPatience);
+  }
+  stumbled_at_ = now;
+  next_at_ = now + patience_ * steady_after;
+}
+
+void Reclaimer::tick(bool willing) {
+  const Instant now = context_.env.loop.now();
+  willing_ = willing;
+  if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
+  if (now < next_at_ || away_.empty()) return;
+  next_at_ = now + kGap;
+  reclaim();
+}
+
+void Reclaimer::reclaim() {
+  std::map<NodeId, Reclaim> requests;
+  auto next = away_.upper_bound(cursor_);
+  for (std::size_t seen = 0, asked = 0; seen < away_.size() && asked < kGroupsAtOnce; ++seen) {
+    if (next == away_.end()) next = away_.begin();
+    cursor_ = *next++;
+    const std::optional<GroupStatus> status = context_.replicas.status(cursor_);
+    if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
+    if (!contains(status->members.voters, context_.replicas.self())) continue;
+    requests[status->hint.leader].groups.push_back(cursor_);
+    ++asked;
+  }
+  for (const auto& [leader, request] : requests) context_.bus.send(leader, request);
+}
+
+}  // namespace th::cluster

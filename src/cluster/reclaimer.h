@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/catalog_copy.h"
+
+namespace th::cluster {
+
+// Asks for the leaderships that the placement gives to this node, a few at a time, once it has been steady for a
+// while. Each time it loses them again, the wait doubles. Loop thread only.
+class Reclaimer {
+ public:
+  explicit Reclaimer(Context context);
+
+  void tick(bool willing);
+
+ private:
+  bool prefers(GroupId group, NodeId node) const;
+  void on_leader_change(GroupId group, LeaderHint hint);
+  void stumble();
+  void reclaim();
+
+  Context context_;
+  std::set<GroupId> away_;  // Preferred here and led elsewhere.
+  GroupId cursor_;
+  bool willing_ = true;
+  int patience_ = 1;  // In units of Limits::steady_after.
+  std::optional<Instant> stumbled_at_;
+  Instant next_at_;
+};
+
+}  // namespace th::cluster

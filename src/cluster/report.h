@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace th {
+
+struct GroupReport {
+  LeaderHint hint;  // No leader if none is known.
+  std::vector<NodeId> replicas;
+  std::vector<NodeId> lagging;  // Silent, far behind, or still learning.
+  std::vector<NodeId> awaited;  // Voters that a replica in doubt has not heard from.
+  std::uint64_t rows = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+struct NodeReport {
+  NodeId id;
+  bool reachable = false;
+  bool ready = false;
+  std::uint64_t free_bytes = 0;
+  bool slow = false;    // It lags behind the others, and so avoids leading.
+  bool joined = false;  // The catalog knows its present disk.
+};
+
+struct ClusterReport {
+  std::vector<NodeReport> nodes;    // Every node of the catalog.
+  std::vector<GroupReport> groups;  // By GroupId.
+};
+
+}  // namespace th

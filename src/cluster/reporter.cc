@@ -1,0 +1,113 @@
+#include "cluster/reporter.h"
+
+#include "base/contains.h"
+#include "partition/partition.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kInspectTimeout = 1s;
+constexpr Duration kDiskInterval = 2s;
+
+void add_new(std::vector<NodeId>& nodes, NodeId node) {
+  if (!contains(nodes, node)) nodes.push_back(node);
+}
+
+GroupReport describe_led(const Catalog& catalog, const GroupStatus& status,
+                         const std::shared_ptr<StateMachine>& machine) {
+  GroupReport report{.hint = status.hint, .lagging = status.lagging};
+  for (const Member& voter : status.members.voters) {
+    add_new(report.replicas, voter.node);
+    if (!catalog.names(voter)) add_new(report.lagging, voter.node);
+  }
+  for (const Member& learner : status.members.learners) add_new(report.lagging, learner.node);
+  if (const auto partition = std::dynamic_pointer_cast<Partition>(machine)) {
+    const auto version = partition->version();
+    report.rows = version->stored_rows();
+    report.size_bytes = version->stored_bytes();
+  }
+  return report;
+}
+
+}  // namespace
+
+Reporter::Reporter(Context context, const Joiner& joiner, const Steward& steward)
+    : context_(context), joiner_(joiner), steward_(steward), disk_timer_(context.env.loop) {
+  context.bus.serve<Inspect>([this](NodeId, Inspect, Done<Inspection> reply) { reply(inspect()); });
+  measure_disk();
+}
+
+void Reporter::measure_disk() {
+  offload(
+      context_.env, Pool::storage, [&disk = context_.env.disk] { return disk.free_bytes(); },
+      [this](const Result<std::uint64_t>& free_bytes) {
+        free_bytes_ = free_bytes.value_or(0);
+        disk_timer_.start(kDiskInterval, [this] { measure_disk(); });
+      });
+}
+
+bool Reporter::ready() {
+  const Catalog& catalog = *context_.catalog;
+  const Member self = context_.replicas.self();
+  if (!joiner_.joined() || steward_.leaving() || catalog.find(self.node)->state == NodeState::removed) return false;
+  if (caught_up_) return true;
+  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
+    if (!contains(catalog.placement[group.value], self.node) || catalog.moving.contains(group)) continue;
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (!status || !status->caught_up || !contains(status->members.voters, self)) return false;
+  }
+  caught_up_ = steward_.warm();
+  return caught_up_;
+}
+
+Inspection Reporter::inspect() {
+  Inspection inspection{.node = {context_.env.self, true, ready(), free_bytes_, steward_.slow(), joiner_.joined()}};
+  for (const GroupId group : context_.replicas.groups()) {
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (status && status->leading) {
+      inspection.groups[group] = describe_led(*context_.catalog, *status, context_.replicas.machine(group));
+    } else if (status && !status->awaited.empty()) {
+      inspection.groups[group].awaited = status->awaited;
+    }
+  }
+  return inspection;
+}
+
+void Reporter::report(Fn<void(ClusterReport)> done) {
+  waiting_.push_back(std::move(done));
+  if (!std::exchange(asking_, true)) context_.env.loop.post([this] { ask_nodes(); });
+}
+
+void Reporter::ask_nodes() {
+  std::vector<NodeId> nodes = ids_of(context_.catalog->nodes);
+  std::erase_if(nodes, [&](NodeId id) { return context_.catalog->find(id)->state == NodeState::removed; });
+  ask_all(context_.bus, nodes, Inspect{}, kInspectTimeout,
+          [this, askers = std::exchange(waiting_, {})](const Replies<Inspect>& inspections) mutable {
+            const ClusterReport report = assemble(inspections);
+            for (auto& done : askers) done(report);
+            asking_ = !waiting_.empty();
+            if (asking_) ask_nodes();
+          });
+}
+
+ClusterReport Reporter::assemble(const Replies<Inspect>& inspections) const {
+  ClusterReport report;
+  for (const std::vector<NodeId>& placed : context_.catalog->placement) report.groups.push_back({.replicas = placed});
+  for (const auto& [id, node] : context_.catalog->nodes) {
+    const auto inspection = inspections.find(id);
+    const bool answered = inspection != inspections.end() && inspection->second;
+    report.nodes.push_back(answered ? inspection->second->node : NodeReport{.id = id});
+    if (!answered) continue;
+    for (const auto& [group, seen] : inspection->second->groups) {
+      if (group.value >= report.groups.size()) continue;
+      GroupReport& merged = report.groups[group.value];
+      std::vector<NodeId> awaited = std::move(merged.awaited);
+      for (const NodeId voter : seen.awaited) add_new(awaited, voter);
+      if (seen.hint.term > merged.hint.term) merged = seen;
+      merged.awaited = std::move(awaited);
+    }
+  }
+  return report;
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cluster/ask_all.h"
+#include "cluster/joiner.h"
+#include "cluster/steward.h"
+
+namespace th::cluster {
+
+// Says how this node is, and asks all the others when an operator wants to know. Loop thread only.
+class Reporter {
+ public:
+  Reporter(Context context, const Joiner& joiner, const Steward& steward);
+
+  bool ready();
+  // Callers that arrive while the nodes are being asked share the next round.
+  void report(Fn<void(ClusterReport)> done);
+
+ private:
+  void measure_disk();
+  Inspection inspect();
+  void ask_nodes();
+  ClusterReport assemble(const Replies<Inspect>& inspections) const;
+
+  Context context_;
+  const Joiner& joiner_;
+  const Steward& steward_;
+  bool caught_up_ = false;  // It stays true, so that an election does not take the node out of a load balancer.
+  std::uint64_t free_bytes_ = 0;
+  std::vector<Fn<void(ClusterReport)>> waiting_;
+  bool asking_ = false;
+  Timer disk_timer_;
+};
+
+}  // namespace th::cluster

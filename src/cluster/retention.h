@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/steward.h"
+
+namespace th::cluster {
+
+// Now and then proposes ExpireRows to the partitions that this node leads. It goes by the earlier of its own clock and
+// the cluster's median, so one clock that runs ahead drops no row early. Loop thread only.
+class Retention {
+ public:
+  Retention(Context context, const Steward& steward);
+
+ private:
+  void schedule(Duration delay);
+  void expire();
+
+  Context context_;
+  const Steward& steward_;
+  Timer timer_;
+};
+
+}  // namespace th::cluster

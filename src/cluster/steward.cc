@@ -1,0 +1,124 @@
+#include "cluster/steward.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "partition/partition.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kBulletinSlack = 2s;  // A sweep can take this long.
+constexpr Duration kDeclarationLasts = 1min;
+constexpr Duration kHandoverPatience = 3s;
+constexpr Duration kHandoverPoll = 10ms;
+// One pause is a failure, for elections to deal with. Only lag that goes on makes a node slow.
+constexpr Duration kLongestSample = 250ms;
+
+void add_sample(Duration& average, Duration sample) { average += (std::min(sample, kLongestSample) - average) / 8; }
+
+}  // namespace
+
+Steward::Steward(Context context) : context_(context), mover_(context), reclaimer_(context), timer_(context.env.loop) {
+  context.catalog.on_change([this] { update_lost(); });
+  timer_.start(0ms, [this] { tick(); });
+}
+
+Beat Steward::hear(const News& news) {
+  Loop& loop = context_.env.loop;
+  for (const Member& member : news.lost) declared_lost_[member] = loop.now();
+  update_lost();
+  Beat beat{.member = context_.replicas.self(),
+            .version = context_.catalog->version,
+            .wall_us = loop.wall_us(),
+            .lag_us = (loop_lag_ + log_lag_).count()};
+  if (!news.bulletin || beat.version < news.version) return beat;
+
+  bulletin_ = news.bulletin;
+  bulletin_at_ = loop.now();
+  beat.settled = mover_.settled();
+  if (!bulletin_->wants_sizes) return beat;
+  for (const GroupId group : context_.replicas.groups()) {
+    if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
+    if (const auto partition = std::dynamic_pointer_cast<Partition>(context_.replicas.machine(group))) {
+      beat.size_bytes[partition_of(group)] = partition->version()->stored_bytes();
+    }
+  }
+  return beat;
+}
+
+const Bulletin* Steward::bulletin() const {
+  const Duration lasts = 2 * context_.env.limits.sweep_interval + kBulletinSlack;
+  return bulletin_ && context_.env.loop.now() - bulletin_at_ < lasts ? &*bulletin_ : nullptr;
+}
+
+bool Steward::slow() const { return bulletin() != nullptr && contains(bulletin()->slow, context_.env.self); }
+
+void Steward::tick() {
+  update_willing();
+  reclaimer_.tick(willing_);
+  if (bulletin() != nullptr) mover_.tick();
+  probe_log();
+  timer_.start(kTick, [this, due = context_.env.loop.now() + kTick] {
+    add_sample(loop_lag_, context_.env.loop.now() - due);
+    tick();
+  });
+}
+
+// An empty task on the log's thread waits as long as a write would.
+void Steward::probe_log() {
+  if (std::exchange(probing_, true)) return add_sample(log_lag_, kLongestSample);
+  Loop& loop = context_.env.loop;
+  offload(
+      context_.env, Pool::log, [&loop] { return loop.now(); },
+      [this, posted = loop.now()](Instant ran) {
+        probing_ = false;
+        add_sample(log_lag_, ran - posted);
+      });
+}
+
+void Steward::set_warm(bool warm) {
+  warm_ = warm;
+  update_willing();
+}
+
+void Steward::update_willing() {
+  const bool willing = warm_ && !leaving_ && !slow();
+  if (std::exchange(willing_, willing) == willing) return;
+  if (slow()) log::warn("this node lags behind the others, and hands over its leaderships");
+  context_.replicas.set_willing_to_lead(willing);
+}
+
+void Steward::update_lost() {
+  std::vector<Member> lost = context_.catalog->lost;
+  std::erase_if(declared_lost_, [&](const auto& declared) {
+    return contains(lost, declared.first) || context_.env.loop.now() - declared.second > kDeclarationLasts;
+  });
+  for (const auto& [member, at] : declared_lost_) lost.push_back(member);
+  if (lost != lost_) context_.replicas.set_lost(lost_ = lost);
+}
+
+void Steward::step_aside(Task done) {
+  leaving_ = true;
+  update_willing();
+  await_handover(context_.env.loop.now() + kHandoverPatience, std::move(done));
+}
+
+void Steward::await_handover(Instant deadline, Task done) {
+  context_.env.loop.start_timer(kHandoverPoll, [this, deadline, done = std::move(done)]() mutable {
+    const bool can_hand_over = std::ranges::any_of(context_.replicas.groups(), [&](GroupId group) {
+      if (!context_.replicas.leads(group)) return false;
+      const std::optional<GroupStatus> status = context_.replicas.status(group);
+      return status && std::ranges::any_of(status->members.voters, [&](const Member& voter) {
+               return voter.node != context_.env.self && !contains(status->lagging, voter.node);
+             });
+    });
+    if (!can_hand_over || context_.env.loop.now() >= deadline) return done();
+    await_handover(deadline, std::move(done));
+  });
+}
+
+}  // namespace th::cluster

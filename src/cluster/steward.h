@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cluster/mover.h"
+#include "cluster/reclaimer.h"
+
+namespace th::cluster {
+
+// This node's own part in the catalog's plans: it answers sweeps, decides whether the node should lead, and runs the
+// Mover and Reclaimer. Loop thread only.
+class Steward {
+ public:
+  explicit Steward(Context context);
+
+  Beat hear(const News& news);
+  // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
+  const Bulletin* bulletin() const;
+
+  bool slow() const;
+  bool warm() const { return warm_; }
+  bool leaving() const { return leaving_; }
+  void set_warm(bool warm);
+  void step_aside(Task done);
+
+ private:
+  void tick();
+  void probe_log();
+  void update_willing();
+  void update_lost();
+  void await_handover(Instant deadline, Task done);
+
+  Context context_;
+  Mover mover_;
+  Reclaimer reclaimer_;
+  std::optional<Bulletin> bulletin_;
+  Instant bulletin_at_;
+  std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
+  std::vector<Member> lost_;
+
+  bool warm_ = true;
+  bool leaving_ = false;
+  bool willing_ = true;
+
+  // Moving averages.
+  Duration loop_lag_{0};
+  Duration log_lag_{0};
+  bool probing_ = false;
+  Timer timer_;
+};
+
+}  // namespace th::cluster

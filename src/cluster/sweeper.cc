@@ -1,0 +1,117 @@
+#include "cluster/sweeper.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::size_t kMostDirect = 32;
+constexpr Duration kLeafTimeout = 500ms;
+constexpr Duration kRelayTimeout = 1200ms;
+
+}  // namespace
+
+// The visits that one node makes for one sweep.
+struct Sweeper::Round {
+  News news;
+  Fn<void(Beats, std::int64_t quickest_us)> done;
+  std::size_t open = 1;  // Counts the starter too.
+  Beats beats;
+  std::vector<std::pair<std::size_t, std::int64_t>> trips_us;  // By position in `beats`, for those asked directly.
+
+  // The quickest round trip may be the asker's fault, and so is charged to the asker. The rest is the answerer's.
+  void close_one() {
+    if (--open > 0) return;
+    std::int64_t quickest_us = 0;
+    if (!trips_us.empty())
+      quickest_us = std::ranges::min(trips_us, {}, [](const auto& trip) { return trip.second; }).second;
+    for (const auto& [position, trip_us] : trips_us) beats[position].lag_us += trip_us - quickest_us;
+    done(std::move(beats), quickest_us);
+  }
+};
+
+Sweeper::Sweeper(Context context, Enrolment& enrolment, Listener listener)
+    : context_(context), enrolment_(enrolment), listener_(std::move(listener)) {
+  context.bus.serve<Sweep>(
+      [this](NodeId from, Sweep sweep, Done<Swept> reply) { serve(from, std::move(sweep), std::move(reply)); });
+}
+
+void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)> done) {
+  news.version = context_.catalog->version;
+  const auto round = std::make_shared<Round>(std::move(news));
+  round->done = [this, nodes, done = std::move(done)](Beats beats, std::int64_t quickest_us) mutable {
+    silent_.insert(nodes.begin(), nodes.end());
+    for (Beat& beat : beats) {
+      silent_.erase(beat.member.node);
+      if (beat.member.node == context_.env.self) beat.lag_us += quickest_us;
+    }
+    done(std::move(beats));
+  };
+
+  const auto squad_size = static_cast<std::size_t>(std::ceil(std::sqrt(nodes.size())));
+  for (std::size_t start = 0; start < nodes.size(); start += squad_size) {
+    std::vector<NodeId> squad;
+    for (std::size_t i = start; i < std::min(start + squad_size, nodes.size()); ++i) {
+      // A node that has just gone silent is tried directly, in case only its relay cannot reach it.
+      const bool suspect = silent_.contains(nodes[i]) && expected_up(context_.catalog->nodes.at(nodes[i]).state);
+      if (nodes.size() <= kMostDirect || suspect || nodes[i] == context_.env.self) {
+        visit(round, nodes[i], {});
+      } else {
+        squad.push_back(nodes[i]);
+      }
+    }
+    if (squad.empty()) continue;
+    const auto heard = std::ranges::min_element(squad, {}, [&](NodeId id) { return silent_.contains(id); });
+    const NodeId relay = *heard;
+    squad.erase(heard);
+    visit(round, relay, std::move(squad));
+  }
+  round->close_one();
+}
+
+void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward) {
+  ++round->open;
+  const Sweep request{round->news, onward};
+  const Duration timeout = onward.empty() ? kLeafTimeout : kRelayTimeout;
+  context_.bus.ask(
+      node, request, timeout,
+      [this, round, node, onward = std::move(onward), sent = context_.env.loop.now()](Result<Swept> swept) {
+        if (swept && !swept->beats.empty()) {
+          const std::int64_t trip_us = (context_.env.loop.now() - sent).count() - swept->held_us;
+          if (node != context_.env.self) round->trips_us.emplace_back(round->beats.size(), trip_us);
+          std::ranges::move(swept->beats, std::back_inserter(round->beats));
+        } else if (!onward.empty()) {
+          TH_PROBE("cluster.relay_failed");
+          for (const NodeId leaf : onward) visit(round, leaf, {});
+        }
+        round->close_one();
+      });
+}
+
+void Sweeper::serve(NodeId from, Sweep sweep, Done<Swept> reply) {
+  const std::uint64_t version = sweep.news.version;
+  catch_up(from, version,
+           [this, sweep = std::move(sweep), reply = std::move(reply), came = context_.env.loop.now()]() mutable {
+             if (!context_.catalog.formed())
+               return reply(fail(Code::unavailable, "forming", "this node has no catalog yet"));
+             const auto round = std::make_shared<Round>(std::move(sweep.news));
+             round->beats.push_back(listener_(round->news));
+             round->done = [this, came, reply = std::move(reply)](Beats beats, std::int64_t /*quickest_us*/) mutable {
+               reply(Swept{std::move(beats), (context_.env.loop.now() - came).count()});
+             };
+             for (const NodeId leaf : sweep.onward) visit(round, leaf, {});
+             round->close_one();
+           });
+}
+
+void Sweeper::catch_up(NodeId from, std::uint64_t version, Task done) {
+  if (context_.catalog->version >= version) return done();
+  const auto finish = [](Task task) { return [task = std::move(task)](const auto& /*outcome*/) mutable { task(); }; };
+  if (!context_.catalog.formed()) return enrolment_.announce_to(from, finish(std::move(done)));
+  context_.catalog.fetch(from, false, kRelayTimeout, finish(std::move(done)));
+}
+
+}  // namespace th::cluster

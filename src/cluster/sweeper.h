@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster/enrolment.h"
+
+namespace th::cluster {
+
+// Carries news to many nodes and brings back a beat from each that answers, after it has caught up with the sender's
+// catalog. A large cluster is swept through about sqrt(N) relays, so no node talks to all. Loop thread only.
+class Sweeper {
+ public:
+  using Beats = std::vector<Beat>;
+  // Takes in the news, and says how this node is.
+  using Listener = Fn<Beat(const News&)>;
+
+  Sweeper(Context context, Enrolment& enrolment, Listener listener);
+
+  // Fills in the news's version. Ends within two seconds.
+  void sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)> done);
+
+ private:
+  struct Round;
+
+  void visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward);
+  void serve(NodeId from, Sweep sweep, Done<Swept> reply);
+  void catch_up(NodeId from, std::uint64_t version, Task done);
+
+  Context context_;
+  Enrolment& enrolment_;
+  Listener listener_;
+  std::set<NodeId> silent_;  // In the last sweep that included them.
+};
+
+}  // namespace th::cluster
