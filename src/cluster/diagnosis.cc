@@ -1,0 +1,176 @@
+#include "cluster/diagnosis.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/contains.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMostListed = 10;
+constexpr std::uint64_t kLowDiskBytes = 1_GiB;
+
+template <class Ids>
+std::string listed(std::string_view noun, const Ids& ids) {
+  const std::size_t shown = std::min(ids.size(), kMostListed);
+  const std::vector<typename Ids::value_type> first(ids.begin(), std::next(ids.begin(), shown));
+  const std::string more = shown < ids.size() ? fmt::format(" and {} more", ids.size() - shown) : "";
+  return fmt::format("{}{} {}{}", noun, ids.size() == 1 ? "" : "s", fmt::join(first, ", "), more);
+}
+
+std::string name_groups(const std::vector<GroupId>& groups) {
+  std::vector<std::string> parts;
+  std::vector<PartitionId> partitions;
+  std::size_t results = 0;
+  for (const GroupId group : groups) {
+    if (group == kCatalogGroup) parts.emplace_back("the catalog");
+    if (kind_of(group) == GroupKind::results) ++results;
+    if (kind_of(group) == GroupKind::partition) partitions.push_back(partition_of(group));
+  }
+  if (results > 0) parts.push_back(fmt::format("{} of {} result groups", results, kResultGroups));
+  if (!partitions.empty()) parts.push_back(listed("partition", partitions));
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+class Examiner {
+ public:
+  Examiner(const Catalog& catalog, const ClusterReport& report, const Limits& limits)
+      : catalog_(catalog), report_(report), limits_(limits) {}
+
+  std::vector<Problem> run() && {
+    leaderless();
+    unreachable();
+    strained();
+    thin();
+    in_progress();
+    return std::move(problems_);
+  }
+
+ private:
+  template <class Test>
+  std::vector<NodeId> nodes_where(Test test) const {
+    std::vector<NodeId> nodes;
+    for (const NodeReport& node : report_.nodes) {
+      const NodeInfo* info = catalog_.find(node.id);
+      if (info != nullptr && info->state != NodeState::removed && test(node, info->state)) nodes.push_back(node.id);
+    }
+    return nodes;
+  }
+
+  template <class Test>
+  void about_nodes(std::string_view severity, std::string_view what, std::string advice, Test test) {
+    const std::vector<NodeId> nodes = nodes_where(test);
+    if (!nodes.empty()) add(severity, fmt::format("{}: {}", what, listed("node", nodes)), std::move(advice));
+  }
+
+  void add(std::string_view severity, std::string what, std::string advice) {
+    problems_.push_back({std::string(severity), std::move(what), std::move(advice)});
+  }
+
+  void leaderless() {
+    const std::vector<NodeId> away = nodes_where([](const NodeReport& node, NodeState) { return !node.reachable; });
+    std::vector<GroupId> minority;
+    std::vector<GroupId> in_doubt;
+    std::vector<GroupId> other;
+    std::set<NodeId> needed;
+    std::set<NodeId> awaited;
+    for (GroupId id; id.value < report_.groups.size(); id = id.next()) {
+      const GroupReport& group = report_.groups[id.value];
+      if (group.hint.leader) continue;
+      std::vector<NodeId> missing = group.replicas;
+      std::erase_if(missing, [&](NodeId node) { return !contains(away, node); });
+      if (missing.size() * 2 >= group.replicas.size()) {
+        minority.push_back(id);
+        needed.insert(missing.begin(), missing.end());
+      } else {
+        (group.awaited.empty() ? other : in_doubt).push_back(id);
+        awaited.insert(group.awaited.begin(), group.awaited.end());
+      }
+    }
+    if (!minority.empty()) {
+      add("critical", "No majority of replicas is running for " + name_groups(minority),
+          fmt::format("Bring back {}, with the data folders intact.", listed("node", needed)));
+    }
+    if (!in_doubt.empty()) {
+      add("critical", "Replicas that cannot prove their disks whole are waiting, for " + name_groups(in_doubt),
+          fmt::format("They need the old disk of {}. Bring it back or, if it is gone for good, run: "
+                      "tallyhost declare-lost {}",
+                      listed("node", awaited), *awaited.begin()));
+    }
+    if (!other.empty()) {
+      add("critical", "No leader for " + name_groups(other),
+          "An election takes under a second. If this lasts, check the network between the replicas, and that most of "
+          "them still have their data folders.");
+    }
+  }
+
+  void unreachable() {
+    const auto patience_s = std::chrono::duration_cast<std::chrono::seconds>(limits_.replace_absent_after).count();
+    about_nodes("warning", "Not answering",
+                fmt::format("Start it again. After {} s of silence its replicas are made again on other nodes, if "
+                            "there are enough.",
+                            patience_s),
+                [](const NodeReport& node, NodeState state) { return !node.reachable && state != NodeState::dead; });
+    about_nodes("warning", "Given up for dead",
+                "Start it again, on its old data folder or an empty one, or retire it with: tallyhost drain ID",
+                [](const NodeReport& node, NodeState state) { return !node.reachable && state == NodeState::dead; });
+    about_nodes("warning", "Running on a disk that the catalog has not admitted",
+                "It joins once the catalog has a leader without it.",
+                [](const NodeReport& node, NodeState) { return node.reachable && !node.joined; });
+  }
+
+  void strained() {
+    about_nodes("warning", "Less than 1 GiB of disk is free",
+                "Writes are refused when it runs out. Free some space, drop a table or add nodes.",
+                [](const NodeReport& node, NodeState) { return node.reachable && node.free_bytes < kLowDiskBytes; });
+    about_nodes("warning", "Much slower than the others, and so not leading",
+                "Check its CPU, disk and network. It leads again once it has kept up for a while.",
+                [](const NodeReport& node, NodeState) { return node.slow; });
+  }
+
+  void thin() {
+    const std::size_t data_nodes = std::ranges::count_if(catalog_.nodes, [](const auto& node) {
+      return node.second.profile.role == NodeRole::data && node.second.state != NodeState::removed;
+    });
+    if (data_nodes < catalog_.replicas) {
+      add("warning", fmt::format("Each partition has {} of {} replicas", data_nodes, catalog_.replicas),
+          "Add nodes. Until then, one lost disk loses data or stops the cluster.");
+    }
+    std::vector<GroupId> behind;
+    for (GroupId id; id.value < report_.groups.size(); id = id.next()) {
+      if (!report_.groups[id.value].lagging.empty() && !catalog_.moving.contains(id)) behind.push_back(id);
+    }
+    if (!behind.empty()) {
+      add("warning", "A replica is missing or behind for " + name_groups(behind),
+          "Running nodes catch up by themselves. Stop no other node until they have.");
+    }
+  }
+
+  void in_progress() {
+    about_nodes("notice", "Catching up", "Wait.",
+                [](const NodeReport& node, NodeState) { return node.reachable && node.joined && !node.ready; });
+    about_nodes("notice", "Draining", "Stop it once its state is removed.",
+                [](const NodeReport&, NodeState state) { return state == NodeState::draining; });
+    if (!catalog_.moving.empty()) add("notice", fmt::format("{} groups are moving", catalog_.moving.size()), "Wait.");
+    for (const auto& [name, job] : catalog_.table_jobs) {
+      add("notice", fmt::format("A change of table {} is under way", name),
+          "It ends once every partition has a leader.");
+    }
+  }
+
+  const Catalog& catalog_;
+  const ClusterReport& report_;
+  const Limits& limits_;
+  std::vector<Problem> problems_;
+};
+
+}  // namespace
+
+std::vector<Problem> diagnose(const Catalog& catalog, const ClusterReport& report, const Limits& limits) {
+  return Examiner(catalog, report, limits).run();
+}
+
+}  // namespace th
