@@ -30,3 +30,10 @@ foreach(folder IN ITEMS sdk ${modules} tools examples tests bench/load)
     add_subdirectory(${folder})
   endif()
 endforeach()
+
+# What `./dev build` leaves.
+add_custom_target(product)
+add_dependencies(product tallyhost tallyhost-compile)
+if(TARGET services)
+  add_dependencies(product services)
+endif()

@@ -71,8 +71,8 @@ std::string last_line(std::string_view text) {
 
 }  // namespace
 
-ProcessCompiler::ProcessCompiler(const Limits& limits, fs::path scratch, fs::path tool)
-    : limits_(limits), scratch_(fs::absolute(std::move(scratch))), tool_(std::move(tool)) {
+ProcessCompiler::ProcessCompiler(const Limits& limits, const fs::path& scratch, fs::path tool)
+    : limits_(limits), scratch_(fs::absolute(scratch)), tool_(std::move(tool)) {
   std::error_code ignored;
   fs::remove_all(scratch_, ignored);
 }

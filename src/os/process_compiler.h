@@ -12,7 +12,8 @@ namespace th {
 class ProcessCompiler final : public Compiler {
  public:
   // `scratch` is a folder for this object alone, such as one in the data folder. It is emptied now and made on demand.
-  ProcessCompiler(const Limits& limits, std::filesystem::path scratch, std::filesystem::path tool = installed_tool());
+  ProcessCompiler(const Limits& limits, const std::filesystem::path& scratch,
+                  std::filesystem::path tool = installed_tool());
 
   // The tool beside the running program.
   static std::filesystem::path installed_tool();

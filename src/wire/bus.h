@@ -39,8 +39,9 @@ class Bus final : Network::Receiver {
   void on(Fn<void(NodeId from, Message)> handler) {
     add_handler(Message::kKind, [handler = std::move(handler)](NodeId from, Ticket, std::string_view bytes) mutable {
       auto message = abi::decode<Message>(bytes);
-      if (message) handler(from, *std::move(message));
-      return message.has_value();
+      if (!message) return false;
+      handler(from, *std::move(message));
+      return true;
     });
   }
 

@@ -25,7 +25,11 @@ EXPORT(th_alloc) void* alloc(uint32_t size) { return size > sizeof(input) ? (voi
 
 // One route, GET /, and one stage that reads the int64 column c of the table t.
 EXPORT(th_manifest) void manifest(void) {
-  static const char bytes[] = "\4\1" "\1\2\3GET\1/" "\1\2\1s\1\2\1t\1\2\1c\1" "\1\2\1t\1\2\1c\1";
+  static const char bytes[] =
+      "\4\1"
+      "\1\2\3GET\1/"
+      "\1\2\1s\1\2\1t\1\2\1c\1"
+      "\1\2\1t\1\2\1c\1";
   output(bytes, sizeof(bytes) - 1);
 }
 
@@ -72,7 +76,8 @@ static uint64_t check_bulk_memory(uint32_t size) {
   for (uint32_t to = 0; to <= 140; ++to) {
     for (uint32_t at = 0; at < size + 200; ++at) bytes[at] = (char)(at % 251);
     __builtin_memmove(buffer + to, buffer + 70, size);
-    for (uint32_t at = 0; at < size + 200; ++at) wrong += bytes[at] != (char)((at - to < size ? at - to + 70 : at) % 251);
+    for (uint32_t at = 0; at < size + 200; ++at)
+      wrong += bytes[at] != (char)((at - to < size ? at - to + 70 : at) % 251);
     __builtin_memset(buffer + to, 0xff, size);
     for (uint32_t at = 0; at < size + 200; ++at) wrong += bytes[at] != (char)(at - to < size ? 0xff : at % 251);
   }
@@ -125,4 +130,6 @@ EXPORT(th_partition) void partition(uint32_t stage, const char* args, uint32_t s
 // Outputs the request's body, which follows three empty strings, as its decision.
 EXPORT(th_handle) void handle(uint32_t route, const char* request, uint32_t size) { output(request + 5, request[4]); }
 
-EXPORT(th_reduce) void reduce(uint32_t stage, const char* reduction, uint32_t size) { partition(stage, reduction, size); }
+EXPORT(th_reduce) void reduce(uint32_t stage, const char* reduction, uint32_t size) {
+  partition(stage, reduction, size);
+}

@@ -12,12 +12,12 @@ typedef char __attribute__((vector_size(32), aligned(1), may_alias)) Bytes32;
 enum { kStringInstructionBytes = 2048 };
 
 // Moves between one and two times the type's size. Both loads come first, so the ranges may overlap.
-#define MOVE_ENDS(Type)                                      \
-  do {                                                       \
-    const Type head = *(const Type*)from;                    \
+#define MOVE_ENDS(Type)                                           \
+  do {                                                            \
+    const Type head = *(const Type*)from;                         \
     const Type tail = *(const Type*)(from + size - sizeof(Type)); \
-    *(Type*)to = head;                                       \
-    *(Type*)(to + size - sizeof(Type)) = tail;               \
+    *(Type*)to = head;                                            \
+    *(Type*)(to + size - sizeof(Type)) = tail;                    \
   } while (0)
 
 static inline void move_short(char* to, const char* from, size_t size) {

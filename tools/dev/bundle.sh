@@ -1,0 +1,80 @@
+# shellcheck shell=bash disable=SC2154
+# Makes build/bundle/. Its toolchain/ is needed only to build or deploy services, and is remade only when it changes.
+
+bundle=build/bundle
+llvm=/usr/lib/llvm-19
+
+# The shared libraries that these programs need, but for the C library's own.
+libraries_of() {
+  ldd "$@" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread|resolv)\.so/ {print $3}' | sort -u
+}
+
+# copy_notices FOLDER PATH...: the copyright files of the Debian packages that own the paths.
+copy_notices() {
+  local path package
+  mkdir -p "$1/licenses"
+  for path in "${@:2}"; do
+    path=$(realpath "$path")
+    printf '%s\n' "$path" "${path#/usr}"
+  done | { xargs dpkg-query --search 2>/dev/null || true; } | cut -d: -f1 | sort -u | while read -r package; do
+    [[ ! -f /usr/share/doc/$package/copyright ]] || cp "/usr/share/doc/$package/copyright" "$1/licenses/$package"
+  done
+}
+
+# copy_programs FOLDER PROGRAM...: into bin/, with their libraries in lib/. An RPATH, unlike a RUNPATH, also serves
+# the libraries' own needs.
+copy_programs() {
+  local program libraries
+  mkdir -p "$1/bin" "$1/lib"
+  mapfile -t libraries < <(libraries_of "${@:2}")
+  cp -L "${libraries[@]}" "$1/lib/"
+  copy_notices "$1" "${libraries[@]}"
+  for program in "${@:2}"; do
+    strip --strip-debug -o "$1/bin/${program##*/}" "$program"
+    # shellcheck disable=SC2016
+    patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$1/bin/${program##*/}"
+  done
+}
+
+bundle_toolchain() {
+  local to=$bundle/toolchain stamp name
+  stamp=$({ xargs dpkg-query -W <tools/packages/debian.txt && cat tools/dev/bundle.sh; } | sha256sum)
+  [[ $(cat "$to/stamp" 2>/dev/null) != "$stamp" ]] || return 0
+  rm -rf "$to"
+  copy_programs "$to" "$llvm/bin/clang" "$llvm/bin/lld"
+  for name in clang-19 clang++-19; do ln -s clang "$to/bin/$name"; done
+  for name in ld.lld ld.lld-19 wasm-ld wasm-ld-19; do ln -s lld "$to/bin/$name"; done
+
+  mkdir -p "$to/lib/clang/19/"{include,lib} "$to/include/simde" "$to/sysroot/"{include,lib}
+  find "$llvm/lib/clang/19/include/" -maxdepth 1 -name '*.h' \
+    ! -regex '.*/\(arm_\|riscv\|opencl\|altivec\|hexagon\|hvx\|vecintrin\|__clang_\(cuda\|hip\)\)[^/]*' \
+    -exec cp -t "$to/lib/clang/19/include" {} +
+  cp -rL "$llvm/lib/clang/19/lib/wasi" "$to/lib/clang/19/lib/"
+  cp -r /usr/include/simde/*.h /usr/include/simde/wasm "$to/include/simde/"
+  cp -rL /usr/include/wasm32-wasi "$to/sysroot/include/"
+  cp -rL /usr/lib/wasm32-wasi "$to/sysroot/lib/"
+  echo '--sysroot=<CFGDIR>/../sysroot' >"$to/bin/wasm32-unknown-wasi.cfg"
+  copy_notices "$to" "$llvm/bin/"{clang,lld} /usr/include/simde/hedley.h /usr/lib/wasm32-wasi/libc{,++}.a
+  echo "$stamp" >"$to/stamp"
+}
+
+assemble_bundle() {
+  mkdir -p "$bundle"
+  find "$bundle" -mindepth 1 -maxdepth 1 ! -name toolchain -exec rm -rf {} +
+  bundle_toolchain
+  copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallybench}
+  project_files sdk examples docs README.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|_test\.cc' | xargs cp --parents -t "$bundle"
+  mkdir -p "$bundle/sdk/include/boost" "$bundle/services"
+  cp -r /usr/include/boost/pfr* "$bundle/sdk/include/boost/"
+  copy_notices "$bundle" /usr/include/boost/pfr.hpp
+  cp build/services/*.wasm "$bundle/services/"
+}
+
+make_bundle() {
+  build_product tallybench
+  say "Bundling"
+  assemble_bundle
+  tar -C build --owner=0 --group=0 --transform 's/^bundle/tallyhost/S' -c bundle | pigz -p "$jobs" >build/tallyhost.tar.gz
+  du -sh "$bundle/toolchain" build/tallyhost.tar.gz
+  du -sh --exclude toolchain "$bundle"
+}

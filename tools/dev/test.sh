@@ -1,0 +1,105 @@
+# shellcheck shell=bash disable=SC2154
+# The stages of ./dev test. With few cores the sanitizer stages cover less, and say so.
+
+many_jobs=8
+
+run_ctest() { ctest --test-dir "$1" --parallel "$jobs" --output-on-failure --no-tests=error --timeout 1800 "${@:2}"; }
+
+# run_pytest BUILD_FOLDER ARGUMENT...
+run_pytest() { TALLYHOST_BUILD=$PWD/$1 python_tool pytest -q "${@:2}"; }
+
+stage_lint() { lint; }
+
+stage_unit() { run_ctest build; }
+
+# Each test of real processes runs a whole cluster, so it gets several cores.
+stage_system() {
+  run_pytest build -m 'not serial' -n $((jobs / 6))
+  run_pytest build -m serial
+}
+
+stage_bundle() {
+  assemble_bundle
+  run_pytest build/bundle -m smoke
+}
+
+# sanitized FOLDER SANITIZERS CTEST_PATTERN: nodes run in the background, so reports go to files, and any one fails.
+sanitized() {
+  local reports=$PWD/$1/reports status=0
+  configure "$1" "$2"
+  rm -rf "$reports"
+  mkdir "$reports"
+  export UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1
+  if ((jobs >= many_jobs)); then
+    build "$1" all
+    run_ctest "$1" -R "$3"
+  else
+    echo "With fewer than $many_jobs jobs, only the real-process smoke tests run under $2."
+    build "$1" product
+  fi
+  ASAN_OPTIONS=log_path=$reports/asan UBSAN_OPTIONS+=:log_path=$reports/ubsan TSAN_OPTIONS+=:log_path=$reports/tsan \
+    TALLYHOST_SANITIZED=1 run_pytest "$1" -m smoke || status=1
+  find "$reports" -type f -exec cat {} +
+  [[ -z $(ls "$reports") && $status == 0 ]]
+}
+
+stage_asan() { sanitized build-asan address,undefined .; }
+
+# The other modules' tests run on one thread.
+stage_tsan() { sanitized build-tsan thread '^(os|sandbox)'; }
+
+stage_fuzz() { run_fuzzers 5; }
+
+fuzz_one() {
+  local name=$1 seconds=$2 work=build-fuzz/corpus
+  mkdir -p "$work/$name"
+  if "build-fuzz/bin/$name" -max_total_time="$seconds" -timeout=20 -artifact_prefix="$work/$name-" "$work/$name" \
+    >"$work/$name.log" 2>&1; then
+    echo "$name: $(tail -n 1 "$work/$name.log")"
+  else
+    tail -n 60 "$work/$name.log"
+    return 1
+  fi
+}
+
+run_fuzzers() {
+  local names
+  mapfile -t names < <(project_files '*_fuzz.cc' | xargs basename --suffix .cc)
+  configure build-fuzz address,undefined,fuzzer-no-link
+  build build-fuzz "${names[@]}"
+  export -f fuzz_one
+  printf '%s\n' "${names[@]}" | xargs -P "$jobs" -I NAME bash -c 'fuzz_one "$@"' bash NAME "${1:-10}"
+}
+
+# Runs every stage even if one fails.
+run_tests() {
+  local stages=("$@") stage began status summary=() failed=0
+  if (($# == 0)); then
+    stages=(lint unit system bundle asan)
+    if ((jobs >= many_jobs)); then
+      stages+=(tsan fuzz)
+    else
+      summary+=("not run, with fewer than $many_jobs jobs: ./dev test tsan fuzz")
+    fi
+  fi
+  for stage in "${stages[@]}"; do
+    declare -F "stage_$stage" >/dev/null || die "there is no stage called $stage"
+  done
+  build_product all
+  for stage in "${stages[@]}"; do
+    say "Stage $stage"
+    began=$SECONDS
+    set +e
+    (
+      set -e
+      "stage_$stage"
+    )
+    status=$?
+    set -e
+    ((status == 0)) || failed=1
+    summary+=("$stage: $( ((status == 0)) && echo passed || echo FAILED) in $((SECONDS - began)) s")
+  done
+  say "Summary, after $SECONDS s with $jobs jobs"
+  printf '%s\n' "${summary[@]}"
+  return "$failed"
+}
