@@ -77,6 +77,19 @@ struct Limits {
   Duration default_deadline = 800ms;
   Duration longest_deadline = 60s;
   std::uint64_t call_body_bytes = 1_MiB;
+  std::uint64_t plan_bytes = 256_KiB;  // A plan's arguments and filters, which go to every host.
+  std::uint64_t plan_keys = 100'000;
+  std::uint64_t plans_per_call = 8;
+  std::uint64_t running_calls = 8192;  // On one coordinator, waiting retries included.
+  std::uint64_t backlog_percent = 35;  // Of a call's deadline: a longer backlog refuses it at the door.
+  Duration wave_gap_per_host = 150us;  // Under load, waves are this far apart for each host that the last one reached,
+  Duration longest_wave_gap = 16ms;    // up to this.
+  Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
+  Duration give_up_host_after = 400ms;
+  Duration fence_patience = 200ms;
+  Duration scan_slice = 20ms;  // After this a worker turns to other calls, between partitions.
+  std::uint64_t queued_orders = 16384;
+  std::uint64_t kept_tally_bytes = 1_GiB;
 };
 
 }  // namespace th

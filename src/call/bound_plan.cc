@@ -1,0 +1,134 @@
+#include "call/bound_plan.h"
+
+#include <algorithm>
+
+namespace th {
+namespace {
+
+// Takes the first segment off a path that starts with "/".
+std::string_view take_segment(std::string_view& path) {
+  const std::string_view segment = path.substr(0, path.find('/', 1));
+  path.remove_prefix(segment.size());
+  return segment;
+}
+
+bool path_matches(std::string_view pattern, std::string_view path) {
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view wanted = take_segment(pattern);
+    const std::string_view given = take_segment(path);
+    if (wanted.starts_with("/{") ? given.size() < 2 : wanted != given) return false;
+  }
+  return pattern.empty() && path.empty();
+}
+
+template <class Key>
+Targets targets_of(std::vector<Key> keys, std::uint32_t partition_count) {
+  std::vector<std::pair<PartitionId, Key>> placed;
+  placed.reserve(keys.size());
+  for (Key& key : keys) {
+    const PartitionId partition = partition_for(key, partition_count);
+    placed.emplace_back(partition, std::move(key));
+  }
+  std::sort(placed.begin(), placed.end());
+  placed.erase(std::unique(placed.begin(), placed.end()), placed.end());
+
+  Targets targets;
+  keys.clear();
+  for (auto& [partition, key] : placed) {
+    if (targets.partitions.empty() || targets.partitions.back() != partition) {
+      targets.partitions.push_back(partition);
+      targets.key_ends.push_back(0);
+    }
+    keys.push_back(std::move(key));
+    targets.key_ends.back() = static_cast<std::uint32_t>(keys.size());
+  }
+  targets.keys = std::move(keys);
+  return targets;
+}
+
+Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t partition_count, const Limits& limits) {
+  if (!keys) {
+    Targets all;
+    all.partitions.resize(partition_count);
+    for (std::uint32_t i = 0; i < partition_count; ++i) all.partitions[i] = PartitionId(i);
+    return all;
+  }
+  return std::visit(
+      [&]<class Key>(std::vector<Key>& list) -> Result<Targets> {
+        if (list.size() > limits.plan_keys) {
+          return fail(Code::budget, "keys", "the plan lists {} keys, and the limit is {}", list.size(), limits.plan_keys);
+        }
+        if constexpr (std::is_same_v<Key, double>) {
+          return fail(Code::failed, "bad_plan", "partition keys are integers or strings");
+        } else {
+          return targets_of(std::move(list), partition_count);
+        }
+      },
+      *keys);
+}
+
+Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const abi::Plan& plan, std::size_t number) {
+  if (std::ranges::find(scope.version->tables, input.table) == scope.version->tables.end()) {
+    return fail(Code::failed, "bad_plan", "the service was not granted the table {}", input.table);
+  }
+  const auto table = scope.catalog->tables.find(input.table);
+  if (table == scope.catalog->tables.end()) {
+    return fail(Code::failed, "table_missing", "the service reads the table {}, which does not exist", input.table);
+  }
+  const Schema& schema = table->second.schema;
+  const Column& key = *schema.find(schema.partition_by);
+  if (plan.keys && std::holds_alternative<std::vector<std::string>>(*plan.keys) != (key.type == ColumnType::string)) {
+    return fail(Code::failed, "bad_plan", "the plan's keys are not of the type of {}.{}", input.table, key.name);
+  }
+  // The table may have been dropped and made again since the deploy checked this.
+  for (const std::string& assumed : input.assumed_partition_columns) {
+    if (assumed != key.name) return fail(Code::failed, "bad_plan", "{} is not partitioned by {}", input.table, assumed);
+  }
+  auto spec = bind_scan(table->second.id, schema, input, plan.filters[number]);
+  if (!spec) return fail(Code::failed, "bad_plan", "{}", spec.error().detail);
+  return spec;
+}
+
+}  // namespace
+
+Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path) {
+  for (std::uint32_t i = 0; i < manifest.routes.size(); ++i) {
+    if (manifest.routes[i].method == method && path_matches(manifest.routes[i].path, path)) return i;
+  }
+  std::string known;
+  for (const abi::Route& route : manifest.routes) {
+    known += fmt::format("{}{} {}", known.empty() ? "" : ", ", route.method, route.path);
+  }
+  return fail(Code::not_found, "unknown_route", "the service has no such route; it has {}", known);
+}
+
+abi::Budget grant_budget(const abi::Budget& asked, const Limits& limits) {
+  using abi::Budget;
+  Budget granted;
+  for (const auto cap : {&Budget::rows, &Budget::cpu_ms, &Budget::memory_bytes, &Budget::keys, &Budget::partial_bytes,
+                         &Budget::call_bytes}) {
+    granted.*cap = std::min(asked.*cap == 0 ? limits.default_budget.*cap : asked.*cap, limits.budget_ceiling.*cap);
+  }
+  return granted;
+}
+
+Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits) {
+  Job job{.native = scope.version->native,
+          .flow = scope.flow,
+          .stage = plan.stage,
+          .args = std::move(plan.args),
+          .budget = scope.budget,
+          .wants_receipt = scope.wants_receipt};
+  for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
+    job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
+  }
+  BoundPlan bound{.stage = plan.stage, .job = encode(job), .state = std::move(plan.state)};
+  if (bound.job.size() > limits.plan_bytes) {
+    return fail(Code::budget, "plan_bytes", "the plan's arguments and filters take {} bytes, and the limit is {}",
+                bound.job.size(), limits.plan_bytes);
+  }
+  bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
+  return bound;
+}
+
+}  // namespace th

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "base/limits.h"
+#include "catalog/catalog.h"
+#include "sandbox/program.h"
+#include "shard/protocol.h"
+
+namespace th {
+
+// What a call keeps from start to end: one artifact, one route and one version of the catalog. Immutable.
+struct CallScope {
+  std::shared_ptr<const Catalog> catalog;
+  const ServiceVersion* version = nullptr;  // In `catalog`.
+  std::shared_ptr<const Program> program;
+  std::uint32_t route = 0;
+  FlowId flow;
+  abi::Budget budget;
+  bool wants_receipt = false;
+};
+
+// A guest's plan, checked and ready to send.
+struct BoundPlan {
+  std::uint32_t stage = 0;
+  Bytes job;        // An encoded Job.
+  Targets targets;  // Ascending.
+  Bytes state;
+};
+
+// The manifest's route for a request; Code::not_found names the routes that there are.
+Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path);
+
+// A route's caps: the defaults where it asks for nothing, and never above the ceiling.
+abi::Budget grant_budget(const abi::Budget& asked, const Limits& limits);
+
+Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits);
+
+}  // namespace th

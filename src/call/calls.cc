@@ -1,0 +1,123 @@
+#include "call/calls.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kWatchInterval = 10ms;
+// The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
+constexpr Duration kReturnTrip = 5ms;
+
+CallKey key_of(const CallRequest& call) {
+  struct Scope {
+    std::string_view service;
+    PrincipalId principal;
+    std::string_view key;
+  };
+  struct Fingerprint {
+    std::string_view method;
+    std::string_view path;
+    std::string_view query;
+    Digest body;
+  };
+  const abi::Request& request = call.request;
+  return {sha256(encode(Scope{call.service, call.principal, *call.idempotency_key})),
+          sha256(encode(Fingerprint{request.method, request.path, request.query, sha256(request.body)}))};
+}
+
+}  // namespace
+
+Calls::Calls(Env& env, Bus& bus, Cluster& cluster)
+    : env_(env), bus_(bus), router_(cluster.router()), watch_timer_(env.loop) {}
+
+void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
+  const auto key = request.idempotency_key ? std::optional(key_of(request)) : std::nullopt;
+  const Duration time_left(request.deadline_us);
+  enter({.group = group_for(key), .wish = StartCall{std::move(request), key}}, time_left, std::move(done));
+}
+
+void Calls::read(const CallId& id, Done<StoredResult> done) {
+  enter({.group = id.group, .wish = id}, env_.limits.default_deadline,
+        [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); });
+}
+
+// A key's group is fixed for ever. Without a key any group will do, and one led here saves a hop.
+GroupId Calls::group_for(const std::optional<CallKey>& key) {
+  if (key) return result_group((key->key[0] << 16 | key->key[1] << 8 | key->key[2]) % kResultGroups);
+  const auto first = static_cast<std::uint32_t>(env_.loop.random() % kResultGroups);
+  for (std::uint32_t i = 0; i < kResultGroups; ++i) {
+    const GroupId group = result_group((first + i) % kResultGroups);
+    if (router_.leader(group) == env_.self) return group;
+  }
+  return result_group(first);
+}
+
+void Calls::enter(ToCoordinator message, Duration time_left, Fn<void(CallOutcome)> done) {
+  const Number number = ++last_number_;
+  Pending& pending = pending_[number] = {std::move(message), env_.loop.now() + time_left, std::move(done)};
+  pending.timer = env_.loop.start_timer(time_left, [this, number] { give_up(number); });
+  forward(number, pending);
+  if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
+void Calls::forward(Number number, Pending& pending) {
+  bus_.abandon(pending.ticket);
+  pending.asked = router_.leader(pending.message.group);
+  pending.asked_at = env_.loop.now();
+  ++pending.tries;
+  const Duration time_left = std::max(pending.deadline - pending.asked_at, Duration{});
+  pending.message.time_left_us = (time_left - std::min(kReturnTrip, time_left / 8)).count();
+  pending.ticket = bus_.ask(pending.asked, pending.message, time_left + 1s,
+                            [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
+}
+
+void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
+  if (reply && std::holds_alternative<CallOutcome>(*reply)) return finish(number, std::get<CallOutcome>(*std::move(reply)));
+  Pending& pending = pending_.at(number);
+  const GroupId group = pending.message.group;
+  if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
+  const bool new_guess = router_.leader(group) != std::exchange(pending.asked, NodeId{});
+  if (!new_guess) return router_.doubt(group);
+  if (pending.tries == 1) forward(number, pending);
+}
+
+// Tries again for calls that were turned away, and for those whose coordinator is silent and has been replaced.
+void Calls::watch() {
+  const Instant now = env_.loop.now();
+  for (auto& [number, pending] : pending_) {
+    if (pending.asked && now - pending.asked_at < env_.limits.doubt_host_after) continue;
+    if (pending.asked == router_.leader(pending.message.group)) {
+      router_.doubt(pending.message.group);
+    } else {
+      TH_PROBE("call_forwarded_again");
+      forward(number, pending);
+    }
+  }
+  if (!pending_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
+void Calls::give_up(Number number) {
+  const Pending& pending = pending_.at(number);
+  const GroupId group = pending.message.group;
+  // No leader has term zero, so this id names no other call and never gets a result.
+  CallOutcome outcome{.id = {group, Term{}, env_.loop.random()}};
+  if (pending.tries > 1 || !pending.asked) {
+    outcome.result = fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group);
+  } else {
+    outcome.result = fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked);
+  }
+  finish(number, std::move(outcome));
+}
+
+void Calls::finish(Number number, CallOutcome outcome) {
+  auto entry = pending_.extract(number);
+  env_.loop.cancel_timer(entry.mapped().timer);
+  bus_.abandon(entry.mapped().ticket);
+  entry.mapped().done(std::move(outcome));
+}
+
+}  // namespace th

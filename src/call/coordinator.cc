@@ -1,0 +1,103 @@
+#include "call/coordinator.h"
+
+#include "base/check.h"
+#include "base/metrics.h"
+
+namespace th {
+namespace {
+
+CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.id = id, .result = std::move(error)}; }
+
+}  // namespace
+
+Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts)
+    : env_(env), admission_(env), waves_(env, bus, cluster.router(), admission_),
+      parts_{env, replicas, cluster, artifacts, admission_, waves_}, last_serial_(env.loop.random() >> 1),
+      running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
+  bus.serve<ToCoordinator>([this](NodeId, ToCoordinator message, Respond respond) {
+    if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
+    accept({message.group, env_.loop.now() + Duration(message.time_left_us),
+            std::get<StartCall>(std::move(message.wish)), std::move(respond)});
+  });
+}
+
+void Coordinator::accept(Arrival arrival) {
+  if (arrival.call.key) {
+    const auto running = running_.find(arrival.call.key->key);
+    if (running != running_.end()) return join(running->second, std::move(arrival));
+  }
+  const LeaderHint hint = parts_.replicas.hint(arrival.group);
+  if (!parts_.replicas.leads(arrival.group)) return arrival.respond(hint);
+  execute(std::move(arrival), hint.term);
+}
+
+void Coordinator::execute(Arrival arrival, Term term) {
+  const CallId id{arrival.group, term, ++last_serial_};
+  const std::optional<CallKey> key = arrival.call.key;
+  const auto execution = std::make_shared<Execution>(
+      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, running_calls_},
+      [this, key, respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
+        count_calls(-1);
+        if (key) release_key(key->key, outcome);
+        respond(std::move(outcome));
+      });
+  if (key) running_.emplace(key->key, Running{id, key->fingerprint, execution});
+  count_calls(+1);
+  execution->start();
+}
+
+void Coordinator::join(Running& running, Arrival arrival) {
+  TH_PROBE("retry_joined_running_call");
+  if (arrival.call.key->fingerprint != running.fingerprint && running.execution->owns_key()) {
+    return arrival.respond(
+        refusal(running.id, fail(Code::key_reused, "key_reused", "a different request is running under this key")));
+  }
+  if (const Result<> room = admission_.admit(FlowId{}, {}, running_calls_); !room) {
+    return arrival.respond(refusal(running.id, std::unexpected(room.error())));
+  }
+  count_calls(+1);
+  const Duration time_left = std::max(arrival.deadline - env_.loop.now(), Duration{});
+  const auto joined = running.joined.emplace_back(std::make_shared<Joined>(std::move(arrival)));
+  joined->timer = env_.loop.start_timer(time_left, [joined, id = running.id] {
+    std::exchange(joined->arrival.respond, nullptr)(
+        refusal(id, fail(Code::deadline, "still_running", "the call under this key has not finished yet")));
+  });
+}
+
+void Coordinator::release_key(const Digest& key, const CallOutcome& outcome) {
+  const Running running = std::move(running_.extract(key).mapped());
+  const bool settled = outcome.result || !outcome.result.error().retryable();
+  for (const auto& joined : running.joined) {
+    count_calls(-1);
+    Arrival& arrival = joined->arrival;
+    if (!arrival.respond) continue;
+    env_.loop.cancel_timer(joined->timer);
+    if (settled && arrival.call.key->fingerprint == running.fingerprint) {
+      CallOutcome shared = outcome;
+      shared.replayed = outcome.result.has_value();
+      arrival.respond(std::move(shared));
+    } else {
+      accept(std::move(arrival));  // It has time of its own left, or is another request.
+    }
+  }
+}
+
+void Coordinator::read(const CallId& id, Respond respond) {
+  auto look_up = [this, id, respond = std::move(respond)](std::vector<Fenced> fenced) mutable {
+    const auto machine = fenced[0].passed ? parts_.replicas.machine(id.group) : nullptr;
+    if (!machine) return respond(fenced[0].hint);
+    offload(
+        env_, Pool::request,
+        [machine, id] { return CallOutcome{.id = id, .result = static_cast<const ResultStore&>(*machine).read(id)}; },
+        std::move(respond));
+  };
+  parts_.replicas.fence({id.group}, env_.limits.fence_patience, std::move(look_up));
+}
+
+void Coordinator::count_calls(int change) {
+  running_calls_ += change;
+  running_gauge_.Set(static_cast<double>(running_calls_));
+  waves_.set_busy(running_calls_ > 1);
+}
+
+}  // namespace th

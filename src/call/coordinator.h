@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "call/execution.h"
+
+namespace prometheus {
+class Gauge;
+}
+
+namespace th {
+
+// Runs the calls of the result groups that this node leads. Every retry of a key comes here, and joins the running
+// call, so a storm of retries adds no work on the hosts. Loop thread only.
+class Coordinator {
+ public:
+  Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts);
+
+  bool idle() const { return running_calls_ == 0; }
+
+ private:
+  using Respond = Done<ToCoordinator::Reply>;
+
+  struct Arrival {
+    GroupId group;
+    Instant deadline;
+    StartCall call;
+    Respond respond;  // Null once it was answered.
+  };
+  struct Joined {
+    Arrival arrival;
+    Loop::TimerId timer = 0;
+  };
+  // The running call of one key, and the later requests under that key.
+  struct Running {
+    CallId id;
+    Digest fingerprint{};
+    std::shared_ptr<Execution> execution;
+    std::vector<std::shared_ptr<Joined>> joined;
+  };
+
+  void accept(Arrival arrival);
+  void execute(Arrival arrival, Term term);
+  void join(Running& running, Arrival arrival);
+  void release_key(const Digest& key, const CallOutcome& outcome);
+  void read(const CallId& id, Respond respond);
+  void count_calls(int change);
+
+  Env& env_;
+  Admission admission_;
+  Waves waves_;
+  CallParts parts_;
+  std::uint64_t last_serial_;
+  std::map<Digest, Running> running_;
+  std::size_t running_calls_ = 0;
+  prometheus::Gauge& running_gauge_;
+};
+
+}  // namespace th

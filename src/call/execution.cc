@@ -1,0 +1,239 @@
+#include "call/execution.h"
+
+#include "base/check.h"
+
+namespace th {
+namespace {
+
+FlowId flow_of(std::string_view service, std::string_view route) {
+  return FlowId(static_cast<std::uint32_t>(checksum(route, checksum(service))));
+}
+
+}  // namespace
+
+Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
+    : parts_(parts), env_(parts.env), setup_(std::move(setup)), done_(std::move(done)), lap_start_(env_.loop.now()) {
+  outcome_.id = setup_.id;
+  setup_.call.request.request.accepted_us = env_.loop.wall_us();
+}
+
+void Execution::start() {
+  deadline_timer_ = env_.loop.start_timer(allowance().time_left, guarded([this] { on_deadline(); }));
+  resolve(false);
+}
+
+void Execution::resolve(bool catalog_is_fresh) {
+  scope_.catalog = parts_.cluster.catalog();
+  const std::string& name = setup_.call.request.service;
+  const auto service = scope_.catalog->services.find(name);
+  if (service == scope_.catalog->services.end()) {
+    if (catalog_is_fresh) return refuse({Code::not_found, "unknown_service", "there is no service named " + name});
+    return parts_.cluster.refresh(allowance().time_left, guarded([this](Result<> refreshed) {
+                                    refreshed ? resolve(true) : refuse(std::move(refreshed).error());
+                                  }));
+  }
+  scope_.version = &service->second.versions.back();
+  if (auto program = parts_.artifacts.find(scope_.version->native)) return admit(std::move(program));
+  parts_.artifacts.load(scope_.version->native, NodeId{}, guarded([this](Result<std::shared_ptr<const Program>> program) {
+                          if (program) return admit(*std::move(program));
+                          refuse({Code::unavailable, "artifact", program.error().detail});
+                        }));
+}
+
+void Execution::admit(std::shared_ptr<const Program> program) {
+  const CallRequest& call = setup_.call.request;
+  scope_.program = std::move(program);
+  const auto number = match_route(scope_.program->manifest(), call.request.method, call.request.path);
+  if (!number) return refuse(number.error());
+  const abi::Route& route = scope_.program->manifest().routes[*number];
+  outcome_.route = route.method + ' ' + route.path;
+  scope_.route = *number;
+  scope_.flow = flow_of(call.service, outcome_.route);
+  scope_.budget = grant_budget(route.budget, env_.limits);
+  scope_.wants_receipt = call.wants_receipt;
+
+  const Result<> admitted = parts_.admission.admit(scope_.flow, allowance().time_left, setup_.running_calls);
+  if (!admitted) return refuse(admitted.error());
+  run_handler();
+}
+
+// The look-up needs no fence: if it misses a result, the functions run again and publication finds it.
+void Execution::run_handler() {
+  struct Handled {
+    PublishOutcome stored;
+    Result<Next> next;
+    Duration queued;
+  };
+  doing_ = "running the handler";
+  auto work = [self = shared_from_this(), this, results = store(), posted = env_.loop.now()] {
+    Handled handled{.queued = env_.loop.now() - posted};
+    if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key);
+    if (handled.stored && !*handled.stored) {
+      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowance()));
+    }
+    return handled;
+  };
+  offload(env_, Pool::request, std::move(work), guarded([this](Handled handled) {
+            outcome_.timing.handle_us = lap();
+            parts_.admission.note_backlog(scope_.flow, 2 * handled.queued);  // The reducer will queue as long.
+            if (settle_from_store(std::move(handled.stored))) return;
+            owns_key_ = true;
+            follow(std::move(handled.next));
+          }));
+}
+
+Allowance Execution::allowance() const {
+  return {scope_.budget, std::max(setup_.deadline - env_.loop.now(), Duration{})};
+}
+
+Result<Execution::Next> Execution::bind(Result<abi::Decision> decided) const {
+  abi::Decision decision = TH_TRY(std::move(decided));
+  if (auto* response = std::get_if<abi::Response>(&decision)) return std::move(*response);
+  return TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits));
+}
+
+void Execution::follow(Result<Next> next) {
+  if (!next) return refuse(std::move(next).error());
+  if (auto* response = std::get_if<abi::Response>(&*next)) return publish(std::move(*response));
+  if (++plans_ > env_.limits.plans_per_call) {
+    return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", env_.limits.plans_per_call)});
+  }
+  doing_ = nullptr;
+  plan_ = std::get<BoundPlan>(*std::move(next));
+  scatter_ = std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline,
+                                       [this](Result<> full) { full ? gather() : refuse(std::move(full).error()); });
+}
+
+void Execution::gather() {
+  outcome_.timing.scan_us += lap();
+  gather_ = std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, setup_.deadline,
+                                     [this](Result<Bytes> partial) {
+                                       partial ? reduce(*std::move(partial)) : refuse(std::move(partial).error());
+                                     });
+}
+
+void Execution::reduce(Bytes partial) {
+  CallTiming& timing = outcome_.timing;
+  timing.merge_us += lap();
+  timing.last_host = scatter_->last_host();
+  timing.network_bytes += scatter_->network_bytes() + gather_->network_bytes();
+  for (const Scatter::Part& part : scatter_->parts()) {
+    if (!part.report) continue;
+    const Report& report = *part.report;
+    timing.rows += report.rows;
+    if (report.slowest_us >= timing.slowest_partition_us) {
+      timing.slowest_partition = report.slowest;
+      timing.slowest_partition_us = report.slowest_us;
+    }
+    for (std::size_t i = 0; i < std::min(report.details.size(), report.covered.size()); ++i) {
+      const CoveredDetail& detail = report.details[i];
+      receipt_.push_back({report.covered[i].partition, report.covered[i].epoch, detail.index, part.host, detail.rows,
+                          detail.run_us, plans_ - 1});
+    }
+  }
+  doing_ = "running the reducer";
+  auto work = [self = shared_from_this(), this, stage = plan_.stage,
+               input = abi::Reduction{std::move(plan_.state), std::move(partial)}] {
+    return bind(scope_.program->reduce(stage, input, allowance()));
+  };
+  offload(env_, Pool::request, std::move(work), guarded([this](Result<Next> next) {
+            outcome_.timing.reduce_us += lap();
+            follow(std::move(next));
+          }));
+  gather_.reset();
+  scatter_.reset();
+}
+
+void Execution::publish(abi::Response response) {
+  doing_ = "storing the result, which may yet be published";
+  StoredResult result{setup_.id, setup_.call.request.principal, scope_.version->artifact, std::move(response)};
+  if (scope_.wants_receipt) {
+    std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
+    result.receipt = std::move(receipt_);
+  }
+  const auto command = std::make_shared<ResultCommand>(Publish{setup_.call.key, std::move(result)});
+  auto applied = [this, command](const Bytes& outcome) {
+    on_published(outcome, std::move(std::get<Publish>(*command).result));
+  };
+  // If this node has stopped leading the group, the work is still good: its new leader takes the result.
+  auto elsewhere = guarded([this, applied](std::vector<Result<Bytes>> outcomes) {
+    if (outcomes[0]) return applied(*outcomes[0]);
+    finish(fail(Code::unavailable, outcomes[0].error().reason, "the result could not be stored: {}",
+                outcomes[0].error().detail));
+  });
+  parts_.replicas.propose(
+      setup_.id.group, encode(*command),
+      guarded([this, command, applied, elsewhere = std::move(elsewhere)](Result<Bytes> outcome) mutable {
+        if (outcome) return applied(*outcome);
+        TH_PROBE("published_through_new_leader");
+        parts_.cluster.proposer().submit({{setup_.id.group, encode(*command)}}, allowance().time_left,
+                                         std::move(elsewhere));
+      }));
+}
+
+void Execution::on_published(const Bytes& outcome, StoredResult proposed) {
+  outcome_.timing.publish_us = lap();
+  auto stored = decode<PublishOutcome>(outcome);
+  if (!stored) return finish(std::unexpected(std::move(stored).error()));
+  if (!settle_from_store(*std::move(stored))) finish(std::move(proposed));
+}
+
+bool Execution::settle_from_store(PublishOutcome stored) {
+  if (stored && !*stored) return false;
+  if (stored) {
+    finish(**std::move(stored));
+  } else if (stored.error().code == Code::key_reused || stored.error().code == Code::expired) {
+    finish(std::unexpected(std::move(stored).error()));
+  } else {
+    finish(fail(Code::unavailable, "result_store", "{}", stored.error().detail));
+  }
+  return true;
+}
+
+// A refusal that tells the caller not to retry must not hide a result that the unfenced look-up missed.
+void Execution::refuse(Error error) {
+  if (error.retryable() || !setup_.call.key) return finish(std::unexpected(std::move(error)));
+  doing_ = "checking for an earlier result";
+  auto look_up = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
+    const auto results = fenced[0].passed ? store() : nullptr;
+    if (!results) return finish(fail(Code::unavailable, "no_leader", "the call's result group changed its leader"));
+    offload(
+        env_, Pool::request, [results, key = *setup_.call.key] { return results->find(key); },
+        guarded([this, error](PublishOutcome stored) {
+          if (!settle_from_store(std::move(stored))) finish(std::unexpected(error));
+        }));
+  });
+  parts_.replicas.fence({setup_.id.group}, env_.limits.fence_patience, std::move(look_up));
+  gather_.reset();
+  scatter_.reset();
+}
+
+void Execution::on_deadline() {
+  if (doing_ != nullptr) return finish(fail(Code::deadline, "slow_coordinator", "the deadline passed while {}", doing_));
+  finish(std::unexpected(scatter_->explain_wait()));
+}
+
+void Execution::finish(Result<StoredResult> result) {
+  const auto self = shared_from_this();
+  env_.loop.cancel_timer(deadline_timer_);
+  if (result) {
+    outcome_.replayed = result->id != setup_.id;
+    outcome_.id = result->id;
+    result->receipt.reset();
+  }
+  outcome_.result = std::move(result);
+  gather_.reset();
+  scatter_.reset();
+  std::exchange(done_, nullptr)(std::move(outcome_));
+}
+
+std::shared_ptr<const ResultStore> Execution::store() const {
+  return std::static_pointer_cast<const ResultStore>(parts_.replicas.machine(setup_.id.group));
+}
+
+std::uint32_t Execution::lap() {
+  const Instant start = std::exchange(lap_start_, env_.loop.now());
+  return static_cast<std::uint32_t>((lap_start_ - start).count());
+}
+
+}  // namespace th

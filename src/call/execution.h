@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+
+#include "call/gather.h"
+#include "call/protocol.h"
+#include "deploy/deployer.h"
+
+namespace th {
+
+// The parts of a node that calls run on.
+struct CallParts {
+  Env& env;
+  Replicas& replicas;
+  Cluster& cluster;
+  Artifacts& artifacts;
+  Admission& admission;
+  Waves& waves;
+};
+
+// One attempt at a call, on its coordinator:
+//
+//   resolve the route -> admit -> look the key up -> handler -> (scatter -> gather -> reducer)* -> publish
+//
+// It keeps itself alive until its deadline at the latest. Loop thread only.
+class Execution : public std::enable_shared_from_this<Execution> {
+ public:
+  struct Setup {
+    CallId id;
+    StartCall call;
+    Instant deadline;
+    std::size_t running_calls = 0;  // Beside this one.
+  };
+
+  Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done);
+
+  // `done` may be called from inside.
+  void start();
+  // Whether the key turned out to be free, so that it now belongs to this request.
+  bool owns_key() const { return owns_key_; }
+
+ private:
+  // What a handler or reducer led to.
+  using Next = std::variant<abi::Response, BoundPlan>;
+
+  void resolve(bool catalog_is_fresh);
+  void admit(std::shared_ptr<const Program> program);
+  void run_handler();
+  Allowance allowance() const;
+  Result<Next> bind(Result<abi::Decision> decision) const;
+  void follow(Result<Next> next);
+  void gather();
+  void reduce(Bytes partial);
+  void publish(abi::Response response);
+  void on_published(const Bytes& outcome, StoredResult proposed);
+  // Ends the call if the result store had something to say.
+  bool settle_from_store(PublishOutcome stored);
+  void refuse(Error error);
+  void finish(Result<StoredResult> result);
+  void on_deadline();
+  std::shared_ptr<const ResultStore> store() const;
+  std::uint32_t lap();
+
+  // Wraps a callback so that it keeps this alive, and does nothing once the call has ended.
+  template <class Then>
+  auto guarded(Then then) {
+    return [self = shared_from_this(), then = std::move(then)](auto&&... args) mutable {
+      if (self->done_) then(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+  CallParts& parts_;
+  Env& env_;
+  Setup setup_;
+  Fn<void(CallOutcome)> done_;  // Null once the call has ended.
+  CallScope scope_;
+  CallOutcome outcome_;
+  bool owns_key_ = false;
+  const char* doing_ = "loading the service";
+  Instant lap_start_;
+  Loop::TimerId deadline_timer_ = 0;
+
+  std::uint32_t plans_ = 0;
+  BoundPlan plan_;
+  std::unique_ptr<Scatter> scatter_;
+  std::unique_ptr<Gather> gather_;
+  std::vector<PartitionReceipt> receipt_;
+};
+
+}  // namespace th

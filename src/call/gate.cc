@@ -1,0 +1,53 @@
+#include "call/gate.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace th {
+
+Gate::Gate(std::span<const PartitionId> expected, std::uint32_t partition_count)
+    : slots_(partition_count), missing_(expected.size()) {
+  for (const PartitionId partition : expected) {
+    TH_CHECK(partition.value < partition_count && slots_[partition.value].state == State::unexpected);
+    slots_[partition.value].state = State::empty;
+  }
+}
+
+Gate::Verdict Gate::judge(std::span<const PartitionId> asked, std::span<const Covered> covered) const {
+  auto unmatched = asked.begin();
+  for (const Covered& one : covered) {
+    unmatched = std::find(unmatched, asked.end(), one.partition);
+    if (unmatched == asked.end()) return Verdict::unasked;
+    ++unmatched;
+    const Slot& slot = slots_[one.partition.value];
+    if (slot.state == State::unexpected) return Verdict::unasked;
+    if (slot.state == State::filled && !planted(PlantedFault::slot_filled_twice)) return Verdict::overlap;
+    if (one.epoch < slot.epoch) return Verdict::stale_epoch;
+  }
+  return Verdict::taken;
+}
+
+Gate::Verdict Gate::offer(std::span<const PartitionId> asked, std::span<const Covered> covered) {
+  const Verdict verdict = judge(asked, covered);
+  if (verdict != Verdict::taken) return verdict;
+  for (const Covered& one : covered) {
+    Slot& slot = slots_[one.partition.value];
+    missing_ -= slot.state == State::empty ? 1 : 0;
+    slot = {one.epoch, State::filled};
+  }
+  return verdict;
+}
+
+void Gate::evict(std::span<const Covered> covered) {
+  for (const Covered& one : covered) {
+    Slot& slot = slots_[one.partition.value];
+    missing_ += slot.state == State::filled ? 1 : 0;
+    slot.state = State::empty;
+  }
+}
+
+bool Gate::complete() const { return missing_ <= (planted(PlantedFault::missing_slot) ? 1U : 0U); }
+
+}  // namespace th

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "shard/protocol.h"
+
+namespace th {
+
+// Lets a plan's partials through only when every expected partition gave exactly one. A pure state machine.
+//
+// A host merges its partitions' partials, so a reply is taken whole or dropped whole. Say the plan needs partitions
+// 1, 2 and 3, and a reply for {2} was taken. A late reply for {1, 2} would count 2's rows twice, so it is dropped,
+// and 1 stays missing.
+class Gate {
+ public:
+  enum class Verdict : std::uint8_t { taken, unasked, overlap, stale_epoch };
+
+  // `expected` comes from the plan, never from who is alive.
+  Gate(std::span<const PartitionId> expected, std::uint32_t partition_count);
+
+  // `covered` must be a subsequence of `asked`, the partitions of the order that it answers.
+  Verdict offer(std::span<const PartitionId> asked, std::span<const Covered> covered);
+  // Empties the slots of a reply that was taken.
+  void evict(std::span<const Covered> covered);
+
+  bool complete() const;
+  bool filled(PartitionId partition) const { return slots_[partition.value].state == State::filled; }
+
+ private:
+  enum class State : std::uint8_t { unexpected, empty, filled };
+  struct Slot {
+    Term epoch;  // The highest that passed a fence.
+    State state = State::unexpected;
+  };
+
+  Verdict judge(std::span<const PartitionId> asked, std::span<const Covered> covered) const;
+
+  std::vector<Slot> slots_;
+  std::size_t missing_;
+};
+
+}  // namespace th

@@ -1,0 +1,108 @@
+#include "call/gather.h"
+
+#include "base/check.h"
+
+namespace th {
+
+Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Instant deadline, Done<Bytes> done)
+    : env_(env), waves_(waves), scatter_(scatter), budget_(budget), deadline_(deadline), done_(std::move(done)),
+      work_(std::make_shared<Work>(this, Combiner(budget))) {
+  for (std::uint32_t part = 0; part < scatter.parts().size(); ++part) {
+    if (!scatter.parts()[part].report) continue;
+    parts_.push_back(part);
+    work_->reports.push_back(scatter.parts()[part].report);
+  }
+  step([](Work& work) {
+    std::vector<std::string_view> replies;
+    replies.reserve(work.reports.size());
+    for (const auto& report : work.reports) replies.emplace_back(*report->partial);
+    return work.combiner.start(replies);
+  });
+}
+
+Gather::~Gather() {
+  work_->owner = nullptr;
+  cancel_asks();
+}
+
+void Gather::step(Fn<Result<Combiner::Step>(Work&)> compute) {
+  offload(
+      env_, Pool::request, [work = work_, compute = std::move(compute)]() mutable { return compute(*work); },
+      [work = work_](Result<Combiner::Step> step) {
+        if (work->owner != nullptr) work->owner->on_step(std::move(step));
+      });
+}
+
+void Gather::on_step(Result<Combiner::Step> step) {
+  if (!step) return done_(std::unexpected(std::move(step).error()));
+  if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(finished->partial));
+
+  asked_.clear();
+  shuffling_ = std::holds_alternative<Combiner::Shuffle>(*step);
+  if (shuffling_) {
+    ask_shuffle(std::get<Combiner::Shuffle>(*std::move(step)));
+  } else {
+    ask_round(std::get<Combiner::Round>(*std::move(step)));
+  }
+  TH_CHECK(!asked_.empty());
+  unanswered_ = asked_.size();
+  work_->answers.assign(asked_.size(), {});
+}
+
+void Gather::ask_round(Combiner::Round round) {
+  TH_PROBE("top_k_round");
+  for (auto& question : round.questions) {
+    ask(parts_[question.reply], {.bytes = std::move(question.bytes), .kept = work_->reports[question.reply]->kept});
+  }
+}
+
+void Gather::ask_shuffle(Combiner::Shuffle shuffle) {
+  TH_PROBE("top_k_shuffle");
+  std::vector<KeptSource> sources;
+  for (const std::uint32_t number : parts_) {
+    const Scatter::Part& part = scatter_.parts()[number];
+    if (part.report->kept) sources.push_back({part.host, part.report->kept});
+  }
+  std::size_t merger = env_.loop.random() % parts_.size();
+  for (Bytes& slice : shuffle.slices) {
+    ask(parts_[merger++ % parts_.size()], {.bytes = std::move(slice), .slice_of = sources, .slice_budget = budget_});
+  }
+}
+
+void Gather::ask(std::uint32_t part, Question question) {
+  question.time_left_us = (deadline_ - env_.loop.now()).count();
+  network_bytes_ += question.bytes.size();
+  const auto tag = static_cast<std::uint32_t>(asked_.size());
+  asked_.push_back({part, waves_.question(scatter_.parts()[part].host, std::move(question), *this, tag)});
+}
+
+void Gather::cancel_asks() {
+  for (const Asked& asked : std::exchange(asked_, {})) waves_.cancel(asked.id);
+}
+
+void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
+  if (!answer) {
+    const Code code = answer.error().code;
+    if (code == Code::budget || code == Code::failed) return done_(std::move(answer));
+    return on_lost(tag);
+  }
+  network_bytes_ += answer->size();
+  work_->answers[tag] = *std::move(answer);
+  if (--unanswered_ == 0) step([](Work& work) { return work.combiner.resume(work.answers); });
+}
+
+void Gather::on_lost(std::uint32_t tag) {
+  const std::uint32_t lost = asked_[tag].part;
+  cancel_asks();
+  if (!shuffling_) return scatter_.evict(lost);
+  // A slice draws on every host, and its failure does not tell which one is gone.
+  for (const std::uint32_t part : parts_) {
+    if (scatter_.parts()[part].report->kept) scatter_.evict(part);
+  }
+}
+
+std::span<const PartitionId> Gather::partitions_of(std::uint32_t tag) const {
+  return scatter_.parts()[asked_[tag].part].partitions;
+}
+
+}  // namespace th

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "call/scatter.h"
+#include "partial/partial.h"
+
+namespace th {
+
+// Turns the replies of a full gate into one merged partial, through as many top-K rounds as that takes. Rounds name
+// taken replies only. If the tallies behind one are gone, it is evicted and a new Gather starts once the gate is full
+// again. Loop thread only.
+class Gather final : Waves::Asker {
+ public:
+  // Calls `done` at most once, as the last thing that it does. Its arguments outlive it.
+  Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Instant deadline, Done<Bytes> done);
+  ~Gather() override;
+
+  std::uint64_t network_bytes() const { return network_bytes_; }
+
+ private:
+  // Shared with the worker that runs the combiner's step.
+  struct Work {
+    Gather* owner;  // Null once it has gone. Loop thread only.
+    Combiner combiner;
+    std::vector<std::shared_ptr<const Report>> reports;
+    std::vector<Bytes> answers;
+  };
+  struct Asked {
+    std::uint32_t part;  // Whose host was asked.
+    AskId id;
+  };
+
+  void step(Fn<Result<Combiner::Step>(Work&)> compute);
+  void on_step(Result<Combiner::Step> step);
+  void ask_round(Combiner::Round round);
+  void ask_shuffle(Combiner::Shuffle shuffle);
+  void ask(std::uint32_t part, Question question);
+  void cancel_asks();
+
+  void on_answer(std::uint32_t tag, Result<Bytes> answer) override;
+  void on_lost(std::uint32_t tag) override;
+  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override;
+
+  Env& env_;
+  Waves& waves_;
+  Scatter& scatter_;
+  const abi::Budget& budget_;
+  const Instant deadline_;
+  Done<Bytes> done_;
+  std::shared_ptr<Work> work_;
+  std::vector<std::uint32_t> parts_;  // For each of Work::reports, its part of the scatter.
+  std::vector<Asked> asked_;
+  std::size_t unanswered_ = 0;
+  bool shuffling_ = false;
+  std::uint64_t network_bytes_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,27 @@
+#pragma once
+
+// Between the node that a call entered through and the leader of its result group.
+
+#include <variant>
+
+#include "call/call.h"
+#include "wire/bus.h"
+
+namespace th {
+
+struct StartCall {
+  CallRequest request;
+  std::optional<CallKey> key;
+};
+
+struct ToCoordinator {
+  static constexpr MessageKind kKind{400, Lane::calls};
+  // The outcome, or from a node that does not lead the group, who might.
+  using Reply = std::variant<CallOutcome, LeaderHint>;
+
+  GroupId group;
+  std::int64_t time_left_us = 0;
+  std::variant<StartCall, CallId> wish;  // An id asks for its stored result.
+};
+
+}  // namespace th

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "call/bound_plan.h"
+#include "call/gate.h"
+#include "call/waves.h"
+
+namespace th {
+
+// Fills a plan's gate: asks each partition's leader, and asks again for only those that are still missing.
+// Loop thread only.
+class Scatter final : Waves::Asker {
+ public:
+  // One order and, once the gate has taken it, its reply.
+  struct Part {
+    NodeId host;
+    std::vector<PartitionId> partitions;
+    AskId ask;  // While it is out.
+    std::shared_ptr<const Report> report;
+  };
+
+  // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
+  // the owner called, and as the last thing that it does. The scope and the plan outlive it.
+  Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan, Instant deadline,
+          Done<> done);
+  ~Scatter() override;
+
+  const std::deque<Part>& parts() const { return parts_; }
+  // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
+  void evict(std::uint32_t part);
+
+  // Why the gate is not full, for the caller whose deadline has come.
+  Error explain_wait() const;
+  NodeId last_host() const { return last_host_; }
+  std::uint64_t network_bytes() const { return sent_bytes_ + received_bytes_; }
+
+ private:
+  void ask(std::span<const std::uint32_t> positions);
+  void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host);
+  Result<> take(Part& part, Report report);
+
+  void on_report(std::uint32_t tag, Report report) override;
+  void on_lost(std::uint32_t tag) override;
+  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].partitions; }
+
+  Env& env_;
+  Router& router_;
+  Waves& waves_;
+  const CallScope& scope_;
+  const BoundPlan& plan_;
+  const Instant deadline_;
+  Done<> done_;
+  Gate gate_;
+  std::deque<Part> parts_;
+  std::uint32_t sources_ = 0;
+  std::vector<std::uint32_t> waiting_;  // Positions in the plan's targets, to be asked again.
+  std::vector<bool> refused_;           // By position: whether it ever had to wait. Sized on first use.
+  Timer retry_timer_;
+  unsigned retries_ = 0;
+  NodeId last_host_;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,148 @@
+#include "call/waves.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kWatchInterval = 20ms;
+
+}  // namespace
+
+Waves::Waves(Env& env, Bus& bus, Router& router, Admission& admission)
+    : env_(env), bus_(bus), router_(router), admission_(admission), last_id_(env.loop.random() >> 1),
+      wave_timer_(env.loop), watch_timer_(env.loop),
+      waves_(env.metrics.counter("coordinator_waves_total", "Waves sent to hosts")),
+      lost_(env.metrics.counter("coordinator_lost_asks_total", "Orders and questions given up on a failed host")) {
+  bus.on<Replies>([this](NodeId from, Replies replies) { on_replies(from, std::move(replies)); });
+  bus.on_peer_reset([this](NodeId peer, Lane lane) {
+    const auto host = hosts_.find(peer);
+    if (lane != Lane::calls || host == hosts_.end() || host->second.open_asks == 0) return;
+    host->second.outbox = {};
+    lose([peer](const Ask& ask) { return ask.host == peer; });
+  });
+}
+
+AskId Waves::order(NodeId node, Order order, Asker& asker, std::uint32_t tag) {
+  Host& host = hosts_[node];
+  order.id = open_ask(node, host, asker, tag);
+  return host.outbox.orders.emplace_back(std::move(order)).id;
+}
+
+AskId Waves::question(NodeId node, Question question, Asker& asker, std::uint32_t tag) {
+  Host& host = hosts_[node];
+  question.id = open_ask(node, host, asker, tag);
+  return host.outbox.questions.emplace_back(std::move(question)).id;
+}
+
+void Waves::release(KeptSource source) {
+  Host& host = hosts_[source.host];
+  host.outbox.releases.push_back(source.kept);
+  list(source.host, host);
+}
+
+AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
+  if (host.open_asks++ == 0) host.heard = env_.loop.now();
+  last_id_ = last_id_.next();
+  asks_.emplace(last_id_, Ask{node, &asker, tag});
+  list(node, host);
+  schedule_wave();
+  return last_id_;
+}
+
+std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
+  const auto found = asks_.find(id);
+  if (found == asks_.end() || (from && found->second.host != from)) return std::nullopt;
+  const Ask ask = found->second;
+  asks_.erase(found);
+  --hosts_[ask.host].open_asks;
+  return ask;
+}
+
+void Waves::cancel(AskId id) { close_ask(id, NodeId{}); }
+
+void Waves::list(NodeId node, Host& host) {
+  if (!std::exchange(host.listed, true)) outgoing_.push_back(node);
+  if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
+void Waves::schedule_wave() {
+  if (std::exchange(wave_scheduled_, true)) return;
+  const Duration wait = next_wave_ - env_.loop.now();
+  if (busy_ && wait > Duration{}) return wave_timer_.start(wait, [this] { send_wave(); });
+  env_.loop.at_end_of_turn([this] { send_wave(); });
+}
+
+void Waves::send_wave() {
+  wave_scheduled_ = false;
+  const Duration gap = std::min<Duration>(env_.limits.wave_gap_per_host * outgoing_.size(), env_.limits.longest_wave_gap);
+  next_wave_ = env_.loop.now() + gap;
+  for (const NodeId node : outgoing_) {
+    Host& host = hosts_[node];
+    host.listed = false;
+    host.outbox.hold_us = gap.count();
+    bus_.send(node, host.outbox);
+    host.outbox.orders.clear();
+    host.outbox.questions.clear();
+    host.outbox.releases.clear();
+  }
+  outgoing_.clear();
+  waves_.Increment();
+}
+
+void Waves::on_replies(NodeId from, Replies replies) {
+  hosts_[from].heard = env_.loop.now();
+  for (const Backlog& backlog : replies.backlogs) admission_.note_backlog(backlog.flow, Duration(backlog.wait_us));
+  for (Report& report : replies.reports) {
+    const auto ask = close_ask(report.id, from);
+    if (!ask) TH_PROBE("late_report_dropped");
+    if (ask) ask->asker->on_report(ask->tag, std::move(report));
+  }
+  for (Answer& answer : replies.answers) {
+    if (const auto ask = close_ask(answer.id, from)) ask->asker->on_answer(ask->tag, std::move(answer.bytes));
+  }
+}
+
+void Waves::watch() {
+  const Instant now = env_.loop.now();
+  const auto silence = [&](const Host& host) { return host.open_asks == 0 ? Duration{} : now - host.heard; };
+  if (std::ranges::any_of(hosts_, [&](const auto& host) { return silence(host.second) > env_.limits.doubt_host_after; })) {
+    lose([&](const Ask& ask) {
+      const Duration silent = silence(hosts_[ask.host]);
+      return silent > env_.limits.give_up_host_after || (silent > env_.limits.doubt_host_after && has_new_leader(ask));
+    });
+  }
+  if (!outgoing_.empty()) schedule_wave();
+  if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
+bool Waves::has_new_leader(const Ask& ask) {
+  bool moved = false;
+  for (const PartitionId partition : ask.asker->partitions_of(ask.tag)) {
+    if (router_.leader(group_of(partition)) == ask.host) {
+      router_.doubt(group_of(partition));
+    } else {
+      moved = true;
+    }
+  }
+  return moved;
+}
+
+void Waves::lose(Fn<bool(const Ask&)> lost) {
+  std::vector<AskId> ids;
+  for (const auto& [id, ask] : asks_) ids.push_back(id);
+  std::ranges::sort(ids);
+  std::erase_if(ids, [&](AskId id) { return !lost(asks_.at(id)); });
+  for (const AskId id : ids) {
+    const auto ask = close_ask(id, NodeId{});
+    if (!ask) continue;  // Its call ended over an earlier loss.
+    lost_.Increment();
+    ask->asker->on_lost(ask->tag);
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,86 @@
+#include "node/node.h"
+
+#include "call/coordinator.h"
+#include "results/result_clock.h"
+#include "shard/shard_host.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kDrainPoll = 20ms;
+constexpr unsigned kDrainPolls = 100;
+
+// The replicated store: what must be recovered from the disk before anything is served.
+struct Store {
+  explicit Store(Env& env) : bus(env), partitions(env) {}
+
+  Bus bus;
+  PartitionStore partitions;
+  std::unique_ptr<Replicas> replicas;
+  std::unique_ptr<Cluster> cluster;
+};
+
+Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
+  auto store = std::make_unique<Store>(env);
+  auto make_machine = [&env, &partitions = store->partitions](
+                          GroupId group, const std::string& folder,
+                          std::shared_ptr<StateMachine::Host> host) -> std::shared_ptr<StateMachine> {
+    switch (kind_of(group)) {
+      case GroupKind::catalog:
+        return make_catalog_machine(env, folder);
+      case GroupKind::results:
+        return std::make_shared<ResultStore>(env, group, folder, std::move(host));
+      case GroupKind::partition:
+        return partitions.make(folder, std::move(host));
+    }
+    std::unreachable();
+  };
+  store->replicas = TH_TRY(Replicas::open(env, store->bus, make_machine));
+  store->cluster = TH_TRY(Cluster::open(env, store->bus, *store->replicas, std::move(options)));
+  return store;
+}
+
+}  // namespace
+
+struct Node::Parts {
+  Env& env;
+  std::unique_ptr<Store> store;
+  ApiOptions api_options;
+
+  Bus& bus = store->bus;
+  Replicas& replicas = *store->replicas;
+  Cluster& cluster = *store->cluster;
+  ResultClock result_clock{env, replicas};
+  Artifacts artifacts{env, bus, cluster};
+  Deployer deployer{env, bus, cluster, artifacts};
+  ShardHost shard_host{env, bus, replicas, artifacts};
+  Coordinator coordinator{env, bus, replicas, cluster, artifacts};
+  Calls calls{env, bus, cluster};
+  Api api{env, bus, replicas, cluster, calls, deployer, api_options};
+
+  // Waits a little even when idle, for requests that were sent before the peers heard of the new leaders.
+  void drain(unsigned polls_left, Task done) {
+    env.loop.start_timer(kDrainPoll, [this, polls_left, done = std::move(done)]() mutable {
+      if (polls_left == 0 || (shard_host.idle() && coordinator.idle() && calls.idle())) return done();
+      drain(polls_left - 1, std::move(done));
+    });
+  }
+};
+
+Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
+  auto store = TH_TRY(open_store(env, std::move(options.cluster)));
+  return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(new Parts{env, std::move(store), options.api})));
+}
+
+Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Node::~Node() = default;
+
+HttpHandler& Node::http() { return parts_->api; }
+Replicas& Node::replicas() { return parts_->replicas; }
+Cluster& Node::cluster() { return parts_->cluster; }
+
+void Node::prepare_to_stop(Task done) {
+  parts_->cluster.step_aside([this, done = std::move(done)]() mutable { parts_->drain(kDrainPolls, std::move(done)); });
+}
+
+}  // namespace th

@@ -1,0 +1,73 @@
+#include "shard/kept_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace th {
+
+KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.loop.random() >> 1) {
+  bus.serve<FetchSlice>([this](NodeId, FetchSlice fetch, Done<Bytes> done) {
+    answer_locally(fetch.kept, std::move(fetch.question), std::move(done));
+  });
+}
+
+Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline) {
+  if (kept_bytes_ + tallies->size_bytes() > env_.limits.kept_tally_bytes) {
+    return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
+  }
+  kept_bytes_ += tallies->size_bytes();
+  const KeptId id = last_id_ = last_id_.next();
+  const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
+  kept_.emplace(id, Kept{std::move(tallies), env_.loop.start_timer(lifetime, [this, id] { release(id); })});
+  return id;
+}
+
+void KeptStore::release(KeptId id) {
+  const auto entry = kept_.extract(id);
+  if (!entry) return;
+  kept_bytes_ -= entry.mapped().tallies->size_bytes();
+  env_.loop.cancel_timer(entry.mapped().expiry);
+}
+
+void KeptStore::answer(Question question, Done<Bytes> done) {
+  if (question.slice_of.empty()) return answer_locally(question.kept, std::move(question.bytes), std::move(done));
+  answer_slice(std::move(question), std::move(done));
+}
+
+void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
+  const auto entry = kept_.find(id);
+  if (entry == kept_.end()) {
+    TH_PROBE("kept_tallies_gone");
+    return done(fail(Code::not_found, "tallies_gone", "node {} no longer has those tallies", env_.self));
+  }
+  offload(
+      env_, Pool::request,
+      [tallies = entry->second.tallies, question = std::move(question)] { return tallies->answer(question); },
+      std::move(done));
+}
+
+void KeptStore::answer_slice(Question question, Done<Bytes> done) {
+  struct Gathering {
+    Question question;
+    Done<Bytes> done;  // Null once it has failed.
+    std::vector<Bytes> answers;
+  };
+  const auto all = std::make_shared<Gathering>(std::move(question), std::move(done));
+  const Duration patience = std::max(env_.limits.give_up_host_after, Duration(all->question.time_left_us / 2));
+  for (const KeptSource& source : all->question.slice_of) {
+    bus_.ask(source.host, FetchSlice{source.kept, all->question.bytes}, patience, [this, all](Result<Bytes> slice) {
+      if (!all->done) return;
+      if (!slice) return std::exchange(all->done, nullptr)(std::move(slice));
+      all->answers.push_back(*std::move(slice));
+      if (all->answers.size() < all->question.slice_of.size()) return;
+      const abi::Budget budget = all->question.slice_budget.value_or(env_.limits.default_budget);
+      offload(
+          env_, Pool::request, [all, budget] { return merge_slice(all->question.bytes, all->answers, budget); },
+          std::move(all->done));
+    });
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "partial/partial.h"
+#include "shard/protocol.h"
+
+namespace th {
+
+// The tallies that this host keeps for top-K rounds, until they are released or their call's deadline passes.
+// Loop thread only.
+class KeptStore {
+ public:
+  KeptStore(Env& env, Bus& bus);
+
+  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline);
+  void release(KeptId id);
+  void answer(Question question, Done<Bytes> done);
+
+ private:
+  struct Kept {
+    std::shared_ptr<const KeptTallies> tallies;
+    Loop::TimerId expiry;
+  };
+
+  void answer_locally(KeptId id, Bytes question, Done<Bytes> done);
+  void answer_slice(Question question, Done<Bytes> done);
+
+  Env& env_;
+  Bus& bus_;
+  KeptId last_id_;  // Starts at random, so that an id from an earlier run names nothing.
+  std::map<KeptId, Kept> kept_;
+  std::uint64_t kept_bytes_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,149 @@
+#include "shard/order_run.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "shard/feed.h"
+
+namespace th {
+namespace {
+
+// Less work than this is not worth another worker's instance and merge.
+constexpr Duration kWorthAWorker = 3ms;
+
+}  // namespace
+
+// One worker's turn: as many partitions as it gets through in Limits::scan_slice.
+class OrderRun::Slice final : RowSource {
+ public:
+  explicit Slice(OrderRun& run)
+      : run_(run), setup_(run.setup_), feed_(setup_.job), began_(run.env_.loop.now()), now_(began_) {}
+
+  Result<Partial> scan() {
+    Partial partial;
+    while (claim()) {
+      if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+      fresh_instance_ = true;
+      auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
+                                                   {setup_.job.budget, setup_.deadline - now_});
+      if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
+      if (!output) return std::unexpected(located(std::move(output).error()));
+      close_shard();
+      TH_TRY(partial.add(*std::move(output), setup_.job.budget));
+    }
+    return partial;
+  }
+
+  Duration elapsed() const { return run_.env_.loop.now() - began_; }
+
+ private:
+  bool claim() {
+    if (now_ - began_ > run_.env_.limits.scan_slice) return false;
+    const std::size_t next = run_.next_shard_.fetch_add(1);
+    if (next >= setup_.shards.size()) return false;
+    shard_ = next;
+    open_ = true;
+    if (!asked_for_help_ && now_ - began_ > kWorthAWorker && run_.shards_left() > taken_ / 2 &&
+        run_.scheduler_.idle_workers() > 0) {
+      asked_for_help_ = true;
+      run_.add_worker(Scheduler::Place::front, kWorthAWorker);
+    }
+    ++taken_;
+    return true;
+  }
+
+  void close_shard() {
+    if (!std::exchange(open_, false)) return;
+    const Instant start = std::exchange(now_, run_.env_.loop.now());
+    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows(),
+                             static_cast<std::uint64_t>((now_ - start).count())};
+  }
+
+  Error located(Error error) const {
+    const PartitionId partition = setup_.order.targets.partitions[setup_.shards[shard_].position];
+    error.detail = fmt::format("partition {}: {}", partition, error.detail);
+    return error;
+  }
+
+  Result<bool> next_partition() override {
+    if (!std::exchange(fresh_instance_, false)) {
+      close_shard();
+      if (!setup_.program->manifest().stages[setup_.job.stage].combine || !claim()) return false;
+    }
+    const Shard& shard = setup_.shards[shard_];
+    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position));
+    return true;
+  }
+
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
+    if (fresh_instance_ || !open_) return 0;
+    return feed_.next_chunk(input, buffer);
+  }
+
+  OrderRun& run_;
+  const Setup& setup_;
+  Feed feed_;
+  const Instant began_;
+  Instant now_;  // As of the last partition's end.
+  std::size_t shard_ = 0;
+  std::size_t taken_ = 0;
+  bool open_ = false;
+  bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
+  bool asked_for_help_ = false;
+};
+
+OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done)
+    : env_(env), scheduler_(scheduler), setup_(std::move(setup)), done_(std::move(done)),
+      details_(setup_.shards.size()) {}
+
+void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
+  const auto run = std::make_shared<OrderRun>(env, scheduler, std::move(setup), std::move(done));
+  const Duration expected = run->setup_.expected;
+  std::size_t workers = std::min<std::size_t>(expected / kWorthAWorker, run->setup_.shards.size());
+  if (workers > 1) workers = std::min<std::size_t>(workers, scheduler.idle_workers());
+  workers = std::max<std::size_t>(workers, 1);
+  run->slices_ = static_cast<unsigned>(workers);
+  for (std::size_t i = 0; i < workers; ++i) {
+    scheduler.submit(run->setup_.job.flow, expected / workers, Scheduler::Place::back, [run] { run->run_slice(); });
+  }
+}
+
+void OrderRun::add_worker(Scheduler::Place place, Duration expected) {
+  ++slices_;
+  scheduler_.submit(setup_.job.flow, expected, place, [run = shared_from_this()] { run->run_slice(); });
+}
+
+std::size_t OrderRun::shards_left() const {
+  return setup_.shards.size() - std::min(setup_.shards.size(), next_shard_.load());
+}
+
+void OrderRun::run_slice() {
+  if (shards_left() > 0) {
+    Slice slice(*this);
+    Result<Partial> partial = slice.scan();
+    if (!partial) next_shard_ = setup_.shards.size();
+    const std::lock_guard lock(mutex_);
+    worked_ += slice.elapsed();
+    if (partial) {
+      partials_.push_back(*std::move(partial));
+    } else if (!error_) {
+      error_ = std::move(partial).error();
+    }
+  }
+  if (shards_left() > 0) add_worker(Scheduler::Place::front, env_.limits.scan_slice);
+  if (--slices_ == 0) finish();
+}
+
+void OrderRun::finish() {
+  const Instant start = env_.loop.now();
+  auto disclosure = [&]() -> Result<Disclosure> {
+    if (error_) return std::unexpected(*error_);
+    Partial all;
+    for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), setup_.job.budget));
+    return std::move(all).disclose(setup_.order.sources, setup_.job.budget);
+  }();
+  Outcome outcome{std::move(disclosure), std::move(details_), worked_ + (env_.loop.now() - start)};
+  env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
+}
+
+}  // namespace th

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "partial/partial.h"
+#include "partition/partition.h"
+#include "sandbox/program.h"
+#include "shard/scheduler.h"
+
+namespace th {
+
+// One order on its way through the workers. They take its partitions one by one, so a huge partition holds up one
+// worker and not the rest. A cheap order uses a single worker, which saves instances and merges.
+class OrderRun : public std::enable_shared_from_this<OrderRun> {
+ public:
+  struct Shard {
+    std::size_t position;  // In Order::targets.
+    const PartitionVersion* version;
+  };
+
+  struct Setup {
+    Order order;
+    Job job;
+    std::shared_ptr<const Program> program;
+    std::vector<Shard> shards;           // At least one.
+    std::shared_ptr<const void> pinned;  // Keeps the versions alive.
+    Instant deadline;
+    Duration expected;  // Of one worker doing it all.
+  };
+
+  struct Outcome {
+    Result<Disclosure> disclosure;
+    std::vector<CoveredDetail> details;  // By shard.
+    Duration worked{};
+  };
+
+  // Calls `done` on the loop.
+  static void start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done);
+
+  OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done);
+
+ private:
+  class Slice;
+
+  void add_worker(Scheduler::Place place, Duration expected);
+  void run_slice();
+  void finish();
+  std::size_t shards_left() const;
+
+  Env& env_;
+  Scheduler& scheduler_;
+  const Setup setup_;
+  Fn<void(Outcome)> done_;
+
+  std::atomic<std::size_t> next_shard_ = 0;
+  std::atomic<unsigned> slices_ = 0;  // Queued or running. The last to end finishes the order.
+  std::vector<CoveredDetail> details_;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::vector<Partial> partials_;
+  std::optional<Error> error_;
+  Duration worked_{};
+};
+
+}  // namespace th

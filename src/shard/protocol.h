@@ -1,0 +1,134 @@
+#pragma once
+
+// What a coordinator and the hosts of partitions say to each other.
+
+#include <optional>
+#include <vector>
+
+#include "base/hash.h"
+#include "rows/scan_spec.h"
+#include "wire/bus.h"
+
+namespace th {
+
+// Names one order or question of one run of a coordinator, and with it the call, the attempt, the plan and the
+// artifact. A reply whose id the coordinator no longer waits for is dropped.
+using AskId = Id<struct AskTag, std::uint64_t>;
+// Names the tallies that a host kept from one execution of one order.
+using KeptId = Id<struct KeptTag, std::uint64_t>;
+// One route of one service: the unit of fair sharing.
+using FlowId = Id<struct FlowTag, std::uint32_t>;
+
+// What all hosts of a plan do.
+struct Job {
+  Digest native{};
+  FlowId flow;
+  std::uint32_t stage = 0;
+  Bytes args;
+  std::vector<ScanSpec> inputs;
+  abi::Budget budget;
+  bool wants_receipt = false;
+};
+
+// Partitions to scan, and for each the keys to scan in it.
+struct Targets {
+  std::vector<PartitionId> partitions;
+  std::optional<abi::Values> keys;      // Absent means all rows. Otherwise by partition, then ascending.
+  std::vector<std::uint32_t> key_ends;  // Where each partition's keys end.
+
+  // Appends one partition of `from`, with its keys.
+  void append(const Targets& from, std::size_t position);
+  // Replaces `out` with one partition's keys.
+  void copy_keys(std::size_t position, abi::Values& out) const;
+};
+
+struct Order {
+  AskId id;
+  std::int64_t time_left_us = 0;
+  std::uint32_t sources = 0;  // About how many hosts share the plan.
+  Bytes job;                  // An encoded Job.
+  Targets targets;
+};
+
+struct KeptSource {
+  NodeId host;
+  KeptId kept;
+};
+
+// A top-K round's question. With `slice_of`, the host puts it to all of those and merges their answers.
+struct Question {
+  AskId id;
+  std::int64_t time_left_us = 0;
+  Bytes bytes;
+  KeptId kept;
+  std::vector<KeptSource> slice_of;
+  std::optional<abi::Budget> slice_budget;
+};
+
+// All that a coordinator has for one host at one moment.
+struct Wave {
+  static constexpr MessageKind kKind{300, Lane::calls};
+  std::vector<Order> orders;
+  std::vector<Question> questions;
+  std::vector<KeptId> releases;
+  std::int64_t hold_us = 0;  // How long a finished reply may wait for others.
+};
+
+// A partition that passed the fence and is in the partial.
+struct Covered {
+  PartitionId partition;
+  Term epoch;
+};
+
+struct CoveredDetail {
+  LogIndex index;
+  std::uint64_t rows = 0;
+  std::uint64_t run_us = 0;
+};
+
+struct Declined {
+  PartitionId partition;
+  LeaderHint hint;
+};
+
+// The reply to an order. Both lists keep the order's order.
+struct Report {
+  AskId id;
+  std::vector<Covered> covered;
+  std::vector<Declined> declined;
+  Result<Bytes> partial;  // Of all the covered partitions.
+  KeptId kept;
+  std::vector<CoveredDetail> details;  // If the job wants a receipt.
+  std::uint64_t rows = 0;
+  PartitionId slowest;
+  std::uint32_t slowest_us = 0;
+};
+
+struct Answer {
+  AskId id;
+  Result<Bytes> bytes;  // Code::not_found if kept tallies are gone.
+};
+
+// How long new work of a flow would wait on the host.
+struct Backlog {
+  FlowId flow;
+  std::int64_t wait_us = 0;
+};
+
+// A host sends one at least every Limits::heartbeat_interval while it owes a reply, so silence means failure.
+struct Replies {
+  static constexpr MessageKind kKind{301, Lane::calls};
+  std::vector<Report> reports;
+  std::vector<Answer> answers;
+  std::vector<Backlog> backlogs;
+};
+
+// Between hosts, for Question::slice_of.
+struct FetchSlice {
+  static constexpr MessageKind kKind{302, Lane::bulk};
+  using Reply = Bytes;
+  KeptId kept;
+  Bytes question;
+};
+
+}  // namespace th

@@ -1,0 +1,52 @@
+#include "shard/reply_box.h"
+
+#include "base/limits.h"
+
+namespace th {
+
+ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator)
+    : env_(env), bus_(bus), scheduler_(scheduler), coordinator_(coordinator), timer_(env.loop) {}
+
+void ReplyBox::owe(std::size_t replies, Duration hold) {
+  if (replies == 0) return;
+  owed_ += replies;
+  hold_ = hold;
+  flush_within(env_.limits.heartbeat_interval);
+}
+
+void ReplyBox::add(Report report) {
+  ready_.reports.push_back(std::move(report));
+  paid_one();
+}
+
+void ReplyBox::add(Answer answer) {
+  ready_.answers.push_back(std::move(answer));
+  paid_one();
+}
+
+void ReplyBox::paid_one() {
+  if (--owed_ > 0 && hold_ > Duration{}) return flush_within(hold_);
+  if (std::exchange(flush_queued_, true)) return;
+  env_.loop.at_end_of_turn([this] {
+    flush_queued_ = false;
+    flush();
+  });
+}
+
+void ReplyBox::flush_within(Duration delay) {
+  const Instant due = env_.loop.now() + delay;
+  if (timer_.pending() && due_ <= due) return;
+  due_ = due;
+  timer_.start(delay, [this] { flush(); });
+}
+
+void ReplyBox::flush() {
+  ready_.backlogs = scheduler_.backlogs();
+  bus_.send(coordinator_, ready_);
+  ready_.reports.clear();
+  ready_.answers.clear();
+  timer_.cancel();
+  if (owed_ > 0) flush_within(env_.limits.heartbeat_interval);
+}
+
+}  // namespace th

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "shard/protocol.h"
+#include "shard/scheduler.h"
+
+namespace th {
+
+// What this host owes one coordinator. Finished replies leave together: when nothing more is owed, or else after the
+// wave's hold, so that a slow call does not keep back the rest. Loop thread only.
+class ReplyBox {
+ public:
+  ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator);
+
+  void owe(std::size_t replies, Duration hold);
+  void add(Report report);
+  void add(Answer answer);
+
+ private:
+  void paid_one();
+  void flush_within(Duration delay);
+  void flush();
+
+  Env& env_;
+  Bus& bus_;
+  const Scheduler& scheduler_;
+  const NodeId coordinator_;
+  Replies ready_;
+  std::size_t owed_ = 0;
+  Duration hold_{};
+  Timer timer_;
+  Instant due_;
+  bool flush_queued_ = false;
+};
+
+}  // namespace th

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "shard/protocol.h"
+
+namespace th {
+
+// Shares Pool::scan between flows. The flow that has had the least time goes next, and within a flow the oldest task.
+// One flow, or all flows with long tasks together, use at most the pool's width, so its spare threads stay free for
+// the rest: a route stuck in endless loops slows the others by its share of the cores and no more.
+// Safe from any thread.
+class Scheduler {
+ public:
+  explicit Scheduler(Env& env);
+
+  enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
+  void submit(FlowId flow, Duration expected, Place place, Task task);
+
+  // How many more tasks could start now without waiting for a core.
+  unsigned idle_workers() const;
+  // For each flow whose new work would wait noticeably, how long.
+  std::vector<Backlog> backlogs() const;
+  Duration backlog(FlowId flow) const;
+
+ private:
+  struct Queued {
+    Task task;
+    Duration expected;
+  };
+  struct Flow {
+    std::deque<Queued> queue;
+    Duration queued{};  // Expected, in all.
+    Duration served{};
+    unsigned running = 0;
+    bool long_tasks = false;
+  };
+
+  void work();
+  Flow* next_flow();
+  Duration wait_of(const Flow& flow) const;
+
+  Env& env_;
+  const unsigned width_;
+  mutable std::mutex mutex_;
+  std::map<FlowId, Flow> flows_;
+  Duration served_floor_{};  // Where a flow that was idle starts, so that it cannot save up time.
+  std::size_t queued_ = 0;
+  unsigned workers_ = 0;
+  unsigned running_ = 0;
+};
+
+}  // namespace th

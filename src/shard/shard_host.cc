@@ -1,0 +1,165 @@
+#include "shard/shard_host.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+
+namespace th {
+namespace {
+
+// Taken for a flow that has not run yet: enough to spread a wide order over the idle workers.
+constexpr std::chrono::nanoseconds kUnknownShardCost = 300us;
+constexpr std::size_t kRememberedCosts = 4096;
+
+}  // namespace
+
+struct ShardHost::FencedWave {
+  struct Entry {
+    LeaderHint hint;
+    std::shared_ptr<const PartitionVersion> version;  // Null if the fence failed.
+  };
+
+  const Entry& operator[](PartitionId partition) const { return entries[slots[partition.value] - 1]; }
+
+  std::vector<std::uint32_t> slots;  // By partition: its entry, counted from 1.
+  std::vector<Entry> entries;
+};
+
+ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts)
+    : env_(env), bus_(bus), replicas_(replicas), artifacts_(artifacts), scheduler_(env), kept_(env, bus),
+      waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
+      invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
+      rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
+      worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
+  bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
+}
+
+ReplyBox& ShardHost::box(NodeId coordinator) {
+  return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, coordinator).first->second;
+}
+
+void ShardHost::on_wave(NodeId from, Wave wave) {
+  waves_.Increment();
+  ReplyBox& replies = box(from);
+  replies.owe(wave.orders.size() + wave.questions.size(), Duration(wave.hold_us));
+  for (const KeptId id : wave.releases) kept_.release(id);
+  for (Question& question : wave.questions) {
+    const AskId id = question.id;
+    kept_.answer(std::move(question), [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
+  }
+  if (!wave.orders.empty()) fence(from, std::move(wave.orders));
+}
+
+void ShardHost::fence(NodeId from, std::vector<Order> orders) {
+  open_orders_ += orders.size();
+  auto wave = std::make_shared<FencedWave>();
+  std::vector<GroupId> groups;
+  for (const Order& order : orders) {
+    for (const PartitionId partition : order.targets.partitions) {
+      if (partition.value >= wave->slots.size()) wave->slots.resize(2 * (std::size_t{partition.value} + 1));
+      if (wave->slots[partition.value] != 0) continue;
+      groups.push_back(group_of(partition));
+      wave->slots[partition.value] = static_cast<std::uint32_t>(groups.size());
+    }
+  }
+  auto on_fenced = [this, from, groups, wave, orders = std::move(orders),
+                    arrived = env_.loop.now()](std::vector<Fenced> outcomes) mutable {
+    wave->entries.reserve(groups.size());
+    for (std::size_t i = 0; i < groups.size(); ++i) {
+      auto& entry = wave->entries.emplace_back(outcomes[i].hint);
+      const auto machine = outcomes[i].passed ? replicas_.machine(groups[i]) : nullptr;
+      if (machine) entry.version = static_cast<const Partition&>(*machine).version();
+      // A replica that is being repaired may have gone back since the fence.
+      if (entry.version && entry.version->index() < outcomes[i].index) entry.version = nullptr;
+    }
+    for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
+  };
+  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced));
+}
+
+void ShardHost::load_program(Accepted accepted) {
+  auto job = decode<Job>(accepted.order.job);
+  if (!job) return reply(accepted.coordinator, {.id = accepted.order.id, .partial = std::unexpected(job.error())});
+  accepted.job = *std::move(job);
+  const Digest native = accepted.job.native;
+  if (auto program = artifacts_.find(native)) return run(std::move(accepted), std::move(program));
+
+  TH_PROBE("order_met_cold_artifact");
+  const NodeId source = accepted.coordinator;
+  artifacts_.load(native, source,
+                  [this, accepted = std::move(accepted)](Result<std::shared_ptr<const Program>> program) mutable {
+                    if (program) return run(std::move(accepted), *std::move(program));
+                    reply(accepted.coordinator, {.id = accepted.order.id,
+                                                 .partial = fail(Code::io, "artifact", "{}", program.error().detail)});
+                  });
+}
+
+void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
+  Report report{.id = accepted.order.id};
+  std::vector<OrderRun::Shard> shards;
+  const std::vector<PartitionId>& partitions = accepted.order.targets.partitions;
+  shards.reserve(partitions.size());
+  report.covered.reserve(partitions.size());
+  for (std::size_t position = 0; position < partitions.size(); ++position) {
+    const FencedWave::Entry& entry = (*accepted.wave)[partitions[position]];
+    if (entry.version) {
+      shards.push_back({position, entry.version.get()});
+      report.covered.push_back({partitions[position], entry.hint.term});
+    } else {
+      report.declined.push_back({partitions[position], entry.hint});
+    }
+  }
+  if (shards.empty()) return reply(accepted.coordinator, std::move(report));
+
+  const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
+  if (open_orders_ > env_.limits.queued_orders ||
+      scheduler_.backlog(accepted.job.flow) > Duration(accepted.order.time_left_us)) {
+    report.partial = fail(Code::unavailable, "overloaded", "node {} has too much work queued", env_.self);
+    return reply(accepted.coordinator, std::move(report));
+  }
+
+  if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
+  const std::pair kind(accepted.job.flow, accepted.order.targets.keys.has_value());
+  const auto known = shard_costs_.find(kind);
+  const auto expected = (known == shard_costs_.end() ? kUnknownShardCost : known->second) * shards.size();
+  auto on_outcome = [this, kind, deadline, coordinator = accepted.coordinator, report = std::move(report),
+                     wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
+    if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
+      const std::chrono::nanoseconds cost = std::chrono::nanoseconds(outcome.worked) / outcome.details.size();
+      auto& average = shard_costs_.try_emplace(kind, cost).first->second;
+      average += (cost - average) / 32;
+    }
+    complete(report, std::move(outcome), deadline, wants_receipt);
+    reply(coordinator, std::move(report));
+  };
+  OrderRun::start(env_, scheduler_,
+                  {std::move(accepted.order), std::move(accepted.job), std::move(program), std::move(shards),
+                   std::move(accepted.wave), deadline, std::chrono::ceil<Duration>(expected)},
+                  std::move(on_outcome));
+}
+
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {
+  for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
+  const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
+  report.slowest = report.covered[slowest - outcome.details.begin()].partition;
+  report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
+  invocations_.Increment(static_cast<double>(outcome.details.size()));
+  rows_.Increment(static_cast<double>(report.rows));
+  worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
+  if (wants_receipt) report.details = std::move(outcome.details);
+
+  report.partial = [&]() -> Result<Bytes> {
+    Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));
+    if (disclosure.kept) report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept), deadline));
+    return std::move(disclosure.reply);
+  }();
+}
+
+void ShardHost::reply(NodeId coordinator, Report report) {
+  --open_orders_;
+  box(coordinator).add(std::move(report));
+}
+
+}  // namespace th

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "deploy/deployer.h"
+#include "shard/kept_store.h"
+#include "shard/order_run.h"
+#include "shard/reply_box.h"
+
+namespace prometheus {
+class Counter;
+}
+
+namespace th {
+
+// The host's side of a wave: one fence for all its partitions, then each order's function over those that passed.
+// The fence starts after the wave arrived, and so after each of its calls was accepted. Loop thread only.
+class ShardHost {
+ public:
+  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts);
+
+  bool idle() const { return open_orders_ == 0; }
+
+ private:
+  // What a wave's fence found, and the versions taken after it.
+  struct FencedWave;
+  struct Accepted {
+    NodeId coordinator;
+    Instant arrived;
+    Order order;
+    Job job;
+    std::shared_ptr<const FencedWave> wave;
+  };
+
+  void on_wave(NodeId from, Wave wave);
+  void fence(NodeId from, std::vector<Order> orders);
+  void load_program(Accepted accepted);
+  void run(Accepted accepted, std::shared_ptr<const Program> program);
+  void complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt);
+  void reply(NodeId coordinator, Report report);
+  ReplyBox& box(NodeId coordinator);
+
+  Env& env_;
+  Bus& bus_;
+  Replicas& replicas_;
+  Artifacts& artifacts_;
+  Scheduler scheduler_;
+  KeptStore kept_;
+  std::map<NodeId, ReplyBox> boxes_;
+  // The recent worker time of one partition, by flow and by whether the plan had keys.
+  std::map<std::pair<FlowId, bool>, std::chrono::nanoseconds> shard_costs_;
+  std::size_t open_orders_ = 0;
+  prometheus::Counter& waves_;
+  prometheus::Counter& invocations_;
+  prometheus::Counter& rows_;
+  prometheus::Counter& worked_s_;
+};
+
+}  // namespace th
