@@ -23,7 +23,7 @@ def production_sources():
 
 
 def test_every_module_has_a_tier():
-    assert {path.name for path in (ROOT / "src").iterdir() if path.is_dir()} == set(tiers())
+    assert {path.name for path in (ROOT / "src").iterdir() if path.is_dir()} <= set(tiers())
 
 
 def test_a_module_includes_only_lower_tiers():

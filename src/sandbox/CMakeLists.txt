@@ -13,3 +13,7 @@ add_custom_target(unruly_files DEPENDS ${unruly}.so)
 add_library(unruly_guest INTERFACE)
 add_dependencies(unruly_guest unruly_files)
 target_compile_definitions(unruly_guest INTERFACE TH_UNRULY_WASM="${unruly}.wasm" TH_UNRULY_NATIVE="${unruly}.so")
+
+th_fuzzer(guest_messages th_sandbox)
+add_executable(invocation_bench EXCLUDE_FROM_ALL invocation_bench.cc)
+target_link_libraries(invocation_bench PRIVATE th_sandbox unruly_guest benchmark)

@@ -22,3 +22,11 @@ target_link_libraries(tallyhost-compile PRIVATE ${TH_CONDA_PREFIX}/lib/libwabt.a
 # A sanitizer's shadow memory would not fit the address-space limit that the tool runs under.
 target_compile_options(tallyhost-compile PRIVATE -fno-sanitize=all)
 target_link_options(tallyhost-compile PRIVATE -fno-sanitize=all)
+
+add_executable(compile_test compile_test.cc)
+set_target_properties(compile_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
+target_include_directories(compile_test SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
+target_compile_definitions(compile_test PRIVATE TH_COMPILE_TOOL="$<TARGET_FILE:tallyhost-compile>")
+target_link_libraries(compile_test PRIVATE ${TH_CONDA_PREFIX}/lib/libwabt.a th_os th_sandbox unruly_guest GTest::gmock
+                                           GTest::gtest_main)
+add_test(NAME compile COMMAND compile_test)

@@ -1,0 +1,172 @@
+// The compiler tool as a node uses it: through ProcessCompiler, then into the sandbox.
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+#include <wabt/binary-writer.h>
+#include <wabt/ir.h>
+#include <wabt/stream.h>
+#include <wabt/wast-lexer.h>
+#include <wabt/wast-parser.h>
+
+#include <future>
+
+#include "os/process_compiler.h"
+#include "sandbox/testdata/unruly.h"
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+Bytes assemble(const std::string& text) {
+  wabt::Features features;
+  features.EnableAll();
+  features.disable_compact_imports();
+  wabt::Errors errors;
+  wabt::WastParseOptions options(features);
+  std::unique_ptr<wabt::Module> module;
+  const auto lexer = wabt::WastLexer::CreateBufferLexer("", text.data(), text.size(), &errors);
+  TH_CHECK(wabt::Succeeded(wabt::ParseWatModule(lexer.get(), &module, &errors, &options)));
+  wabt::MemoryStream stream;
+  TH_CHECK(wabt::Succeeded(wabt::WriteBinaryModule(&stream, module.get(), {features, true, false, true})));
+  return {stream.output_buffer().data.begin(), stream.output_buffer().data.end()};
+}
+
+// A service with one route and one stage, whose per-partition function runs `body` and outputs the i64 at address 0.
+Bytes service(std::string_view definitions, std::string_view body = "") {
+  return assemble(fmt::format(R"((module
+      (import "tallyhost" "output" (func $output (param i32 i32)))
+      {}
+      (memory 1 2)
+      (data (i32.const 100) "\04\01\01\02\03GET\01/\01\02\01s\01\01\01t\01\01\01t")
+      (func (export "th_alloc") (param i32) (result i32) (i32.const 1000))
+      (func (export "th_manifest") (call $output (i32.const 100) (i32.const 22)))
+      (func (export "th_handle") (export "th_reduce") (param i32 i32 i32))
+      (func (export "th_partition") (param i32 i32 i32) {} (call $output (i32.const 0) (i32.const 8)))))",
+                              definitions, body));
+}
+
+class CompileTest : public testing::Test {
+ protected:
+  ~CompileTest() override { fs::remove_all(scratch); }
+
+  Result<std::shared_ptr<const Program>> load(const Bytes& wasm) {
+    return Program::load(TH_TRY(compiler.compile(wasm)));
+  }
+
+  Result<Bytes> run(const Bytes& wasm) {
+    unruly::Rows rows;
+    return TH_TRY(load(wasm))->run_partitions(0, "", rows, unruly::kAllowance);
+  }
+
+  std::string refusal(const Bytes& wasm) {
+    const auto program = load(wasm);
+    if (program) return "it loaded";
+    EXPECT_EQ(program.error().code, Code::bad_request) << program.error().detail;
+    EXPECT_TRUE(fs::is_empty(scratch));
+    return program.error().detail;
+  }
+
+  static Bytes number(std::uint64_t value) { return {reinterpret_cast<const char*>(&value), sizeof(value)}; }
+
+  Limits limits;
+  fs::path scratch = fs::temp_directory_path() / fmt::format("tallyhost-compile-test-{}", getpid());
+  ProcessCompiler compiler{limits, scratch, TH_COMPILE_TOOL};
+};
+
+TEST_F(CompileTest, TheSameModuleGivesTheSameBytes) {
+  EXPECT_EQ(compiler.compile(service("")).value(), compiler.compile(service("")).value());
+}
+
+TEST_F(CompileTest, RefusesWhatIsNotValidWasm) {
+  EXPECT_THAT(refusal(""), HasSubstr("not a valid WebAssembly module"));
+  EXPECT_THAT(refusal(unruly::native_code()), HasSubstr("bad magic"));
+  EXPECT_THAT(refusal(service("").substr(0, 90)), HasSubstr("not a valid WebAssembly module"));
+  EXPECT_THAT(refusal(service("", "(i32.const 1)")), HasSubstr("type mismatch"));
+}
+
+TEST_F(CompileTest, RefusesForeignImportsByName) {
+  EXPECT_THAT(refusal(service(R"((import "wasi_snapshot_preview1" "clock_time_get" (func)))")),
+              HasSubstr("imports wasi_snapshot_preview1.clock_time_get"));
+  EXPECT_THAT(refusal(service(R"((import "tallyhost" "system" (func)))")), HasSubstr("imports tallyhost.system"));
+  EXPECT_THAT(refusal(service(R"((import "tallyhost" "log" (global i32)))")), HasSubstr("imports tallyhost.log"));
+  EXPECT_THAT(refusal(service(R"((import "tallyhost" "log" (func (param i64))))")), HasSubstr("log must take 2 i32"));
+}
+
+TEST_F(CompileTest, RefusesWhatTheSandboxDoesNotOffer) {
+  EXPECT_THAT(refusal(assemble("(module (memory 1))")), HasSubstr("does not export a function th_alloc"));
+  EXPECT_THAT(refusal(service("(memory 1)")), HasSubstr("memor"));
+  EXPECT_THAT(refusal(service("(table 1000000 funcref)")), HasSubstr("at most 100000 functions"));
+  EXPECT_THAT(refusal(service("(table 1 funcref)", "(block (loop (table.set (i32.const 0) (ref.null func))))")),
+              HasSubstr("change its table"));
+  EXPECT_THAT(refusal(service("", "(drop (i32.atomic.load (i32.const 0)))")), HasSubstr("not a valid"));
+}
+
+TEST_F(CompileTest, RefusesAServiceThatCannotStart) {
+  EXPECT_THAT(refusal(service("(func $boot (loop (br 0))) (start $boot)")), HasSubstr("ms of CPU, in boot"));
+  EXPECT_THAT(refusal(service(R"((func (export "_initialize") unreachable))")), HasSubstr("unreachable"));
+  EXPECT_THAT(refusal(service(R"((data (i32.const 65535) "ab"))")), HasSubstr("out of bounds"));
+}
+
+TEST_F(CompileTest, AModulesNamesNeverBecomeCode) {
+  const Bytes wasm = service(R"((func $a*/\x%s (export "*/ #error \22\n") unreachable))", "(call 1)");
+  EXPECT_THAT(run(wasm).error().detail, HasSubstr("unreachable code reached, in a*/"));
+}
+
+TEST_F(CompileTest, CallsImportsAndFunctionsThroughTheTable) {
+  const Bytes wasm = service(
+      "(global $seven (mut i64) (i64.const 7)) (table funcref (elem $output $store))"
+      "(func $store (i64.store (i32.const 0) (global.get $seven)))",
+      "(call_indirect (i32.const 1)) (call_indirect (param i32 i32) (i32.const 0) (i32.const 1) (i32.const 0))");
+  EXPECT_EQ(run(wasm), "\7" + number(7));
+}
+
+TEST_F(CompileTest, GrowthPastTheModulesOwnMaximumFailsQuietly) {
+  EXPECT_EQ(run(service("",
+                        "(i32.store (i32.const 0) (memory.grow (i32.const 2)))"
+                        "(i32.store (i32.const 4) (memory.grow (i32.const 1)))")),
+            number(0x1'ffff'ffff));
+}
+
+TEST_F(CompileTest, TheLargestAddressAndOffsetStayInTheGuard) {
+  const auto output = run(service("", "(v128.store offset=4294967295 (i32.const -1) (v128.const i64x2 1 1))"));
+  EXPECT_THAT(output.error().detail, HasSubstr("out of bounds"));
+}
+
+// With a fused multiply-add the result would be 2^-60.
+TEST_F(CompileTest, RoundsEachFloatOperation) {
+  const Bytes wasm = service("(global $x (mut f64) (f64.const 0x1.00000004p0))",
+                             "(f64.store (i32.const 0) (f64.sub (f64.mul (global.get $x) (global.get $x))"
+                             "                                  (f64.const 0x1.00000008p0)))");
+  EXPECT_EQ(run(wasm), number(0));
+}
+
+TEST_F(CompileTest, EndsACompileThatTakesTooLong) {
+  limits.compile_timeout = 0ms;
+  EXPECT_THAT(refusal(service("")), HasSubstr("did not compile within 0 ms"));
+}
+
+TEST_F(CompileTest, EndsACompileThatNeedsTooMuchMemory) {
+  limits.compile_memory_bytes = 64_MiB;
+  EXPECT_FALSE(compiler.compile(service("")));
+}
+
+TEST_F(CompileTest, StoppingEndsARunningCompile) {
+  const fs::path endless = scratch.string() + "-endless";
+  std::ofstream(endless) << "#!/bin/sh\nsleep 1000\n";
+  fs::permissions(endless, fs::perms::owner_all);
+  ProcessCompiler stuck(limits, scratch, endless);
+  auto outcome = std::async(std::launch::async, [&stuck] { return stuck.compile("x"); });
+  stuck.stop();
+  EXPECT_EQ(outcome.get().error().reason, "stopping");
+  fs::remove(endless);
+}
+
+TEST_F(CompileTest, NamesAMissingTool) {
+  EXPECT_THAT(ProcessCompiler(limits, scratch, "/no/such/tool").compile("x").error().detail,
+              HasSubstr("/no/such/tool"));
+}
+
+}  // namespace
+}  // namespace th
