@@ -27,6 +27,15 @@ struct Limits {
   // ---- Replication
   Duration heartbeat_interval = 50ms;
   Duration suspect_after = 250ms;
+  Duration election_stagger = 20ms;
+  Duration fence_spacing = 2ms;            // Between two fence rounds of a busy node.
+  std::uint64_t log_keep_bytes = 512_MiB;  // A group is checkpointed once it holds back half to all of this.
+  std::uint64_t cached_entry_bytes = 128_MiB;
+  std::uint64_t unapplied_bytes = 256_MiB;    // Of a node's proposals. One group may hold a quarter.
+  std::uint64_t light_append_bytes = 64_KiB;  // More goes on Lane::bulk.
+  std::uint64_t transfer_chunk_bytes = 1_MiB;
+  std::uint64_t snapshot_bytes_per_second = 64_MiB;
+  std::uint64_t disk_reserve_bytes = 256_MiB;  // With less free, writes to partitions are refused.
 
   // ---- Rows
   std::uint64_t row_cache_bytes = 1_GiB;

@@ -1,1 +1,1 @@
-th_module(raft DEPS th_base)
+th_module(raft DEPS th_base absl::inlined_vector)

@@ -4,16 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "raft/types.h"
 #include "replica/state_machine.h"
 #include "wire/bus.h"
 
 namespace th {
-
-struct Membership {
-  std::vector<Member> voters;
-  std::vector<Member> learners;
-  bool operator==(const Membership&) const = default;
-};
 
 struct GroupStatus {
   GroupId group;
@@ -45,7 +40,9 @@ class Replicas {
 
   // Blocks while it replays the log and restores every group. An empty or damaged disk gets a new incarnation.
   static Result<std::unique_ptr<Replicas>> open(Env& env, Bus& bus, MakeMachine make_machine);
+  ~Replicas();
 
+  // A new incarnation is durable with the first sync of the log, which starts at once.
   Member self() const;
 
   // Starts a group of a new cluster, whose founding voters include self(); the first of them campaigns at once.
@@ -84,6 +81,11 @@ class Replicas {
   void set_willing_to_lead(bool willing);
   // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
   void set_lost(std::vector<Member> lost);
+
+ private:
+  struct Parts;
+  explicit Replicas(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace th

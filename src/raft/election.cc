@@ -1,0 +1,155 @@
+// How a Raft without a leader gets one: doubt, pre-vote and vote.
+
+#include "base/check.h"
+#include "raft/raft.h"
+
+namespace th::raft {
+
+void Raft::campaign() {
+  if (doubt_) return ask_questions();
+  if (leader_.node) return;
+  if (members().has_voter(self_) && may_vote_for(log_.last())) return seek_pre_votes();
+  for (const Member member : members().all()) {
+    if (member != self_) send(member, Inquiry{});
+  }
+  if (last_leader_.node && !members().has(last_leader_)) send(last_leader_, Inquiry{});
+}
+
+bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
+
+// Returns whether the votes are a majority that includes this replica's own.
+bool Raft::count_vote(Member from) {
+  if (members().has_voter(from) && !std::ranges::count(votes_, from)) votes_.push_back(from);
+  return votes_.size() >= members().majority() && std::ranges::count(votes_, self_);
+}
+
+void Raft::seek_pre_votes() {
+  role_ = Role::pre_candidate;
+  votes_.clear();
+  ++pre_vote_serial_;
+  ++tries_;
+  if (count_vote(self_)) return seek_votes();
+  for (const Member voter : members().voters) {
+    if (voter != self_) send(voter, PreVote{log_.last(), pre_vote_serial_});
+  }
+}
+
+// Two equal replicas that start together would split the vote, so the one listed first stands. Only on its first try:
+// it may be unable to win.
+bool Raft::yields_to(Member rival, Position last) const {
+  if (role_ != Role::pre_candidate || tries_ > 1 || last > log_.last()) return true;
+  return std::ranges::find(members().voters, rival) < std::ranges::find(members().voters, self_);
+}
+
+void Raft::on(Member from, Term term, const PreVote& request) {
+  tell_if_removed(from);
+  if (term < state_.term) return send(from, NewerTerm{});
+  if (leader_.node) return;
+  if (!may_vote_for(request.last) || !yields_to(from, request.last)) {
+    // The rival has lost the leader too, so it may now grant what it did not before.
+    if (role_ == Role::pre_candidate && !request.retort) send(from, PreVote{log_.last(), pre_vote_serial_, true});
+    return;
+  }
+  if (role_ == Role::pre_candidate) role_ = Role::follower;
+  if (!std::exchange(has_yielded_, true)) pause_ = std::max(pause_, Pause::brief);
+  send_after_sync(from, PreVoteGranted{request.serial});
+}
+
+void Raft::on(Member from, Term /*term*/, const PreVoteGranted& grant) {
+  if (role_ == Role::pre_candidate && grant.serial == pre_vote_serial_ && count_vote(from)) seek_votes();
+}
+
+// The requests wait for the sync, so that a voter in doubt can learn from the candidate of any vote that it gave.
+void Raft::seek_votes() {
+  observe(state_.term.next());
+  role_ = Role::candidate;
+  state_.vote = self_;
+  votes_.clear();
+  for (const Member voter : members().voters) {
+    if (voter != self_) send_after_sync(voter, Vote{log_.last()});
+  }
+}
+
+void Raft::on(Member from, const Vote& request) {
+  if ((state_.vote.node && state_.vote != from) || !may_vote_for(request.last)) return;
+  if (state_.vote != from) {
+    state_.vote = from;
+    change_state();
+  }
+  role_ = Role::follower;
+  pause_ = Pause::full;
+  send_after_sync(from, VoteGranted{});
+}
+
+void Raft::on(Member from, const VoteGranted& /*grant*/) {
+  if (role_ == Role::candidate && count_vote(from)) take_office();
+}
+
+void Raft::on(Member /*from*/, const TakeOver& /*request*/) {
+  if (!leading() && members().has_voter(self_) && may_vote_for(log_.last())) seek_votes();
+}
+
+void Raft::take_office() {
+  role_ = Role::leader;
+  set_leader(self_);
+  match_followers_to_members();
+  append(Entry::of(state_.term, false, {}));
+  term_start_ = log_.last_index();
+}
+
+void Raft::set_lost(std::vector<Member> lost) {
+  lost_ = std::move(lost);
+  try_to_end_doubt();
+}
+
+std::vector<Member> Raft::awaited() const { return doubt_ ? doubt_->awaited(lost_) : std::vector<Member>(); }
+
+void Raft::ask_questions() {
+  try_to_end_doubt();
+  if (!doubt_) return;
+  std::vector<Member> asked = doubt_->to_ask(lost_);
+  if (last_leader_.node && !std::ranges::count(asked, last_leader_)) asked.push_back(last_leader_);
+  for (const Member member : asked) send(member, Question{doubt_->nonce()});
+}
+
+void Raft::on(Member from, Term /*term*/, const Question& question) {
+  tell_if_removed(from);
+  forget(from);
+  send_after_sync(from, describe(question.nonce));
+}
+
+void Raft::on(Member from, Term term, const Answer& answer) {
+  if (!doubt_) return;
+  const std::vector<Member> known = awaited();
+  doubt_->take(from, term, answer);
+  try_to_end_doubt();
+  for (const Member voter : awaited()) {
+    if (!std::ranges::count(known, voter)) send(voter, Question{doubt_->nonce()});
+  }
+}
+
+void Raft::try_to_end_doubt() {
+  if (!doubt_ || !doubt_->resolved(lost_)) return;
+  TH_PROBE("raft.doubt_ended");
+  observe(doubt_->highest_term());
+  state_.vote = self_;
+  state_.floor = std::max(state_.floor, doubt_->highest_position());
+  state_.in_doubt = false;
+  change_state();
+  doubt_.reset();
+  pause_ = Pause::brief;
+}
+
+void Raft::tell_if_removed(Member sender) {
+  const Configuration& settled = settled_configuration();
+  if (settled.index && !settled.members.has(sender) && !members().has(sender)) send(sender, Removed{settled});
+}
+
+void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
+
+void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
+  if (leader_.node || removed.by.index < log_.configuration().index) return;
+  if (removed.by.index > log_.configuration().index || !members().has(self_)) removed_by_ = removed.by;
+}
+
+}  // namespace th::raft

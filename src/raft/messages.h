@@ -1,0 +1,90 @@
+#pragma once
+
+#include <string_view>
+#include <variant>
+
+#include "raft/types.h"
+
+namespace th::raft {
+
+// "Would you vote for me in my next term?" It changes no one's term.
+struct PreVote {
+  Position last;
+  std::uint32_t serial = 0;
+  bool retort = false;  // Sent in place of a refusal, so it is not answered in kind.
+};
+
+struct PreVoteGranted {
+  std::uint32_t serial = 0;
+};
+
+struct Vote {
+  Position last;
+};
+
+struct VoteGranted {};
+
+// Says only that the sender's term is higher.
+struct NewerTerm {};
+
+struct EntryView {
+  Term term;
+  bool is_membership = false;
+  std::string_view bytes;
+};
+
+// Without entries it is a probe, which also carries the commit index.
+struct Append {
+  Position previous;
+  LogIndex commit;
+  std::uint32_t attempt = 0;  // Counts the leader's rewinds, so that a burst of refusals causes only one.
+  bool oldest = false;        // The leader has nothing earlier: who lacks `previous` needs a snapshot.
+  std::vector<EntryView> entries;
+};
+
+struct Appended {
+  LogIndex match;  // Synced, and the same as the leader's.
+  LogIndex commit;
+};
+
+struct Refused {
+  Position hint;  // The last entry that may still match.
+  std::uint32_t attempt = 0;
+};
+
+// Asks a caught-up voter to campaign now.
+struct TakeOver {};
+
+// From a replica in doubt.
+struct Question {
+  std::uint64_t nonce = 0;
+};
+
+struct Answer {
+  std::uint64_t nonce = 0;
+  Position last;          // Or the floor, if higher.
+  Configuration settled;  // Known to be committed.
+  Configuration latest;
+  bool leading = false;
+  bool in_doubt = false;
+};
+
+// From a replica that has no leader and cannot campaign: "am I still a member?"
+struct Inquiry {};
+
+// This committed configuration leaves the receiver out.
+struct Removed {
+  Configuration by;
+};
+
+using Body = std::variant<PreVote, PreVoteGranted, Vote, VoteGranted, NewerTerm, Append, Appended, Refused, TakeOver,
+                          Question, Answer, Inquiry, Removed>;
+
+struct Outgoing {
+  Member to;
+  Term term;
+  Body body;
+  bool urgent = true;  // If not, it may wait for other traffic or the next heartbeat.
+};
+
+}  // namespace th::raft

@@ -1,0 +1,157 @@
+#include "raft/raft.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace th::raft {
+
+Raft::Raft(Member self, HardState state, Log log, LogIndex commit, std::uint64_t nonce)
+    : self_(self),
+      state_(state),
+      log_(std::move(log)),
+      commit_(std::clamp(commit, log_.base().index, log_.last_index())),
+      saving_(log_.last_index()),
+      durable_(saving_),
+      pre_vote_serial_(static_cast<std::uint32_t>(nonce)) {
+  if (state_.in_doubt) doubt_.emplace(self_, nonce, state_.term, describe(nonce));
+}
+
+void Raft::found(const std::vector<Member>& voters) {
+  TH_CHECK(!log_.last_index());
+  observe(Term(1));
+  append(Entry::of(Term(1), true, encode(Membership{.voters = voters})));
+  commit_ = log_.last_index();
+  pause_ = Pause::none;
+  if (doubt_) doubt_->take(self_, term(), describe(doubt_->nonce()));
+}
+
+void Raft::receive(Member from, Term term, const Body& body) {
+  std::visit(
+      [&]<class Message>(const Message& message) {
+        if constexpr (requires { this->on(from, term, message); }) {
+          on(from, term, message);  // These kinds leave the term alone.
+        } else {
+          observe(term);
+          if constexpr (!std::is_same_v<Message, NewerTerm>) {
+            if (term < state_.term) return send(from, NewerTerm{});
+            if (!state_.in_doubt) on(from, message);
+          }
+        }
+      },
+      body);
+}
+
+void Raft::send(Member to, Body body, bool urgent) { outbox_.push_back({to, state_.term, std::move(body), urgent}); }
+
+void Raft::send_after_sync(Member to, Body body) {
+  constexpr std::size_t kMostHeld = 64;  // On a stuck disk the rest are lost, as any message may be.
+  if (!awaits_sync()) return send(to, std::move(body));
+  if (held_.size() < kMostHeld) held_.push_back({version_, {to, state_.term, std::move(body)}});
+}
+
+void Raft::change_state() {
+  state_version_ = ++version_;
+  ++shape_;
+}
+
+void Raft::set_leader(Member leader) {
+  if (leader == leader_) return;
+  leader_ = leader;
+  ++shape_;
+  if (!leader.node) return;
+  last_leader_ = leader;
+  tries_ = 0;
+  has_yielded_ = false;
+}
+
+void Raft::observe(Term term) {
+  if (term <= state_.term) return;
+  resign();
+  state_.term = term;
+  state_.vote = {};
+  change_state();
+  appender_ = {};
+  verified_ = {};
+  owes_ack_ = false;
+  snapshot_needed_ = {};
+  pause_ = Pause::full;
+}
+
+void Raft::follow(Member leader, Term term) {
+  observe(term);
+  if (term < state_.term) return;
+  TH_CHECK(!leading());
+  role_ = Role::follower;
+  set_leader(leader);
+}
+
+void Raft::lose_leader() {
+  if (!leading()) set_leader({});
+}
+
+void Raft::resign() {
+  if (leading()) pause_ = Pause::full;
+  role_ = Role::follower;
+  set_leader({});
+  followers_.clear();
+  successor_ = {};
+}
+
+void Raft::append(Entry entry) {
+  if (entry.is_membership) ++shape_;
+  log_.append(std::move(entry));
+  ++version_;
+}
+
+// A leader makes no configuration before the one before it is committed.
+const Configuration& Raft::settled_configuration() const {
+  const Configuration& latest = log_.configuration();
+  return latest.index <= commit_ ? latest : log_.configuration_at(before(latest.index));
+}
+
+Answer Raft::describe(std::uint64_t nonce) const {
+  return {.nonce = nonce,
+          .last = std::max(log_.last(), state_.floor),
+          .settled = settled_configuration(),
+          .latest = log_.configuration(),
+          .leading = leading(),
+          .in_doubt = state_.in_doubt};
+}
+
+SaveTicket Raft::begin_save() {
+  saving_version_ = version_;
+  saving_ = log_.last_index();
+  return {version_, truncations_, saving_};
+}
+
+void Raft::on_saved(const SaveTicket& ticket) {
+  saved_version_ = ticket.version;
+  if (ticket.truncations == truncations_) durable_ = ticket.last;
+  const auto waiting = std::ranges::find_if(held_, [&](const Held& held) { return held.version > saved_version_; });
+  for (auto held = held_.begin(); held != waiting; ++held) outbox_.push_back(std::move(held->message));
+  held_.erase(held_.begin(), waiting);
+
+  if (role_ == Role::candidate && state_version_ <= saved_version_ && count_vote(self_)) take_office();
+  if (leading()) advance_commit();
+  if (owes_ack_) acknowledge(true);
+}
+
+bool Raft::install(const SnapshotPoint& point) {
+  TH_CHECK(!has_unsaved() && point.position.index >= log_.base().index);
+  observe(point.term);
+  const bool replace = !log_.contains(point.position);
+  if (replace) {
+    TH_CHECK(point.position.index > commit_);
+    if (role_ != Role::follower) resign();
+    log_ = Log(point.position, point.configuration);
+    saving_ = point.position.index;
+    durable_ = std::min(durable_, commit_);
+    verified_ = {};
+    ++truncations_;
+    change_state();
+  }
+  commit_ = std::max(commit_, point.position.index);
+  return replace;
+}
+
+}  // namespace th::raft

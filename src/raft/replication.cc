@@ -1,0 +1,200 @@
+// How a Raft leader's entries reach its followers and are committed.
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "raft/raft.h"
+
+namespace th::raft {
+namespace {
+
+constexpr std::uint64_t kUnacknowledgedBytes = 8_MiB;
+
+bool well_formed(const Append& request) {
+  return std::ranges::all_of(request.entries, [](const EntryView& entry) {
+    return !entry.is_membership || decode<Membership>(entry.bytes).has_value();
+  });
+}
+
+}  // namespace
+
+LogIndex Raft::propose(Bytes command) {
+  TH_CHECK(leading());
+  append(Entry::of(state_.term, false, std::move(command)));
+  return log_.last_index();
+}
+
+void Raft::change_members(const Membership& members) {
+  TH_CHECK(may_change_members() && members.has_voter(self_));
+  append(Entry::of(state_.term, true, encode(members)));
+  match_followers_to_members();
+}
+
+void Raft::match_followers_to_members() {
+  std::erase_if(followers_, [&](const Follower& follower) { return !members().has(follower.member); });
+  for (const Member member : members().all()) {
+    if (member == self_ || follower(member)) continue;
+    followers_.push_back({.member = member, .next = log_.last_index().next(), .probe_due = true});
+  }
+}
+
+Follower* Raft::follower(Member member) {
+  const auto found = std::ranges::find(followers_, member, &Follower::member);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+void Raft::forget(Member member) {
+  Follower* forgotten = follower(member);
+  if (!forgotten) return;
+  forgotten->match = forgotten->commit = {};
+  forgotten->next = log_.last_index().next();
+  forgotten->probing = forgotten->probe_due = true;
+  ++forgotten->attempt;
+}
+
+bool Raft::has_append_for(const Follower& follower) const {
+  if (follower.probe_due) return true;
+  if (follower.probing || follower.next > log_.last_index()) return false;
+  // Until the first reply of a term `match` is unknown, and the window starts at the term's first entry.
+  const LogIndex acknowledged = follower.match ? follower.match : before(term_start_);
+  return acknowledged >= follower.next || log_.weight(acknowledged, before(follower.next)) < kUnacknowledgedBytes;
+}
+
+Append Raft::next_append(Follower& follower, std::uint64_t max_bytes) {
+  if (follower.next <= log_.base().index) {
+    follower.next = log_.base().index.next();
+    follower.probing = true;
+  }
+  const LogIndex previous = before(follower.next);
+  Append request{log_.position(previous), commit_, follower.attempt, previous == log_.base().index};
+  follower.probe_due = false;
+  follower.sent = true;
+  follower.told_commit = commit_;
+  if (!has_append_for(follower)) return request;
+  do {
+    const Entry& entry = log_.at(follower.next);
+    request.entries.push_back({entry.term, entry.is_membership, entry.payload ? *entry.payload : std::string_view()});
+    follower.next = follower.next.next();
+  } while (follower.next <= log_.last_index() && log_.weight(previous, follower.next) <= max_bytes);
+  return request;
+}
+
+bool Raft::tick() {
+  bool any = false;
+  for (Follower& follower : followers_) {
+    const bool behind = follower.match < log_.last_index() || follower.commit < commit_;
+    if (!std::exchange(follower.sent, false) && behind && !follower.probe_due) any = follower.probe_due = true;
+  }
+  return any;
+}
+
+bool Raft::settled() const {
+  return std::ranges::all_of(followers_, [&](const Follower& follower) {
+    return follower.match == log_.last_index() && follower.commit >= commit_;
+  });
+}
+
+void Raft::on(Member from, const Appended& reply) {
+  Follower* sender = follower(from);
+  if (!sender || reply.match > log_.last_index()) return;
+  sender->commit = std::max(sender->commit, reply.commit);
+  sender->match = std::max(sender->match, reply.match);
+  if (sender->match.next() >= sender->next) {
+    sender->next = sender->match.next();
+    sender->probing = false;
+  }
+  advance_commit();
+}
+
+void Raft::on(Member from, const Refused& reply) {
+  Follower* sender = follower(from);
+  if (!sender || reply.attempt != sender->attempt) return;
+  const LogIndex agreed = log_.last_within(reply.hint);
+  sender->match = std::min(sender->match, reply.hint.index);
+  sender->next = agreed.next();
+  sender->probing = sender->probe_due = true;
+  ++sender->attempt;
+}
+
+// The leader's own sync is always among those counted, so that no replica applies what its log might not hold.
+void Raft::advance_commit() {
+  absl::InlinedVector<LogIndex, 8> matches;
+  for (const Member voter : members().voters) matches.push_back(voter == self_ ? durable_ : follower(voter)->match);
+  std::ranges::sort(matches, std::greater());
+  const LogIndex agreed = std::min(matches[members().majority() - 1], durable_);
+  if (agreed > commit_ && agreed >= term_start_) {
+    const Configuration& latest = log_.configuration();
+    if (latest.index > commit_ && latest.index <= agreed) {
+      for (const Member member : settled_configuration().members.all()) {
+        if (!latest.members.has(member)) send(member, Removed{latest});
+      }
+    }
+    commit_ = agreed;
+  }
+  try_to_hand_over();
+}
+
+void Raft::begin_transfer(Member to) {
+  TH_CHECK(leading() && to != self_ && members().has_voter(to));
+  successor_ = to;
+  successor_told_ = false;
+  try_to_hand_over();
+}
+
+void Raft::try_to_hand_over() {
+  if (!transferring() || successor_told_ || commit_ < log_.last_index()) return;
+  const Follower* successor = follower(successor_);
+  if (!successor || successor->match < commit_) return;
+  successor_told_ = true;
+  send(successor_, TakeOver{});
+}
+
+void Raft::on(Member from, const Append& request) {
+  TH_CHECK(!leading());
+  if (!well_formed(request)) return;
+  if (role_ == Role::candidate) role_ = Role::follower;
+  appender_ = last_leader_ = from;
+  leader_commit_ = std::max(leader_commit_, request.commit);
+  if (request.previous.index > commit_ && !log_.contains(request.previous)) {
+    if (request.oldest) {
+      snapshot_needed_ = request.previous.index;
+      return;
+    }
+    const LogIndex hint = log_.last_within({request.previous.term, before(request.previous.index)});
+    return send(from, Refused{log_.position(hint), request.attempt});
+  }
+  take_entries(request);
+  const LogIndex through(request.previous.index.value + request.entries.size());
+  const bool news = through > verified_;
+  verified_ = std::max({verified_, through, commit_});
+  commit_ = std::max(commit_, std::min(request.commit, verified_));
+  snapshot_needed_ = {};
+  owes_ack_ = true;
+  if (durable_ >= verified_ || request.entries.empty()) acknowledge(news || !request.entries.empty());
+}
+
+void Raft::take_entries(const Append& request) {
+  LogIndex index = request.previous.index;
+  for (const EntryView& entry : request.entries) {
+    index = index.next();
+    if (index <= commit_ || log_.contains({entry.term, index})) continue;
+    if (index <= log_.last_index()) {
+      TH_PROBE("raft.truncated");
+      log_.truncate_from(index);
+      saving_ = std::min(saving_, before(index));
+      durable_ = std::min(durable_, before(index));
+      ++truncations_;
+      ++shape_;
+    }
+    append(Entry::of(entry.term, entry.is_membership, Bytes(entry.bytes)));
+  }
+}
+
+void Raft::acknowledge(bool urgent) {
+  if (state_version_ > saved_version_) return;
+  owes_ack_ = durable_ < verified_;
+  send(appender_, Appended{std::min(verified_, durable_), commit_}, urgent);
+}
+
+}  // namespace th::raft

@@ -1,0 +1,189 @@
+#include "replica/checkpoints.h"
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "base/limits.h"
+#include "base/log.h"
+
+namespace th::replica {
+namespace {
+
+constexpr unsigned kMostRunning = 2;
+constexpr Duration kReviewInterval = 1s;
+constexpr Duration kPauseAfterFailure = 1s;
+
+std::uint64_t allowance(const Limits& limits, Member self, GroupId group) {
+  const std::uint64_t half = limits.log_keep_bytes / 2;
+  return half + checksum(encode(group), self.incarnation.value) % (half + 1);
+}
+
+Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()>& job, Base base, bool open_files) {
+  base.checkpoint = TH_TRY(job());
+  base.checkpoint.index = base.position.index;
+  TH_TRY(disk.sync_folder(folder_of(group)));
+  Offer offer{std::move(base)};
+  for (const CheckpointFile& file : offer.base.checkpoint.files) {
+    if (!open_files) break;
+    offer.files.push_back(TH_TRY(disk.open(fmt::format("{}/{}", folder_of(group), file.name), FileSystem::Mode::read)));
+  }
+  return offer;
+}
+
+std::vector<std::string> dropped_files(const Checkpoint& earlier, const Checkpoint& later) {
+  std::set<std::string> names;
+  for (const CheckpointFile& file : earlier.files) names.insert(file.name);
+  for (const CheckpointFile& file : later.files) names.erase(file.name);
+  return {names.begin(), names.end()};
+}
+
+}  // namespace
+
+std::deque<Checkpoints::Wish>::iterator Checkpoints::wish_for(Replica& replica) {
+  groups_.wake();
+  const auto found = std::ranges::find_if(wishes_, [&](const Wish& wish) { return wish.replica.get() == &replica; });
+  return found != wishes_.end() ? found : wishes_.insert(found, Wish{replica.shared_from_this()});
+}
+
+void Checkpoints::request(Replica& replica) { wish_for(replica); }
+
+void Checkpoints::request_offer(Replica& replica, Done<Offer> done) {
+  const auto wish = wish_for(replica);
+  wish->takers.push_back(std::move(done));
+  std::rotate(wishes_.begin(), wish, wish + 1);
+}
+
+bool Checkpoints::behind() const {
+  return store_.weight() >
+         2 * env_.limits.log_keep_bytes + 4 * env_.limits.log_segment_bytes + env_.limits.unapplied_bytes;
+}
+
+void Checkpoints::end_turn() {
+  if (wishes_.empty() || env_.loop.now() < resume_at_) return;
+  for (auto wish = wishes_.begin(); wish != wishes_.end() && running_ < kMostRunning;) {
+    const Replica& replica = *wish->replica;
+    if (replica.health == Health::ready && (replica.applying || replica.busy)) {
+      ++wish;
+      continue;
+    }
+    Wish taken = std::move(*wish);
+    wish = wishes_.erase(wish);
+    start(std::move(taken));
+  }
+}
+
+void Checkpoints::start(Wish wish) {
+  Replica& replica = *wish.replica;
+  if (replica.health != Health::ready) {
+    for (auto& taker : wish.takers) taker(fail(Code::unavailable, "no_copy", "group {} is not ready here", replica.id));
+    return;
+  }
+  ++running_;
+  replica.busy = true;
+  const bool transfer = !wish.takers.empty();
+  const raft::Log& log = replica.raft.log();
+  auto work = [&disk = env_.disk, group = replica.id, transfer, machine = replica.machine,
+               base = Base{log.position(replica.applied), log.configuration_at(replica.applied)},
+               job = replica.machine->freeze(transfer ? StateMachine::Purpose::transfer
+                                                      : StateMachine::Purpose::restart)]() mutable {
+    return write_out(disk, group, job, std::move(base), transfer);
+  };
+  offload(env_, Pool::storage, std::move(work),
+          [this, wish = std::move(wish)](Result<Offer> made) mutable { finish(std::move(wish), std::move(made)); });
+}
+
+void Checkpoints::finish(Wish wish, Result<Offer> made) {
+  --running_;
+  groups_.wake();
+  Replica& replica = *wish.replica;
+  for (auto& taker : wish.takers) taker(made);
+  if (made && replica.health != Health::leaving) {
+    TH_PROBE("replica.checkpoint");
+    std::vector<std::string> dropped = dropped_files(replica.base.checkpoint, made->base.checkpoint);
+    replica.base = std::move(made->base);
+    replica.local_faults = 0;
+    store_.save_base(replica, false);
+    return store_.after_sync([this, replica = std::move(wish.replica), dropped = std::move(dropped)]() mutable {
+      delete_files(replica, std::move(dropped));
+    });
+  }
+  replica.busy = false;
+  if (made) return;
+  if (made.error().code == Code::corrupt || made.error().code == Code::not_found) {
+    return machines_.report_damage(replica, made.error());
+  }
+  log::warn("group {} could not make a checkpoint: {}", replica.id, made.error().detail);
+  resume_at_ = env_.loop.now() + kPauseAfterFailure;
+  request(replica);
+}
+
+void Checkpoints::delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names) {
+  auto release = [this, replica] {
+    replica->busy = false;
+    groups_.touch(*replica);
+  };
+  if (names.empty()) return release();
+  offload(
+      env_, Pool::storage,
+      [&disk = env_.disk, folder = folder_of(replica->id), names = std::move(names)] {
+        for (const std::string& name : names) {
+          const Result<> removed = disk.remove(fmt::format("{}/{}", folder, name));
+          if (!removed) log::warn("an old file stays until the next start: {}", removed.error().detail);
+        }
+      },
+      std::move(release));
+}
+
+void Checkpoints::tick() {
+  if (!wishes_.empty()) groups_.wake();
+  const Limits& limits = env_.limits;
+  const std::uint64_t weight = store_.weight();
+  const bool grew = weight > reviewed_weight_ + limits.log_keep_bytes / 64;
+  if (weight <= limits.log_keep_bytes / 2 || (!grew && env_.loop.now() < next_review_)) return;
+  next_review_ = env_.loop.now() + kReviewInterval;
+  if (store_.weight_from(store_.node_segment()) > limits.log_keep_bytes / 2) store_.save_node();
+  for (const auto& [id, replica] : groups_.all()) {
+    const std::uint64_t held_back = store_.weight_from(store_.first_needed_segment(*replica));
+    if (held_back > allowance(limits, store_.self(), id)) release_log(*replica);
+  }
+  store_.trim();
+  reviewed_weight_ = store_.weight();
+}
+
+void Checkpoints::release_log(Replica& replica) {
+  if (replica.busy || carrying_.contains(replica.id)) return;
+  const raft::Log& log = replica.raft.log();
+  const std::uint64_t tail = log.weight(replica.base.position.index, log.last_index());
+  const bool tiny = tail <= env_.limits.log_keep_bytes / 16 / std::max<std::size_t>(groups_.all().size(), 256);
+  if (!tiny && replica.health == Health::ready && replica.applied > replica.base.position.index) {
+    return request(replica);
+  }
+  if (tail <= env_.limits.log_keep_bytes / 8) carry(replica);
+}
+
+void Checkpoints::carry(Replica& replica) {
+  const LogIndex first = replica.base.position.index.next();
+  if (replica.raft.log().cached_from(first)) return store_.save_base(replica, true);
+  carrying_.insert(replica.id);
+  offload(
+      env_, Pool::storage,
+      [&store = store_, run = copy_run(replica, first, replica.raft.log().last_index())]() mutable -> Result<Run> {
+        TH_TRY(store.load(run));
+        return std::move(run);
+      },
+      [this, replica = replica.shared_from_this(), pin = store_.pin()](Result<Run> run) {
+        store_.unpin(pin);
+        carrying_.erase(replica->id);
+        if (!run) return env_.halt(run.error());
+        if (replica->health == Health::leaving) return;
+        raft::Log& log = replica->raft.log();
+        LogIndex index = run->first;
+        for (raft::Entry& entry : run->entries)
+          log.refill({entry.term, std::exchange(index, index.next())}, entry.payload);
+        groups_.touch(*replica);
+        if (!log.cached_from(replica->base.position.index.next())) return request(*replica);
+        TH_PROBE("replica.entries_carried");
+        store_.save_base(*replica, true);
+      });
+}
+
+}  // namespace th::replica

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "replica/machines.h"
+
+namespace th::replica {
+
+// A checkpoint with its files open, so that they outlive the next one.
+struct Offer {
+  Base base;
+  std::vector<std::shared_ptr<File>> files;
+};
+
+// Makes checkpoints, and through them keeps the shared log short. Loop thread only.
+//
+// A segment can go only when no group needs it. So each group has its own limit, between half and all of
+// Limits::log_keep_bytes, on how much log it may hold back, and the groups come due one by one. A group with few
+// entries, or that cannot checkpoint, copies them to the end of the log instead.
+class Checkpoints {
+ public:
+  Checkpoints(Env& env, Groups& groups, Store& store, Machines& machines)
+      : env_(env), groups_(groups), store_(store), machines_(machines) {}
+
+  void request(Replica& replica);
+  void request_offer(Replica& replica, Done<Offer> done);
+  // Whether the log has outgrown its limit by far, so that writes must wait.
+  bool behind() const;
+
+  void tick();
+  // Starts what it can. Call it before Machines::end_turn(), which would take the machines again.
+  void end_turn();
+
+ private:
+  struct Wish {
+    std::shared_ptr<Replica> replica;
+    std::vector<Done<Offer>> takers;
+  };
+
+  std::deque<Wish>::iterator wish_for(Replica& replica);
+  void start(Wish wish);
+  void finish(Wish wish, Result<Offer> made);
+  void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
+  void release_log(Replica& replica);
+  void carry(Replica& replica);
+
+  Env& env_;
+  Groups& groups_;
+  Store& store_;
+  Machines& machines_;
+  std::deque<Wish> wishes_;
+  unsigned running_ = 0;
+  std::set<GroupId> carrying_;
+  std::uint64_t reviewed_weight_ = 0;
+  Instant next_review_;
+  Instant resume_at_;  // After a failure.
+};
+
+}  // namespace th::replica

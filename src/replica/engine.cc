@@ -1,0 +1,218 @@
+#include "replica/engine.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+
+namespace th {
+
+using namespace replica;
+
+namespace {
+
+constexpr Duration kRoomCheckInterval = 250ms;
+constexpr Duration kGaugeInterval = 1s;
+constexpr Duration kStuckAfter = 2s;
+// A replica that was contacted once and never learned its members has no one to ask whether it still belongs.
+constexpr Duration kOrphanedAfter = 30s;
+constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
+
+}  // namespace
+
+Replicas::Parts::Parts(Env& node_env, Bus& bus, MakeMachine make_machine)
+    : env(node_env),
+      groups(env, [this] { end_turn(); }),
+      store(env, groups),
+      peers(env, bus, groups, store),
+      fences(env, groups, peers),
+      shipper(env, bus, groups, store, peers),
+      machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
+      checkpoints(env, groups, store, machines),
+      snapshot_server(env, bus, groups, machines, checkpoints),
+      snapshot_fetcher(env, bus, groups, store, machines),
+      steward(env, groups, peers),
+      ticker(env.loop) {}
+
+Result<> Replicas::Parts::open(Bus& bus) {
+  TH_TRY(env.disk.remove("incoming"));
+  TH_TRY(store.open());
+  TH_TRY(machines.open());
+  short_of_room = TH_TRY(env.disk.free_bytes()) < env.limits.disk_reserve_bytes;
+  bus.on<Batch>([this](NodeId from, Batch batch) { receive(from, std::move(batch)); });
+  bus.serve<Cargo>([this](NodeId from, Cargo cargo, Done<> done) { receive(from, cargo, std::move(done)); });
+  bus.on_peer_reset([this](NodeId node, Lane lane) {
+    if (lane == Lane::consensus) peers.on_reset(node);
+  });
+  tick_at = beat_at = env.loop.now();
+  ticker.start(0us, [this] { tick(); });
+  groups.open();
+  return {};
+}
+
+Replica& Replicas::Parts::create(GroupId group) {
+  Replica& replica = store.create(group);
+  replica.raft.set_lost(lost);
+  machines.attach(replica);
+  return replica;
+}
+
+void Replicas::Parts::receive(NodeId from, Batch batch) {
+  if (batch.to != store.self().incarnation || from == env.self) return;
+  Peer& peer = peers.peer({from, batch.from});
+  peers.receive(peer, batch);
+  deliver(peer, batch.items);
+}
+
+void Replicas::Parts::receive(NodeId from, Cargo cargo, Done<> done) {
+  if (cargo.to != store.self().incarnation) return done(fail(Code::not_found, "incarnation", "that disk is gone"));
+  deliver(peers.peer({from, cargo.from}), cargo.items);
+  if (store.unsynced_bytes() < kUnsyncedCargoBytes) return done({});
+  store.after_sync([done = std::move(done)]() mutable { done({}); });
+}
+
+void Replicas::Parts::deliver(Peer& from, std::string_view items) {
+  for (abi::Reader reader(items); !reader.rest().empty();) {
+    const auto item = reader.get<Item>();
+    if (!reader.ok()) return log::warn("node {} sent a Raft message that this release cannot read", from.member.node);
+    Replica* replica = groups.find(item.group);
+    if (!replica) replica = receive_while_absent(from, item);
+    if (!replica) continue;
+    raft::Raft& raft = replica->raft;
+    // A log that cannot be written must not pile up in memory. The leader sends the entries again.
+    const bool append = std::holds_alternative<raft::Append>(item.body);
+    if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) continue;
+    raft.receive(from.member, item.term, item.body);
+    if (!raft.leader().node && !from.suspected && from.claims({item.group, raft.term()})) {
+      raft.follow(from.member, raft.term());
+    }
+    groups.touch(*replica);
+  }
+}
+
+// An absent replica never votes. It tells those in doubt what it had, and appears if a leader lists it.
+Replica* Replicas::Parts::receive_while_absent(Peer& from, const Item& item) {
+  const Tombstone* found = store.tombstone(item.group);
+  const Tombstone buried = found ? *found : Tombstone();
+  const Term term = buried.state.term;
+  if (std::holds_alternative<raft::Append>(item.body)) {
+    if (!from.claims({item.group, item.term}) || item.group.value >= Groups::kMostGroups) return nullptr;
+    if (item.term >= term) return machines.discarding(item.group) ? nullptr : &create(item.group);
+    peers.post(from, {item.group, term, raft::NewerTerm{}}, true);
+    return nullptr;
+  }
+  const auto* question = std::get_if<raft::Question>(&item.body);
+  const bool seeking =
+      question || std::holds_alternative<raft::PreVote>(item.body) || std::holds_alternative<raft::Inquiry>(item.body);
+  if (seeking && buried.removed_by.index && !buried.removed_by.members.has(from.member)) {
+    peers.post(from, {item.group, term, raft::Removed{buried.removed_by}}, true);
+  }
+  if (question) {
+    const raft::Answer answer{question->nonce, buried.state.floor, buried.removed_by, buried.removed_by, false, true};
+    store.after_sync([this, &from, reply = Item{item.group, term, answer}] { peers.post(from, reply, true); });
+  }
+  return nullptr;
+}
+
+void Replicas::Parts::end_turn() {
+  for (const std::shared_ptr<Replica>& replica : groups.take_touched()) {
+    replica->dirty = false;
+    if (replica->health != Health::leaving) review(*replica);
+  }
+  peers.refresh_claims();
+  fences.end_turn();
+  peers.end_turn();
+  shipper.end_turn();
+  checkpoints.end_turn();
+  machines.end_turn();
+  store.end_turn();
+}
+
+void Replicas::Parts::review(Replica& replica) {
+  const raft::Raft& raft = replica.raft;
+  const bool orphaned = raft.members().voters.empty() && !raft.leader().node && replica.leaderless_since != Instant() &&
+                        !replica.had_leader && env.loop.now() - replica.leaderless_since > kOrphanedAfter;
+  if (raft.removed_by() || orphaned) {
+    TH_PROBE("replica.removed");
+    log::info("group {} has left this node", replica.id);
+    announce(replica, {NodeId(), raft.term()});
+    store.bury(replica, raft.removed_by().value_or(raft::Configuration()));
+    return machines.discard(replica.shared_from_this());
+  }
+  steward.review(replica);
+  store.save(replica);
+  shipper.ship(replica);
+  machines.review(replica);
+  snapshot_fetcher.review(replica);
+  store.evict(replica, std::min(replica.applied, shipper.shipped_through(replica)));
+  announce(replica, groups.standing(replica.id).hint);
+}
+
+void Replicas::Parts::announce(Replica& replica, LeaderHint hint) {
+  if (hint.leader == replica.announced.leader && hint.term == replica.announced.term) return;
+  replica.announced = hint;
+  env.loop.post([this, group = replica.id, hint] {
+    for (auto& listener : listeners) listener(group, hint);
+  });
+}
+
+void Replicas::Parts::announce_condition() {
+  const bool stuck = store.sync_delay_exceeds(kStuckAfter);
+  const bool fit = willing && !stuck && !disk_full();
+  peers.set_condition(!fit, disk_full());
+  steward.set_condition(fit, stuck);
+}
+
+void Replicas::Parts::tick() {
+  const Instant now = env.loop.now();
+  // A node that was paused or starved must not blame its peers for the silence.
+  const Duration lateness = now - tick_at;
+  const Instant next_suspicion = peers.judge(lateness > env.limits.heartbeat_interval / 2 ? lateness : 0us);
+  announce_condition();
+  steward.tick();
+  if (now >= beat_at) {
+    beat_at = now + env.limits.heartbeat_interval;
+    peers.beat();
+    shipper.tick();
+    machines.tick();
+    checkpoints.tick();
+    snapshot_server.tick();
+    snapshot_fetcher.tick();
+    check_room();
+    export_gauges();
+  }
+  tick_at = std::min(beat_at, next_suspicion);
+  ticker.start(tick_at - now, [this] { tick(); });
+}
+
+void Replicas::Parts::check_room() {
+  if (checking_room || env.loop.now() - room_checked_at < kRoomCheckInterval) return;
+  checking_room = true;
+  // Pool::storage may be seconds behind just when the disk fills fastest.
+  offload(
+      env, Pool::apply, [&disk = env.disk] { return disk.free_bytes(); },
+      [this](const Result<std::uint64_t>& free_bytes) {
+        checking_room = false;
+        room_checked_at = env.loop.now();
+        const bool scarce = free_bytes && *free_bytes < env.limits.disk_reserve_bytes;
+        if (scarce && !short_of_room) log::error("the disk is nearly full, so writes to partitions are refused");
+        short_of_room = scarce;
+      });
+}
+
+void Replicas::Parts::export_gauges() {
+  if (env.loop.now() < gauges_at) return;
+  gauges_at = env.loop.now() + kGaugeInterval;
+  const auto set = [&](const char* name, const char* help, auto counts) {
+    const auto count = std::ranges::count_if(groups.all(), [&](const auto& entry) { return counts(*entry.second); });
+    env.metrics.gauge(name, help).Set(static_cast<double>(count));
+  };
+  set("replicas", "Groups with a replica on this node.", [](const Replica&) { return true; });
+  set("leaderships", "Groups that this node leads.", [](const Replica& one) { return one.raft.leading(); });
+  set("replicas_in_doubt", "Replicas that wait to hear what their disk may have lost.",
+      [](const Replica& one) { return one.raft.state().in_doubt; });
+  set("replicas_damaged", "Replicas that wait for a copy from a peer.",
+      [](const Replica& one) { return one.health == Health::damaged; });
+  env.metrics.gauge("log_kept_bytes", "The size of the log's segments.").Set(static_cast<double>(store.size_bytes()));
+}
+
+}  // namespace th

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "replica/fences.h"
+#include "replica/shipper.h"
+#include "replica/snapshot_fetcher.h"
+#include "replica/snapshot_server.h"
+#include "replica/steward.h"
+
+namespace th {
+
+// What is behind Replicas: its parts, the messages that reach them, and the order in which they act at each heartbeat
+// and at the end of each turn. Loop thread only.
+struct Replicas::Parts {
+  using Replica = replica::Replica;
+
+  Parts(Env& node_env, Bus& bus, MakeMachine make_machine);
+  Result<> open(Bus& bus);
+
+  Replica& create(GroupId group);
+  bool disk_full() const { return short_of_room || store.waiting_for_room(); }
+  void announce_condition();
+
+  Env& env;
+  replica::Groups groups;
+  replica::Store store;
+  replica::Peers peers;
+  replica::Fences fences;
+  replica::Shipper shipper;
+  replica::Machines machines;
+  replica::Checkpoints checkpoints;
+  replica::SnapshotServer snapshot_server;
+  replica::SnapshotFetcher snapshot_fetcher;
+  replica::Steward steward;
+
+  bool willing = true;
+  std::vector<Member> lost;
+  std::deque<Fn<void(GroupId, LeaderHint)>> listeners;
+
+ private:
+  void receive(NodeId from, replica::Batch batch);
+  void receive(NodeId from, replica::Cargo cargo, Done<> done);
+  void deliver(replica::Peer& from, std::string_view items);
+  Replica* receive_while_absent(replica::Peer& from, const replica::Item& item);
+
+  void end_turn();
+  void review(Replica& replica);
+  void announce(Replica& replica, LeaderHint hint);
+  void tick();
+  void check_room();
+  void export_gauges();
+
+  Timer ticker;
+  Instant tick_at;
+  Instant beat_at;
+  Instant gauges_at;
+  bool short_of_room = false;
+  bool checking_room = false;
+  Instant room_checked_at;
+};
+
+}  // namespace th

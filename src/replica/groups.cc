@@ -1,0 +1,60 @@
+#include "replica/groups.h"
+
+#include "base/check.h"
+
+namespace th::replica {
+
+std::string folder_of(GroupId group) { return fmt::format("groups/{}", group); }
+
+void Groups::open() {
+  awake_ = false;
+  wake();
+}
+
+Replica& Groups::add(GroupId group, raft::Raft core) {
+  TH_CHECK(group.value < kMostGroups && !find(group));
+  if (group.value >= by_id_.size()) {
+    by_id_.resize(group.value + 1);
+    standings_.resize(group.value + 1);
+  }
+  Replica& replica = *(replicas_[group] = std::make_shared<Replica>(group, std::move(core)));
+  by_id_[group.value] = &replica;
+  touch(replica);
+  return replica;
+}
+
+void Groups::remove(Replica& replica) {
+  const GroupId group = replica.id;
+  replica.health = Health::leaving;
+  by_id_[group.value] = nullptr;
+  standings_[group.value] = {};
+  replicas_.erase(group);
+  ++shape_;
+  wake();
+}
+
+void Groups::touch(Replica& replica) {
+  if (replica.health == Health::leaving) return;
+  const raft::Raft& raft = replica.raft;
+  if (std::exchange(replica.shape, raft.shape()) != raft.shape()) ++shape_;
+  standings_[replica.id.value] = {
+      .hint = {raft.leader().node, raft.term()},
+      .read_index = raft.leading() && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
+      .applied = replica.health == Health::ready ? replica.applied : LogIndex()};
+  if (std::exchange(replica.dirty, true)) return;
+  touched_.push_back(replica.shared_from_this());
+  wake();
+}
+
+void Groups::wake() {
+  if (std::exchange(awake_, true)) return;
+  env_.loop.at_end_of_turn([this] {
+    end_turn_();
+    awake_ = false;
+    if (!touched_.empty()) wake();
+  });
+}
+
+std::vector<std::shared_ptr<Replica>> Groups::take_touched() { return std::exchange(touched_, {}); }
+
+}  // namespace th::replica

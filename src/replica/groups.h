@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "env/env.h"
+#include "raft/raft.h"
+#include "replica/records.h"
+
+namespace th::replica {
+
+enum class Health : std::uint8_t {
+  restoring,  // The machine is being given a checkpoint, or waits for one.
+  ready,
+  damaged,  // The log is sound, so the replica still votes and acknowledges, but the machine needs a peer's copy.
+  leaving,
+};
+
+struct Proposal {
+  raft::Position position;
+  std::uint64_t weight = 0;
+  Done<Bytes> done;
+};
+
+// This node's replica of one group: plain state that the parts of Replicas share. Loop thread only.
+struct Replica : std::enable_shared_from_this<Replica> {
+  Replica(GroupId group, raft::Raft core) : id(group), raft(std::move(core)) {}
+
+  GroupId id;
+  raft::Raft raft;
+
+  // Groups
+  bool dirty = false;
+  std::uint64_t shape = 0;
+  LeaderHint announced;
+
+  // Store
+  Base base;
+  std::uint64_t base_segment = 0;
+  std::uint64_t cached_bytes = 0;
+
+  // Machines
+  std::shared_ptr<StateMachine> machine;
+  Health health = Health::restoring;
+  LogIndex applied;
+  bool queued_urgent = false;
+  bool queued_patient = false;
+  bool applying = false;  // Pool::apply has the machine.
+  bool busy = false;      // Pool::storage has the machine or its folder.
+  unsigned local_faults = 0;
+  std::deque<Proposal> proposals;
+
+  // Shipper
+  bool unsettled = false;
+
+  // Steward
+  bool had_leader = false;
+  unsigned lost_elections = 0;
+  Term led_term;
+  Instant leading_since;
+  Instant leaderless_since;
+  Instant transfer_deadline = Instant::min();
+  std::vector<Member> wanted_voters;
+};
+
+// What routing and fences read of a group, packed so that a walk over many stays in the cache.
+struct Standing {
+  LeaderHint hint;
+  LogIndex read_index;  // Set only on a leader whose machine is sound.
+  LogIndex applied;     // Zero while the machine is not ready.
+};
+
+std::string folder_of(GroupId group);
+
+// The node's replicas, and which of them have changed in this turn.
+class Groups {
+ public:
+  static constexpr std::uint32_t kMostGroups = 1U << 20;
+
+  // `end_turn` runs at the end of each turn in which something was touched or woken.
+  Groups(Env& env, Task end_turn) : env_(env), end_turn_(std::move(end_turn)) {}
+
+  Replica* find(GroupId group) const { return group.value < by_id_.size() ? by_id_[group.value] : nullptr; }
+  const std::map<GroupId, std::shared_ptr<Replica>>& all() const { return replicas_; }
+  const Standing& standing(GroupId group) const {
+    return group.value < standings_.size() ? standings_[group.value] : nowhere_;
+  }
+  // Changes whenever a replica comes or goes, or its Raft changes shape.
+  std::uint64_t shape() const { return shape_; }
+
+  // Until this is called, turns do not end: the node may yet fail to start.
+  void open();
+
+  Replica& add(GroupId group, raft::Raft core);
+  void remove(Replica& replica);
+
+  // Call it after every change to a replica.
+  void touch(Replica& replica);
+  void wake();
+  std::vector<std::shared_ptr<Replica>> take_touched();
+
+ private:
+  Env& env_;
+  Task end_turn_;
+  bool awake_ = true;
+  std::map<GroupId, std::shared_ptr<Replica>> replicas_;
+  std::vector<Replica*> by_id_;
+  std::vector<Standing> standings_;
+  Standing nowhere_;
+  std::vector<std::shared_ptr<Replica>> touched_;
+  std::uint64_t shape_ = 1;
+};
+
+}  // namespace th::replica

@@ -1,0 +1,284 @@
+#include "replica/machines.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+
+namespace th::replica {
+namespace {
+
+constexpr std::size_t kGroupsPerTask = 32;
+constexpr std::uint64_t kWeightPerTask = 1_MiB;
+constexpr unsigned kLocalFaultsBeforeRepair = 3;
+constexpr Duration kRetryDelay = 500ms;
+
+Result<> restore_machine(FileSystem& disk, GroupId group, StateMachine& machine, const Checkpoint& checkpoint) {
+  const std::string folder = folder_of(group);
+  TH_TRY(disk.make_folder(folder));
+  std::set<std::string_view> named;
+  for (const CheckpointFile& file : checkpoint.files) named.insert(file.name);
+  for (const std::string& name : TH_TRY(disk.list(folder))) {
+    if (!named.contains(name)) TH_TRY(disk.remove(fmt::format("{}/{}", folder, name)));
+  }
+  return machine.restore(checkpoint);
+}
+
+LogIndex applicable(const Replica& replica) { return std::min(replica.raft.commit(), replica.raft.durable()); }
+
+bool can_apply(const Replica& replica) {
+  return replica.health == Health::ready && !replica.applying && replica.applied < applicable(replica);
+}
+
+}  // namespace
+
+class Machines::Host final : public StateMachine::Host {
+ public:
+  Host(Machines& machines, std::weak_ptr<Replica> replica)
+      : loop_(machines.env_.loop), machines_(machines), replica_(std::move(replica)) {}
+
+  void request_checkpoint() override {
+    loop_.post([&machines = machines_, weak = replica_] {
+      if (const auto replica = weak.lock()) machines.on_checkpoint_request_(*replica);
+    });
+  }
+
+  void report_damage(const Error& cause) override {
+    loop_.post([&machines = machines_, weak = replica_, cause] {
+      const auto replica = weak.lock();
+      if (replica && replica->health == Health::ready) machines.report_damage(*replica, cause);
+    });
+  }
+
+ private:
+  Loop& loop_;
+  Machines& machines_;
+  std::weak_ptr<Replica> replica_;
+};
+
+std::shared_ptr<StateMachine> Machines::make(GroupId group, std::weak_ptr<Replica> replica) {
+  return make_machine_(group, folder_of(group), std::make_shared<Host>(*this, std::move(replica)));
+}
+
+Result<> Machines::open() {
+  for (const std::string& name : TH_TRY(env_.disk.list("groups"))) {
+    GroupId group;
+    if (!absl::SimpleAtoi(name, &group.value) || groups_.find(group)) continue;
+    make(group, {})->discard();
+    TH_TRY(env_.disk.remove(folder_of(group)));
+  }
+  for (const auto& [id, replica] : groups_.all()) {
+    replica->machine = make(id, replica);
+    const Result<> restored = restore_machine(env_.disk, id, *replica->machine, replica->base.checkpoint);
+    if (!restored && restored.error().reason == "newer_format") return restored;
+    finish_restore(*replica, restored);
+  }
+  return {};
+}
+
+void Machines::attach(Replica& replica) {
+  replica.machine = make(replica.id, replica.weak_from_this());
+  restore(replica);
+}
+
+void Machines::restore(Replica& replica) {
+  replica.health = Health::restoring;
+  replica.busy = true;
+  fail_proposals(replica, LogIndex());
+  groups_.touch(replica);
+  store_.after_sync([this, replica = replica.shared_from_this()] {
+    offload(
+        env_, Pool::storage,
+        [&disk = env_.disk, id = replica->id, machine = replica->machine, checkpoint = replica->base.checkpoint] {
+          return restore_machine(disk, id, *machine, checkpoint);
+        },
+        [this, replica](const Result<>& restored) { finish_restore(*replica, restored); });
+  });
+}
+
+void Machines::finish_restore(Replica& replica, const Result<>& restored) {
+  replica.busy = false;
+  if (replica.health == Health::leaving) return;
+  if (!restored) return recover(replica, restored.error());
+  replica.applied = replica.base.position.index;
+  replica.health = Health::ready;
+  groups_.touch(replica);
+}
+
+// After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
+void Machines::recover(Replica& replica, const Error& cause) {
+  const bool passing =
+      cause.code == Code::disk_full || (cause.code == Code::io && ++replica.local_faults <= kLocalFaultsBeforeRepair);
+  if (!passing) return report_damage(replica, cause);
+  TH_PROBE("replica.local_fault");
+  log::warn("group {} starts again from its checkpoint: {}", replica.id, cause.detail);
+  replica.health = Health::restoring;
+  fail_proposals(replica, LogIndex());
+  groups_.touch(replica);
+  retry_restore(replica.shared_from_this());
+}
+
+void Machines::retry_restore(const std::shared_ptr<Replica>& replica) {
+  env_.loop.start_timer(kRetryDelay, [this, replica] {
+    if (replica->health != Health::restoring) return;
+    if (replica->busy || replica->applying) return retry_restore(replica);
+    restore(*replica);
+  });
+}
+
+void Machines::report_damage(Replica& replica, const Error& cause) {
+  if (replica.health == Health::leaving || replica.health == Health::damaged) return;
+  TH_PROBE("replica.damaged");
+  log::error("group {} is damaged here and will be copied from a peer: {}", replica.id, cause.detail);
+  replica.health = Health::damaged;
+  replica.local_faults = 0;
+  fail_proposals(replica, LogIndex());
+  groups_.touch(replica);
+}
+
+void Machines::discard(std::shared_ptr<Replica> replica) {
+  discarding_.insert(replica->id);
+  fail_proposals(*replica, LogIndex());
+  if (replica->busy || replica->applying) {
+    env_.loop.start_timer(env_.limits.heartbeat_interval, [this, replica] { discard(replica); });
+    return;
+  }
+  store_.after_sync([this, id = replica->id, machine = std::move(replica->machine)] {
+    offload(
+        env_, Pool::storage,
+        [&disk = env_.disk, id, machine] {
+          machine->discard();
+          return disk.remove(folder_of(id));
+        },
+        [this, id](const Result<>& removed) {
+          if (!removed) log::warn("the files of group {} stay until the next start: {}", id, removed.error().detail);
+          discarding_.erase(id);
+        });
+  });
+}
+
+bool Machines::overloaded(const Replica& replica) const {
+  const raft::Log& log = replica.raft.log();
+  const std::uint64_t most = env_.limits.unapplied_bytes;
+  if (log.weight(replica.applied, log.last_index()) > most / 4) return true;
+  return kind_of(replica.id) == GroupKind::partition && (proposed_weight_ > most || store_.unsynced_bytes() > most);
+}
+
+void Machines::propose(Replica& replica, Bytes command, Done<Bytes> done) {
+  const std::uint64_t weight = command.size() + raft::Log::kEntryOverheadBytes;
+  proposed_weight_ += weight;
+  const raft::Position position{replica.raft.term(), replica.raft.propose(std::move(command))};
+  replica.proposals.push_back({position, weight, std::move(done)});
+  groups_.touch(replica);
+}
+
+void Machines::fail_proposals(Replica& replica, LogIndex after) {
+  const auto first = std::ranges::partition_point(
+      replica.proposals, [&](const Proposal& proposal) { return proposal.position.index <= after; });
+  for (auto proposal = first; proposal != replica.proposals.end(); ++proposal) {
+    proposed_weight_ -= proposal->weight;
+    env_.loop.post([id = replica.id, done = std::move(proposal->done)]() mutable {
+      done(fail(Code::unavailable, "leader_changed", "group {} changed its leader; the command may yet commit", id));
+    });
+  }
+  replica.proposals.erase(first, replica.proposals.end());
+}
+
+void Machines::review(Replica& replica) {
+  const raft::Raft& raft = replica.raft;
+  if (!replica.proposals.empty() && !raft.leading()) {
+    // Those that were committed as proposed still get their outcome.
+    LogIndex sure;
+    for (const Proposal& proposal : replica.proposals) {
+      if (proposal.position.index > raft.commit() || !raft.log().contains(proposal.position)) break;
+      sure = proposal.position.index;
+    }
+    fail_proposals(replica, sure);
+  }
+  if (!can_apply(replica)) return;
+  const bool urgent = raft.leading() || !replica.proposals.empty() || replica.id == kCatalogGroup ||
+                      raft.log().weight(replica.applied, applicable(replica)) > env_.limits.light_append_bytes;
+  bool& queued = urgent ? replica.queued_urgent : replica.queued_patient;
+  if (std::exchange(queued, true)) return;
+  (urgent ? urgent_ : patient_).push_back(replica.shared_from_this());
+}
+
+void Machines::tick() {
+  released_ = patient_.size();
+  if (released_ != 0) groups_.wake();
+}
+
+std::vector<Machines::Job> Machines::take_jobs(std::size_t most) {
+  std::vector<Job> jobs;
+  const bool urgent = !urgent_.empty();
+  auto& queue = urgent ? urgent_ : patient_;
+  for (std::uint64_t weight = 0; weight < kWeightPerTask && jobs.size() < most;) {
+    if (urgent ? queue.empty() : released_ == 0) break;
+    std::shared_ptr<Replica> replica = std::move(queue.front());
+    queue.pop_front();
+    (urgent ? replica->queued_urgent : replica->queued_patient) = false;
+    if (!urgent) --released_;
+    if (!can_apply(*replica)) continue;
+    const raft::Log& log = replica->raft.log();
+    LogIndex last = replica->applied.next();
+    while (last < applicable(*replica) && log.weight(replica->applied, last) < kWeightPerTask) last = last.next();
+    weight += log.weight(replica->applied, last);
+    replica->applying = true;
+    jobs.push_back({replica, replica->machine, copy_run(*replica, replica->applied.next(), last)});
+  }
+  return jobs;
+}
+
+void Machines::end_turn() {
+  while (tasks_ < env_.executor.width(Pool::apply) && (!urgent_.empty() || released_ != 0)) {
+    std::vector<Job> jobs = take_jobs(kGroupsPerTask);
+    if (jobs.empty()) continue;
+    ++tasks_;
+    offload(
+        env_, Pool::apply,
+        [this, jobs = std::move(jobs)]() mutable {
+          for (Job& job : jobs) run(job);
+          return std::move(jobs);
+        },
+        [this, pin = store_.pin()](std::vector<Job> finished) {
+          --tasks_;
+          store_.unpin(pin);
+          groups_.wake();
+          for (Job& job : finished) finish(job);
+        });
+  }
+}
+
+// On Pool::apply.
+void Machines::run(Job& job) const {
+  job.loaded = store_.load(job.run);
+  if (!job.loaded) return;
+  std::vector<Command> commands;
+  commands.reserve(job.run.entries.size());
+  for (const raft::Entry& entry : job.run.entries) {
+    const LogIndex index(job.run.first.value + commands.size());
+    commands.push_back({index, entry.is_membership ? std::string_view() : *entry.payload});
+  }
+  job.outcomes = job.machine->apply(commands);
+  TH_CHECK(!job.outcomes || job.outcomes->size() == commands.size());
+}
+
+void Machines::finish(Job& job) {
+  Replica& replica = *job.replica;
+  replica.applying = false;
+  if (!job.loaded) return env_.halt(job.loaded.error());
+  groups_.touch(replica);
+  if (replica.health != Health::ready) return;
+  if (!job.outcomes) return recover(replica, job.outcomes.error());
+  replica.applied = LogIndex(replica.applied.value + job.run.entries.size());
+  groups_.touch(replica);
+  while (!replica.proposals.empty() && replica.proposals.front().position.index <= replica.applied) {
+    Proposal proposal = std::move(replica.proposals.front());
+    replica.proposals.pop_front();
+    proposed_weight_ -= proposal.weight;
+    proposal.done(std::move((*job.outcomes)[proposal.position.index.value - job.run.first.value]));
+  }
+}
+
+}  // namespace th::replica

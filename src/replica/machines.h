@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "replica/replicas.h"
+#include "replica/store.h"
+
+namespace th::replica {
+
+// Drives the state machines: restores them, applies committed entries in batches that span groups, and answers
+// proposals. Loop thread only.
+class Machines {
+ public:
+  Machines(Env& env, Groups& groups, Store& store, Replicas::MakeMachine make_machine, Fn<void(Replica&)> on_request)
+      : env_(env),
+        groups_(groups),
+        store_(store),
+        make_machine_(std::move(make_machine)),
+        on_checkpoint_request_(std::move(on_request)) {}
+
+  // Blocks. Restores the replicas that were stored, and deletes the folders of any others.
+  Result<> open();
+  // Gives a new replica its machine.
+  void attach(Replica& replica);
+  // Restores from `replica.base`, once that is durable. Nothing else may be using the machine.
+  void restore(Replica& replica);
+  void report_damage(Replica& replica, const Error& cause);
+  // Deletes the machine and the files of a replica that was buried.
+  void discard(std::shared_ptr<Replica> replica);
+  bool discarding(GroupId group) const { return discarding_.contains(group); }
+
+  // Whether the group, or the node, has as many unapplied proposals as it may.
+  bool overloaded(const Replica& replica) const;
+  void propose(Replica& replica, Bytes command, Done<Bytes> done);
+
+  // Queues what a touched replica can apply, and fails the proposals that it can no longer answer.
+  void review(Replica& replica);
+  // No one waits for a follower's entries, so they are applied once a heartbeat.
+  void tick();
+  void end_turn();
+
+ private:
+  class Host;
+  struct Job {
+    std::shared_ptr<Replica> replica;
+    std::shared_ptr<StateMachine> machine;
+    Run run;
+    Result<> loaded;
+    Result<std::vector<Bytes>> outcomes;
+  };
+
+  std::shared_ptr<StateMachine> make(GroupId group, std::weak_ptr<Replica> replica);
+  void finish_restore(Replica& replica, const Result<>& restored);
+  void recover(Replica& replica, const Error& cause);
+  void retry_restore(const std::shared_ptr<Replica>& replica);
+  void fail_proposals(Replica& replica, LogIndex after);
+  std::vector<Job> take_jobs(std::size_t most);
+  void run(Job& job) const;
+  void finish(Job& job);
+
+  Env& env_;
+  Groups& groups_;
+  Store& store_;
+  Replicas::MakeMachine make_machine_;
+  Fn<void(Replica&)> on_checkpoint_request_;
+  std::set<GroupId> discarding_;
+  std::deque<std::shared_ptr<Replica>> urgent_;
+  std::deque<std::shared_ptr<Replica>> patient_;
+  std::size_t released_ = 0;  // How many of `patient_` may go now.
+  unsigned tasks_ = 0;
+  std::uint64_t proposed_weight_ = 0;
+};
+
+}  // namespace th::replica

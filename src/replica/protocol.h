@@ -1,0 +1,86 @@
+#pragma once
+
+#include "raft/messages.h"
+#include "replica/state_machine.h"
+#include "wire/bus.h"
+
+namespace th::replica {
+
+// One Raft message. Batch and Cargo hold any number of them, encoded end to end.
+struct Item {
+  GroupId group;
+  Term term;
+  raft::Body body;
+};
+
+// "I lead this group in this term, and you are a member."
+struct Claim {
+  GroupId group;
+  Term term;
+  auto operator<=>(const Claim&) const = default;
+};
+
+// What the sender says, at the time of sending, of the last Batch that it had from the receiver.
+struct Echo {
+  std::uint64_t run = 0;
+  std::uint64_t round = 0;
+  std::uint64_t claims_version = 0;
+  // It confirms all the claims of that version but these. Each has the higher term that it knows, or none if its
+  // replica is absent or in doubt.
+  std::vector<Claim> dissent;
+};
+
+// All that one node says to another in one turn. Every Batch is also a heartbeat and a fence round.
+struct Batch {
+  static constexpr MessageKind kKind{100, Lane::consensus};
+  Incarnation from;
+  Incarnation to;
+  std::uint64_t run = 0;    // Random, and new for each process.
+  std::uint64_t round = 0;  // Counts up within the run.
+  bool wants_echo = false;
+  bool unwilling = false;  // To lead.
+  bool disk_full = false;
+  std::uint64_t claims_version = 0;
+  std::optional<std::vector<Claim>> claims;  // Sorted. Sent only until the version is echoed.
+  Echo echo;
+  std::string_view items;
+};
+
+// Appends too large to go before heartbeats and fences. The reply only makes room for the next.
+struct Cargo {
+  static constexpr MessageKind kKind{101, Lane::bulk};
+  using Reply = void;
+  Incarnation from;
+  Incarnation to;
+  std::string_view items;
+};
+
+// Asks any healthy replica for a fresh checkpoint, whose files it then keeps open.
+struct OpenSnapshot {
+  static constexpr MessageKind kKind{102, Lane::bulk};
+  struct Reply {
+    std::uint64_t handle = 0;
+    Term term;
+    raft::Position position;
+    raft::Configuration configuration;
+    Checkpoint checkpoint;
+  };
+  GroupId group;
+  LogIndex at_least;
+};
+
+struct ReadSnapshot {
+  static constexpr MessageKind kKind{103, Lane::bulk};
+  using Reply = Bytes;  // One chunk.
+  std::uint64_t handle = 0;
+  std::uint32_t file = 0;
+  std::uint64_t offset = 0;
+};
+
+struct CloseSnapshot {
+  static constexpr MessageKind kKind{104, Lane::bulk};
+  std::uint64_t handle = 0;
+  std::optional<std::uint32_t> bad_file;  // It arrived with the wrong checksum, so the sender should check its own.
+};
+
+}  // namespace th::replica

@@ -1,0 +1,72 @@
+#include "replica/replay.h"
+
+#include "base/codec.h"
+
+namespace th::replica {
+namespace {
+
+// Larger payloads are read again when they are needed. Most never are, because a later checkpoint covers them.
+constexpr std::uint64_t kKeptPayloadBytes = 1_KiB;
+
+}  // namespace
+
+void Replay::take(raft::Place place, std::string_view record) {
+  segment_weights[place.segment] += record.size() + raft::Log::kEntryOverheadBytes;
+  std::optional<Record> decoded = abi::decode<Record>(record);
+  if (!decoded) {
+    unreadable_ = true;
+    return;
+  }
+  std::visit([&](auto& alternative) { this->take(place, std::move(alternative)); }, *decoded);
+}
+
+void Replay::take(raft::Place place, NodeRecord record) {
+  unreadable_ |= record.format > kRecordFormat;
+  for (Tombstone& tombstone : std::exchange(record.tombstones, {})) take(place, std::move(tombstone));
+  node = std::move(record);
+}
+
+void Replay::take(raft::Place /*place*/, const StateRecord& record) { groups[record.group].state = record.state; }
+
+void Replay::take(raft::Place place, const EntryRecord& record) {
+  RecoveredGroup& group = groups[record.group];
+  if (record.index < group.first || record.index.value > group.first.value + group.entries.size()) {
+    group.first = record.index;
+  }
+  group.entries.resize(record.index.value - group.first.value);
+  const auto& [term, is_membership, bytes] = record.entry;
+  raft::Entry entry{term, is_membership, static_cast<std::uint32_t>(bytes.size()), nullptr, place};
+  if (is_membership || bytes.size() <= kKeptPayloadBytes) entry.payload = std::make_shared<const Bytes>(bytes);
+  group.entries.push_back(std::move(entry));
+  group.commit = std::max(group.commit, LogIndex(record.index.value - record.uncommitted));
+}
+
+void Replay::take(raft::Place place, BaseRecord record) {
+  tombstones.erase(record.group);
+  RecoveredGroup& group = groups[record.group];
+  group.state = record.state;
+  group.base = std::move(record.base);
+  group.base_segment = place.segment;
+  if (!record.keeps_entries) group.entries.clear();
+  for (; !group.entries.empty() && group.first <= group.base.position.index; group.first = group.first.next()) {
+    group.entries.pop_front();
+  }
+  if (group.entries.empty()) group.first = group.base.position.index.next();
+}
+
+void Replay::take(raft::Place /*place*/, Tombstone record) {
+  groups.erase(record.group);
+  tombstones[record.group] = std::move(record);
+}
+
+Result<> Replay::finish() const {
+  if (unreadable_) return fail(Code::failed, "newer_format", "the log holds records of a newer release");
+  for (const auto& [id, group] : groups) {
+    if (!node.incarnation || !group.base_segment || group.first != group.base.position.index.next()) {
+      return fail(Code::corrupt, "log_gap", "the log lacks records of group {}; empty the data folder to rejoin", id);
+    }
+  }
+  return {};
+}
+
+}  // namespace th::replica

@@ -1,0 +1,132 @@
+#include "replica/replicas.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "replica/engine.h"
+
+namespace th {
+
+using replica::Health;
+using replica::Replica;
+
+namespace {
+
+constexpr std::uint64_t kNearlyAppliedBytes = 4_MiB;
+
+bool is_caught_up(const Replica& replica) {
+  const raft::Raft& raft = replica.raft;
+  if (!raft.leader().node || raft.state().in_doubt || replica.health != Health::ready) return false;
+  if (raft.leading()) return raft.log().position(replica.applied).term == raft.term();
+  return raft.keeps_up() && raft.log().weight(replica.applied, raft.commit()) <= kNearlyAppliedBytes;
+}
+
+}  // namespace
+
+Replicas::Replicas(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Replicas::~Replicas() = default;
+
+Result<std::unique_ptr<Replicas>> Replicas::open(Env& env, Bus& bus, MakeMachine make_machine) {
+  auto parts = std::make_unique<Parts>(env, bus, std::move(make_machine));
+  TH_TRY(parts->open(bus));
+  return std::unique_ptr<Replicas>(new Replicas(std::move(parts)));
+}
+
+Member Replicas::self() const { return parts_->store.self(); }
+
+void Replicas::found(GroupId group, const std::vector<Member>& voters) {
+  TH_CHECK(std::ranges::count(voters, self()) == 1);
+  if (parts_->groups.find(group) || parts_->store.tombstone(group)) return;
+  Replica& replica = parts_->create(group);
+  replica.raft.found(voters);
+  parts_->store.save(replica);
+  parts_->groups.touch(replica);
+  parts_->steward.schedule_first_election(replica);
+}
+
+void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done) {
+  Parts& parts = *parts_;
+  const auto refuse = [&](std::unexpected<Error> error) {
+    parts.env.loop.post([error = std::move(error), done = std::move(done)]() mutable { done(std::move(error)); });
+  };
+  Replica* replica = parts.groups.find(group);
+  if (!replica || !replica->raft.leading() || replica->raft.transferring() || replica->health == Health::damaged) {
+    return refuse(fail(Code::not_leader, "not_leader", "node {} does not lead group {}", parts.env.self, group));
+  }
+  if (command.size() + 64_KiB > parts.env.limits.message_bytes - parts.env.limits.transfer_chunk_bytes * 2) {
+    return refuse(fail(Code::too_large, "command", "a command of {} bytes does not fit in a message", command.size()));
+  }
+  const bool rows = kind_of(group) == GroupKind::partition;
+  if (parts.store.waiting_for_room() || (rows && (parts.disk_full() || parts.shipper.quorum_is_full(*replica)))) {
+    TH_PROBE("replica.disk_full");
+    return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));
+  }
+  if (parts.machines.overloaded(*replica) || (rows && parts.checkpoints.behind())) {
+    TH_PROBE("replica.overloaded");
+    return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
+  }
+  parts.machines.propose(*replica, std::move(command), std::move(done));
+}
+
+void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done) {
+  parts_->fences.start(std::move(groups), patience, std::move(done));
+}
+
+bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }
+
+LeaderHint Replicas::hint(GroupId group) const { return parts_->groups.standing(group).hint; }
+
+std::shared_ptr<StateMachine> Replicas::machine(GroupId group) const {
+  const Replica* replica = parts_->groups.find(group);
+  return replica && replica->health == Health::ready ? replica->machine : nullptr;
+}
+
+std::vector<GroupId> Replicas::groups() const {
+  std::vector<GroupId> ids;
+  for (const auto& [id, replica] : parts_->groups.all()) ids.push_back(id);
+  return ids;
+}
+
+std::optional<GroupStatus> Replicas::status(GroupId group) const {
+  Replica* replica = parts_->groups.find(group);
+  if (!replica) return std::nullopt;
+  raft::Raft& raft = replica->raft;
+  GroupStatus status{group, hint(group), raft.leading(), is_caught_up(*replica), raft.members(), replica->applied};
+  for (const raft::Follower& follower : raft.followers()) {
+    if (!parts_->steward.keeps_up(*replica, follower.member)) status.lagging.push_back(follower.member.node);
+  }
+  for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
+  return status;
+}
+
+void Replicas::on_leader_change(Fn<void(GroupId, LeaderHint)> listener) {
+  parts_->listeners.push_back(std::move(listener));
+}
+
+void Replicas::reconfigure(GroupId group, const std::vector<Member>& voters) {
+  if (leads(group)) parts_->steward.reconfigure(*parts_->groups.find(group), voters);
+}
+
+void Replicas::transfer(GroupId group, NodeId to) {
+  if (!leads(group)) return;
+  Replica& replica = *parts_->groups.find(group);
+  for (const Member voter : replica.raft.members().voters) {
+    if (voter.node == to) parts_->steward.transfer(replica, voter);
+  }
+}
+
+void Replicas::set_willing_to_lead(bool willing) {
+  if (std::exchange(parts_->willing, willing) == willing) return;
+  parts_->announce_condition();
+  parts_->steward.tick();
+}
+
+void Replicas::set_lost(std::vector<Member> lost) {
+  if (lost == parts_->lost) return;
+  parts_->lost = std::move(lost);
+  for (const auto& [id, replica] : parts_->groups.all()) {
+    replica->raft.set_lost(parts_->lost);
+    parts_->groups.touch(*replica);
+  }
+}
+
+}  // namespace th

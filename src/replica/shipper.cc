@@ -1,0 +1,165 @@
+#include "replica/shipper.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace th::replica {
+namespace {
+
+constexpr unsigned kCargoUnderWay = 4;
+constexpr Duration kCargoTimeout = 5s;
+
+}  // namespace
+
+bool Shipper::quorum_is_full(const Replica& replica) {
+  const Membership& members = replica.raft.members();
+  bool any_full = false;
+  const auto roomy = std::ranges::count_if(members.voters, [&](Member voter) {
+    if (voter == replica.raft.self()) return true;
+    const Peer& peer = peers_.peer(voter);
+    any_full |= peer.disk_full;
+    return !peer.disk_full && !peer.suspected;
+  });
+  return any_full && static_cast<std::size_t>(roomy) < members.majority();
+}
+
+// A follower that is short of room gets rows only if they cannot commit without it, and then no new ones are taken.
+bool Shipper::accepts(const Replica& replica, const Peer& peer) {
+  if (peer.suspected) return false;
+  return !peer.disk_full || kind_of(replica.id) != GroupKind::partition || quorum_is_full(replica);
+}
+
+bool Shipper::is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const {
+  const raft::Log& log = replica.raft.log();
+  if (follower.probing || follower.next <= log.base().index || follower.next > log.last_index()) return true;
+  const std::uint64_t weight = log.weight(raft::before(follower.next), log.last_index());
+  const std::uint64_t light_bytes = env_.limits.light_append_bytes;
+  const bool fits = kind_of(replica.id) == GroupKind::partition
+                        ? weight <= light_bytes && peer.items.size() <= 4 * light_bytes
+                        : weight <= 8 * light_bytes;  // Calls wait for these.
+  return fits && log.cached_from(follower.next);
+}
+
+void Shipper::ship(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  for (raft::Outgoing& message : raft.outbox()) {
+    peers_.post(peers_.peer(message.to), {replica.id, message.term, std::move(message.body)}, message.urgent);
+  }
+  raft.outbox().clear();
+
+  for (raft::Follower& follower : raft.followers()) {
+    // Every node's copy of the catalog should follow without delay.
+    if (replica.id == kCatalogGroup && follower.match >= raft.commit() && follower.told_commit < raft.commit()) {
+      follower.probe_due = true;
+    }
+    if (follower.held || !raft.has_append_for(follower)) continue;
+    Peer& peer = peers_.peer(follower.member);
+    if (!accepts(replica, peer)) continue;
+    if (is_light(replica, follower, peer)) {
+      const bool urgent = follower.match < raft.log().last_index() || replica.id == kCatalogGroup;
+      peers_.post(peer, {replica.id, raft.term(), raft.next_append(follower, UINT64_MAX)}, urgent);
+      continue;
+    }
+    follower.held = true;
+    std::deque<GroupId>& waiting = docks_[follower.member].waiting;
+    waiting.insert(kind_of(replica.id) == GroupKind::partition ? waiting.end() : waiting.begin(), replica.id);
+  }
+  if (!replica.unsettled && !raft.settled()) {
+    replica.unsettled = true;
+    unsettled_.push_back(replica.id);
+  }
+}
+
+LogIndex Shipper::shipped_through(Replica& replica) {
+  LogIndex through = replica.raft.log().last_index();
+  for (const raft::Follower& follower : replica.raft.followers()) {
+    if (follower.next <= through && !follower.probing && !peers_.peer(follower.member).suspected) {
+      through = raft::before(follower.next);
+    }
+  }
+  return through;
+}
+
+void Shipper::tick() {
+  std::erase_if(unsettled_, [&](GroupId group) {
+    Replica* replica = groups_.find(group);
+    if (!replica) return true;
+    replica->unsettled = !replica->raft.settled();
+    if (replica->raft.tick()) groups_.touch(*replica);
+    return !replica->unsettled;
+  });
+}
+
+std::vector<Shipper::Parcel> Shipper::pack(Member to, Dock& dock) {
+  std::vector<Parcel> parcels;
+  const std::uint64_t most_bytes = env_.limits.transfer_chunk_bytes;
+  for (std::uint64_t weight = 0; weight < most_bytes && !dock.waiting.empty(); dock.waiting.pop_front()) {
+    Replica* replica = groups_.find(dock.waiting.front());
+    raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
+    if (!follower) continue;
+    raft::Append append = replica->raft.next_append(*follower, most_bytes);
+    const LogIndex previous = append.previous.index;
+    const LogIndex last(previous.value + append.entries.size());
+    weight += replica->raft.log().weight(previous, last);
+    parcels.push_back({replica->raft.term(), std::move(append), copy_run(*replica, previous.next(), last)});
+  }
+  return parcels;
+}
+
+void Shipper::end_turn() {
+  for (auto& [member, dock] : docks_) {
+    while (dock.under_way < kCargoUnderWay && !dock.waiting.empty()) {
+      std::vector<Parcel> parcels = pack(member, dock);
+      if (parcels.empty()) continue;
+      ++dock.under_way;
+      dispatch(member, std::move(parcels));
+    }
+  }
+}
+
+void Shipper::dispatch(Member to, std::vector<Parcel> parcels) {
+  const bool cached = std::ranges::all_of(parcels, [](const Parcel& parcel) {
+    return std::ranges::all_of(parcel.run.entries, [](const raft::Entry& entry) { return entry.payload != nullptr; });
+  });
+  if (cached) return send(to, std::move(parcels));
+  // Not Pool::storage: after a failover, a commit may be waiting for these.
+  offload(
+      env_, Pool::apply,
+      [&store = store_, parcels = std::move(parcels)]() mutable -> Result<std::vector<Parcel>> {
+        for (Parcel& parcel : parcels) TH_TRY(store.load(parcel.run));
+        return std::move(parcels);
+      },
+      [this, to, pin = store_.pin()](Result<std::vector<Parcel>> loaded) {
+        store_.unpin(pin);
+        if (!loaded) return env_.halt(loaded.error());
+        send(to, *std::move(loaded));
+      });
+}
+
+void Shipper::send(Member to, std::vector<Parcel> parcels) {
+  TH_PROBE("replica.cargo");
+  Bytes items;
+  std::vector<GroupId> held;
+  for (auto& [term, append, run] : parcels) {
+    for (std::size_t which = 0; which < run.entries.size(); ++which) {
+      append.entries[which].bytes = *run.entries[which].payload;
+    }
+    abi::Writer(items).put(Item{run.group, term, std::move(append)});
+    held.push_back(run.group);
+  }
+  const Cargo cargo{store_.self().incarnation, to.incarnation, items};
+  bus_.ask(to.node, cargo, kCargoTimeout, [this, to, held = std::move(held)](const Result<>& delivered) {
+    --docks_[to].under_way;
+    groups_.wake();
+    for (const GroupId group : held) {
+      Replica* replica = groups_.find(group);
+      raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
+      if (!follower) continue;
+      follower->held = false;
+      follower->probing |= !delivered;  // The next tick finds out what arrived.
+      groups_.touch(*replica);
+    }
+  });
+}
+
+}  // namespace th::replica

@@ -1,0 +1,186 @@
+#include "replica/snapshot_fetcher.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "replica/snapshot_files.h"
+
+namespace th::replica {
+namespace {
+
+constexpr unsigned kMostFetches = 4;
+constexpr Duration kOpenTimeout = 5s;  // Doubled for each timeout: a large checkpoint takes long to write.
+constexpr Duration kReadTimeout = 5s;
+constexpr Duration kRetryDelay = 200ms;
+
+bool needs_snapshot(const Replica& replica) {
+  return replica.health == Health::damaged || (replica.health != Health::leaving && replica.raft.snapshot_needed());
+}
+
+std::string staging_of(GroupId group) { return fmt::format("incoming/{}", group); }
+
+// The last chunk of a file also checks it. Code::corrupt then means that the source's copy may be bad.
+Result<> store_chunk(FileSystem& disk, const std::string& staging, const CheckpointFile& file, std::uint64_t offset,
+                     std::shared_ptr<File>& out, std::string_view chunk) {
+  if (offset == 0) out = TH_TRY(disk.open(fmt::format("{}/{}", staging, file.name), FileSystem::Mode::create));
+  TH_TRY(out->write(offset, chunk));
+  if (!chunk.empty() && offset + chunk.size() < file.size_bytes) return {};
+  TH_TRY(out->sync());
+  return verify(*std::exchange(out, nullptr), file);
+}
+
+Result<> move_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoint) {
+  const std::string folder = folder_of(group);
+  TH_TRY(disk.make_folder(folder));
+  for (const CheckpointFile& file : checkpoint.files) {
+    TH_TRY(disk.rename(fmt::format("{}/{}", staging_of(group), file.name), fmt::format("{}/{}", folder, file.name)));
+  }
+  return disk.sync_folder(folder);
+}
+
+Result<> prepare_staging(FileSystem& disk, GroupId group, const Checkpoint& checkpoint, std::uint64_t reserve_bytes) {
+  std::uint64_t size_bytes = 0;
+  for (const CheckpointFile& file : checkpoint.files) {
+    if (!is_plain_name(file.name)) return fail(Code::bad_request, "file_name", "a snapshot names a file elsewhere");
+    size_bytes += file.size_bytes;
+  }
+  if (kind_of(group) == GroupKind::partition && TH_TRY(disk.free_bytes()) < size_bytes + reserve_bytes) {
+    return fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
+  }
+  return disk.make_folder(staging_of(group));
+}
+
+}  // namespace
+
+SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines)
+    : env_(env),
+      bus_(bus),
+      groups_(groups),
+      store_(store),
+      machines_(machines),
+      installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {}
+
+void SnapshotFetcher::review(Replica& replica) {
+  if (needs_snapshot(replica) && needs_.try_emplace(replica.id).second) tick();
+}
+
+void SnapshotFetcher::tick() {
+  for (auto entry = needs_.begin(); entry != needs_.end() && fetching_ < kMostFetches;) {
+    auto& [group, need] = *entry;
+    Replica* replica = groups_.find(group);
+    if (!need.fetching && (!replica || !needs_snapshot(*replica))) {
+      entry = needs_.erase(entry);
+      continue;
+    }
+    if (!need.fetching && need.try_at <= env_.loop.now()) {
+      if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
+    }
+    ++entry;
+  }
+}
+
+// The leader first, then each of the others in turn.
+NodeId SnapshotFetcher::choose_source(const Replica& replica, unsigned tries) {
+  std::vector<Member> sources = replica.raft.members().all();
+  std::erase(sources, replica.raft.last_leader());
+  sources.insert(sources.begin(), replica.raft.last_leader());
+  std::erase_if(sources, [&](Member member) { return !member.node || member.node == env_.self; });
+  return sources.empty() ? NodeId() : sources[tries % sources.size()].node;
+}
+
+void SnapshotFetcher::start(Replica& replica, NodeId source) {
+  Need& need = needs_[replica.id];
+  need.fetching = true;
+  ++fetching_;
+  const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
+  const OpenSnapshot request{replica.id, std::max(replica.raft.snapshot_needed(), replica.base.position.index)};
+  const Duration timeout = kOpenTimeout * (1U << std::min(need.timeouts, 8U));
+  bus_.ask(source, request, timeout, [this, fetch](Result<OpenSnapshot::Reply> reply) {
+    if (!reply && reply.error().reason == "timeout") ++needs_[fetch->replica->id].timeouts;
+    if (!reply) return finish(fetch, std::unexpected(reply.error()));
+    fetch->snapshot = *std::move(reply);
+    auto work = [&env = env_, group = fetch->replica->id, &checkpoint = fetch->snapshot.checkpoint] {
+      return prepare_staging(env.disk, group, checkpoint, env.limits.disk_reserve_bytes);
+    };
+    step(fetch, work, &SnapshotFetcher::next_chunk);
+  });
+}
+
+void SnapshotFetcher::step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&)) {
+  offload(env_, Pool::storage, std::move(work), [this, fetch, next](const Result<>& outcome) {
+    if (!outcome || fetch->replica->health == Health::leaving) return finish(fetch, outcome);
+    (this->*next)(fetch);
+  });
+}
+
+void SnapshotFetcher::next_chunk(const FetchPtr& fetch) {
+  if (fetch->file == fetch->snapshot.checkpoint.files.size()) return move_in(fetch);
+  const ReadSnapshot request{fetch->snapshot.handle, fetch->file, fetch->offset};
+  bus_.ask(fetch->source, request, kReadTimeout, [this, fetch](Result<Bytes> chunk) {
+    if (!chunk) return finish(fetch, std::unexpected(chunk.error()));
+    auto work = [&disk = env_.disk, staging = staging_of(fetch->replica->id), &at = *fetch,
+                 chunk = *std::move(chunk)]() -> Result<> {
+      TH_TRY(store_chunk(disk, staging, at.snapshot.checkpoint.files[at.file], at.offset, at.out, chunk));
+      at.offset = at.out ? at.offset + chunk.size() : 0;
+      if (!at.out) ++at.file;
+      return {};
+    };
+    step(fetch, std::move(work), &SnapshotFetcher::next_chunk);
+  });
+}
+
+void SnapshotFetcher::move_in(const FetchPtr& fetch) {
+  Replica& replica = *fetch->replica;
+  const LogIndex index = fetch->snapshot.position.index;
+  const bool useful = replica.health == Health::damaged ? index >= replica.base.position.index
+                                                        : needs_snapshot(replica) && index > replica.raft.commit();
+  if (!useful) return finish(fetch, {});
+  if (replica.busy || replica.applying) {
+    env_.loop.start_timer(env_.limits.election_stagger, [this, fetch] { move_in(fetch); });
+    return;
+  }
+  // From here the machine's files may be replaced, so it is not used again before a restore.
+  replica.health = Health::damaged;
+  replica.busy = fetch->has_folder = true;
+  groups_.touch(replica);
+  auto work = [&disk = env_.disk, group = replica.id, &checkpoint = fetch->snapshot.checkpoint] {
+    return move_files(disk, group, checkpoint);
+  };
+  step(fetch, work, &SnapshotFetcher::install);
+}
+
+void SnapshotFetcher::install(const FetchPtr& fetch) {
+  TH_PROBE("replica.snapshot_installed");
+  Replica& replica = *fetch->replica;
+  OpenSnapshot::Reply& snapshot = fetch->snapshot;
+  log::info("group {} was copied from node {} up to entry {}", replica.id, fetch->source, snapshot.position.index);
+  installed_.Increment();
+  store_.save(replica);
+  const bool emptied = replica.raft.install({snapshot.term, snapshot.position, snapshot.configuration});
+  replica.base = {snapshot.position, snapshot.configuration, std::move(snapshot.checkpoint)};
+  store_.save_base(replica, emptied);
+  fetch->has_folder = false;
+  machines_.restore(replica);
+  finish(fetch, {});
+}
+
+void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
+  const GroupId group = fetch->replica->id;
+  if (fetch->has_folder) fetch->replica->busy = false;
+  if (!outcome) log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
+  if (fetch->snapshot.handle) {
+    const bool bad = !outcome && outcome.error().code == Code::corrupt;
+    bus_.send(fetch->source, CloseSnapshot{fetch->snapshot.handle, bad ? std::optional(fetch->file) : std::nullopt});
+  }
+  offload(
+      env_, Pool::storage, [&disk = env_.disk, group] { return disk.remove(staging_of(group)); },
+      [this, group](const Result<>& /*left for the next start to remove*/) {
+        Need& need = needs_[group];
+        need.fetching = false;
+        need.try_at = env_.loop.now() + kRetryDelay * std::min(++need.tries, 10U);
+        --fetching_;
+        tick();
+      });
+}
+
+}  // namespace th::replica

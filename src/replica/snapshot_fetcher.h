@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "replica/machines.h"
+#include "replica/protocol.h"
+
+namespace th::replica {
+
+// Copies a peer's checkpoint for each replica that is damaged or that its leader's log no longer reaches. Loop thread
+// only.
+//
+// Files arrive in "incoming/" and are checked. They move to the group's folder before the log names them, and the old
+// files go only after that, so a crash at any point leaves one whole checkpoint.
+class SnapshotFetcher {
+ public:
+  SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines);
+
+  void review(Replica& replica);
+  void tick();
+
+ private:
+  struct Need {
+    Instant try_at;
+    unsigned tries = 0;
+    unsigned timeouts = 0;
+    bool fetching = false;
+  };
+  struct Fetch {
+    std::shared_ptr<Replica> replica;
+    NodeId source;
+    OpenSnapshot::Reply snapshot;
+    std::uint32_t file = 0;
+    std::uint64_t offset = 0;
+    std::shared_ptr<File> out;
+    bool has_folder = false;  // It has set `replica->busy`.
+  };
+  using FetchPtr = std::shared_ptr<Fetch>;
+
+  NodeId choose_source(const Replica& replica, unsigned tries);
+  void start(Replica& replica, NodeId source);
+  // Runs `work` on Pool::storage and then `next`, unless it fails.
+  void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
+  void next_chunk(const FetchPtr& fetch);
+  void move_in(const FetchPtr& fetch);
+  void install(const FetchPtr& fetch);
+  void finish(const FetchPtr& fetch, const Result<>& outcome);
+
+  Env& env_;
+  Bus& bus_;
+  Groups& groups_;
+  Store& store_;
+  Machines& machines_;
+  std::map<GroupId, Need> needs_;
+  unsigned fetching_ = 0;
+  prometheus::Counter& installed_;
+};
+
+}  // namespace th::replica

@@ -1,0 +1,224 @@
+#include "replica/steward.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+
+namespace th::replica {
+namespace {
+
+constexpr std::uint64_t kNearlyCaughtUpBytes = 2_MiB;
+constexpr unsigned kMostBackOffs = 4;
+
+bool listed(const std::vector<Member>& members, Member member) { return std::ranges::count(members, member) != 0; }
+
+// Candidates stand in the order of the voters.
+void order_like(std::vector<Member>& voters, const std::vector<Member>& wanted) {
+  std::ranges::sort(voters, {}, [&](Member voter) { return std::pair(std::ranges::find(wanted, voter), voter); });
+}
+
+}  // namespace
+
+Steward::Steward(Env& env, Groups& groups, Peers& peers)
+    : env_(env),
+      groups_(groups),
+      peers_(peers),
+      timer_(env.loop),
+      elections_(env.metrics.counter("elections_total", "Elections that this node won, hand-overs included.")) {}
+
+void Steward::set_condition(bool willing, bool stuck) {
+  willing_ = willing;
+  stuck_ = stuck;
+}
+
+Duration Steward::turn_to_stand(const Replica& replica) const {
+  const raft::Raft& raft = replica.raft;
+  if (raft.state().in_doubt || raft.members().voters.size() == 1) return 0us;
+  Duration delay = willing_ && replica.health != Health::damaged ? 0us : env_.limits.suspect_after;
+  for (const Member voter : raft.members().voters) {
+    if (voter == raft.self()) break;
+    if (voter != raft.last_leader()) delay += env_.limits.election_stagger;
+  }
+  return delay;
+}
+
+// Pre-votes are cheap and are repeated at a steady pace. Elections that fail, as on slow disks, are given ever longer.
+Duration Steward::retry_delay(const Replica& replica) {
+  const Duration least = 2 * env_.limits.heartbeat_interval * (1U << std::min(replica.lost_elections, kMostBackOffs));
+  return least + Duration(env_.loop.random() % static_cast<std::uint64_t>(least.count())) + turn_to_stand(replica);
+}
+
+void Steward::schedule(Replica& replica, Instant at) {
+  campaigns_[replica.id] = at;
+  if (timer_.pending() && timer_at_ <= at) return;
+  timer_at_ = at;
+  timer_.start(std::max(at - env_.loop.now(), 0us), [this] { hold_due_elections(); });
+}
+
+void Steward::schedule_first_election(Replica& replica) {
+  const bool first = replica.raft.members().voters.front() == replica.raft.self() || replica.raft.state().in_doubt;
+  schedule(replica, env_.loop.now() + (first ? 0us : 4 * env_.limits.suspect_after + turn_to_stand(replica)));
+}
+
+void Steward::review(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  const raft::Raft::Pause pause = raft.take_pause();
+  const bool had_leader = std::exchange(replica.had_leader, raft.leader().node && !raft.state().in_doubt);
+  if (raft.leading() && std::exchange(replica.led_term, raft.term()) != raft.term()) {
+    log::debug("group {} is led here in term {}", replica.id, raft.term());
+    elections_.Increment();
+    replica.leading_since = env_.loop.now();
+    replica.wanted_voters.clear();
+  }
+  if (raft.leading() && replica.health == Health::damaged) tended_.insert(replica.id);
+  if (replica.had_leader) {
+    if (!had_leader) campaigns_.erase(replica.id);
+    replica.lost_elections = 0;
+    return;
+  }
+
+  const Instant now = env_.loop.now();
+  const auto planned = campaigns_.find(replica.id);
+  if (planned == campaigns_.end()) replica.leaderless_since = now;
+  if (raft.state().in_doubt) {
+    if (planned == campaigns_.end()) schedule(replica, now);
+  } else if (pause == raft::Raft::Pause::full) {
+    schedule(replica, now + retry_delay(replica));
+  } else if (pause == raft::Raft::Pause::brief) {
+    schedule(replica, now + 2 * env_.limits.election_stagger + turn_to_stand(replica));
+  } else if (planned == campaigns_.end()) {
+    // A replica that has just started listens for its leader first.
+    const bool listens = !had_leader && raft.members().voters.size() != 1;
+    schedule(replica, now + turn_to_stand(replica) + (listens ? 2 * env_.limits.heartbeat_interval : 0us));
+  }
+}
+
+void Steward::hold_due_elections() {
+  const Instant now = env_.loop.now();
+  const Instant soon = now + env_.limits.election_stagger / 2;
+  Instant next = Instant::max();
+  std::erase_if(campaigns_, [&](const auto& planned) { return !groups_.find(planned.first); });
+  for (auto& [group, at] : campaigns_) {
+    Replica& replica = *groups_.find(group);
+    if (at <= soon && replica.raft.awaits_sync() && replica.raft.members().voters.size() != 1) {
+      at = now + env_.limits.election_stagger;
+    } else if (at <= soon) {
+      if (replica.raft.role() == raft::Role::candidate) ++replica.lost_elections;
+      replica.raft.campaign();
+      groups_.touch(replica);
+      at = now + retry_delay(replica);
+    }
+    next = std::min(next, at);
+  }
+  if (next == Instant::max()) return;
+  timer_at_ = next;
+  timer_.start(next - now, [this] { hold_due_elections(); });
+}
+
+bool Steward::has_quorum(const Replica& replica, bool counting_self) {
+  const auto present = std::ranges::count_if(replica.raft.members().voters, [&](Member voter) {
+    if (voter == replica.raft.self()) return counting_self;
+    const Peer& peer = peers_.peer(voter);
+    return !peers_.gone(peer) && !peer.dissents(replica.id) && (counting_self || !peer.unwilling);
+  });
+  return static_cast<std::size_t>(present) >= replica.raft.members().majority();
+}
+
+bool Steward::keeps_up(Replica& replica, Member member) {
+  const raft::Follower* follower = replica.raft.follower(member);
+  const raft::Log& log = replica.raft.log();
+  return follower && peers_.follows(member, replica.id) && follower->match &&
+         follower->match >= std::max(log.base().index, log.configuration_at(replica.raft.commit()).index) &&
+         log.weight(follower->match, replica.raft.commit()) <= kNearlyCaughtUpBytes;
+}
+
+bool Steward::transfer(Replica& replica, Member to) {
+  raft::Raft& raft = replica.raft;
+  if (raft.transferring() || !raft.members().has_voter(to) || !keeps_up(replica, to)) return false;
+  if (peers_.peer(to).unwilling && replica.health != Health::damaged) return false;
+  TH_PROBE("replica.hand_over");
+  raft.begin_transfer(to);
+  replica.transfer_deadline = env_.loop.now() + env_.limits.suspect_after;
+  tended_.insert(replica.id);
+  groups_.touch(replica);
+  return true;
+}
+
+bool Steward::hand_over(Replica& replica, const std::vector<Member>& candidates) {
+  // A hand-over that keeps failing must leave the group time to work.
+  if (env_.loop.now() < replica.transfer_deadline + 4 * env_.limits.suspect_after) return false;
+  return std::ranges::any_of(candidates, [&](Member candidate) { return transfer(replica, candidate); });
+}
+
+void Steward::reconfigure(Replica& replica, const std::vector<Member>& voters) {
+  review(replica);
+  replica.wanted_voters = voters;
+  tended_.insert(replica.id);
+  step_towards_wanted(replica);
+}
+
+std::optional<Membership> Steward::without_a_spare_voter(Replica& replica) {
+  const Member self = replica.raft.self();
+  const auto live = [&](Member voter) { return voter == self || peers_.follows(voter, replica.id); };
+  std::vector<Member> spares = replica.raft.members().voters;
+  std::erase_if(spares, [&](Member voter) { return voter == self || listed(replica.wanted_voters, voter); });
+  if (spares.empty()) return std::nullopt;
+  Membership next = replica.raft.members();
+  std::erase(next.voters, *std::ranges::min_element(spares, {}, live));
+  if (static_cast<std::size_t>(std::ranges::count_if(next.voters, live)) < next.majority()) return std::nullopt;
+  return next;
+}
+
+void Steward::step_towards_wanted(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  const std::vector<Member>& wanted = replica.wanted_voters;
+  if (wanted.empty() || !raft.may_change_members() || raft.transferring()) return;
+  Membership next{raft.members().voters, wanted};
+  std::erase_if(next.learners, [&](Member member) { return next.has_voter(member); });
+  const auto ready = std::ranges::find_if(next.learners, [&](Member learner) { return keeps_up(replica, learner); });
+  if (ready != next.learners.end()) {
+    next.voters.push_back(*ready);
+    next.learners.erase(ready);
+  } else if (next.learners.empty() && raft.members().learners.empty()) {
+    next = without_a_spare_voter(replica).value_or(next);
+  }
+  order_like(next.voters, wanted);
+  if (next != raft.members()) {
+    raft.change_members(next);
+    groups_.touch(replica);
+  } else if (next.learners.empty() && !listed(wanted, raft.self())) {
+    hand_over(replica, wanted);
+  } else if (next.voters == wanted) {
+    replica.wanted_voters.clear();
+  }
+}
+
+void Steward::look_after(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  const Instant now = env_.loop.now();
+  const bool settled_in = now - replica.leading_since >= env_.limits.suspect_after;
+  if (settled_in && (!has_quorum(replica, true) || (stuck_ && has_quorum(replica, false)))) {
+    TH_PROBE("replica.resigned");
+    raft.resign();
+    return groups_.touch(replica);
+  }
+  if (raft.transferring() && now >= replica.transfer_deadline) raft.cancel_transfer();
+  if (!willing_ || replica.health == Health::damaged) hand_over(replica, raft.members().voters);
+  step_towards_wanted(replica);
+}
+
+void Steward::tick() {
+  if (!willing_ || peers_.any_gone_or_dissenting()) {
+    for (const auto& [id, replica] : groups_.all()) {
+      if (replica->raft.leading() && !tended_.contains(id)) look_after(*replica);
+    }
+  }
+  std::erase_if(tended_, [&](GroupId group) {
+    Replica* replica = groups_.find(group);
+    if (!replica || !replica->raft.leading()) return true;
+    look_after(*replica);
+    return !replica->raft.transferring() && replica->wanted_voters.empty() && replica->health != Health::damaged;
+  });
+}
+
+}  // namespace th::replica

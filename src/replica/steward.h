@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "base/metrics.h"
+#include "replica/peers.h"
+
+namespace th::replica {
+
+// Decides, from clocks and suspicions, when a replica campaigns, resigns, hands over or changes its group's members.
+// No promise depends on these decisions. Loop thread only.
+class Steward {
+ public:
+  Steward(Env& env, Groups& groups, Peers& peers);
+
+  // Looks at a touched replica.
+  void review(Replica& replica);
+  // Of a new group's founders, the first is given time to win.
+  void schedule_first_election(Replica& replica);
+  void reconfigure(Replica& replica, const std::vector<Member>& voters);
+  // Returns whether the hand-over began.
+  bool transfer(Replica& replica, Member to);
+
+  // A node whose log is `stuck` cannot even commit a hand-over, so it resigns.
+  void set_condition(bool willing, bool stuck);
+  // Whether the leader hears from this follower, and could soon count on it.
+  bool keeps_up(Replica& replica, Member member);
+  void tick();
+
+ private:
+  Duration turn_to_stand(const Replica& replica) const;
+  Duration retry_delay(const Replica& replica);
+  void schedule(Replica& replica, Instant at);
+  void hold_due_elections();
+  bool has_quorum(const Replica& replica, bool counting_self);
+  bool hand_over(Replica& replica, const std::vector<Member>& candidates);
+  void look_after(Replica& replica);
+  void step_towards_wanted(Replica& replica);
+  std::optional<Membership> without_a_spare_voter(Replica& replica);
+
+  Env& env_;
+  Groups& groups_;
+  Peers& peers_;
+  bool willing_ = true;
+  bool stuck_ = false;
+  std::map<GroupId, Instant> campaigns_;
+  std::set<GroupId> tended_;  // Leaders that are handing over, changing members or damaged.
+  Timer timer_;
+  Instant timer_at_;
+  prometheus::Counter& elections_;
+};
+
+}  // namespace th::replica

@@ -1,0 +1,221 @@
+#include "replica/store.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "base/planted.h"
+
+namespace th::replica {
+
+Run copy_run(const Replica& replica, LogIndex first, LogIndex last) {
+  Run run{replica.id, first};
+  run.entries.reserve(last.next().value - first.value);
+  for (LogIndex index = first; index <= last; index = index.next()) run.entries.push_back(replica.raft.log().at(index));
+  return run;
+}
+
+Result<> Store::open() {
+  Replay replay;
+  wal_ = TH_TRY(Wal::open(
+      env_, [&](WalPosition at, std::string_view record) { replay.take(raft::Place{at.segment, at.offset}, record); }));
+  TH_TRY(replay.finish());
+  node_ = replay.node;
+  tombstones_ = std::move(replay.tombstones);
+  for (const auto& [segment, weight] : replay.segment_weights) {
+    written_before_segment_[segment] = written_;
+    written_ += weight;
+    synced_end_ = {segment + 1, 0};
+  }
+  synced_ = written_;
+
+  const bool unproven = wal_->found() != DiskState::whole && node_.incarnation;
+  const bool doubt = unproven && !planted(PlantedFault::vote_from_old_disk);
+  if (!node_.incarnation) TH_TRY(start_afresh());
+  if (doubt) log::info("nothing proves that this disk is current, so its replicas ask their peers first");
+  node_.was_unproven |= doubt;
+  for (auto& [id, tombstone] : tombstones_) tombstone.state.in_doubt |= doubt;
+  save_node();
+  for (auto& [id, group] : replay.groups) {
+    group.state.in_doubt |= doubt;
+    if (doubt) write(StateRecord{id, group.state});
+    adopt(id, std::move(group));
+  }
+  return {};
+}
+
+// Without its log the groups' files are of no use to this node, but they may be the last copy.
+Result<> Store::start_afresh() {
+  node_.incarnation = Incarnation(env_.loop.random() | 1);
+  if (TH_TRY(env_.disk.list("groups")).empty()) return {};
+  TH_PROBE("replica.log_lost");
+  log::warn("the log is missing or damaged: this node starts empty, and its old data is in groups.old");
+  TH_TRY(env_.disk.remove("groups.old"));
+  TH_TRY(env_.disk.rename("groups", "groups.old"));
+  return env_.disk.sync_folder("");
+}
+
+void Store::adopt(GroupId id, RecoveredGroup group) {
+  raft::Log entries(group.base.position, group.base.configuration);
+  for (raft::Entry& entry : group.entries) entries.append(std::move(entry));
+  Replica& replica = groups_.add(id, {self(), group.state, std::move(entries), group.commit, env_.loop.random()});
+  replica.base = std::move(group.base);
+  replica.base_segment = group.base_segment;
+}
+
+const Tombstone* Store::tombstone(GroupId group) const {
+  const auto found = tombstones_.find(group);
+  return found == tombstones_.end() ? nullptr : &found->second;
+}
+
+Replica& Store::create(GroupId group) {
+  raft::HardState state{.in_doubt = node_.was_unproven};
+  if (auto buried = tombstones_.extract(group)) state = buried.mapped().state;
+  Replica& replica = groups_.add(group, {self(), state, raft::Log(), LogIndex(), env_.loop.random()});
+  save_base(replica, true);
+  return replica;
+}
+
+void Store::bury(Replica& replica, raft::Configuration removed_by) {
+  raft::HardState state = replica.raft.state();
+  state.floor = std::max(state.floor, replica.raft.log().last());
+  write(tombstones_[replica.id] = Tombstone{replica.id, state, std::move(removed_by)});
+  cached_bytes_ -= std::exchange(replica.cached_bytes, 0);
+  groups_.remove(replica);
+}
+
+raft::Place Store::write(const Record& record) {
+  scratch_.clear();
+  abi::Writer(scratch_).put(record);
+  const WalPosition at = wal_->append(scratch_);
+  written_before_segment_.try_emplace(written_before_segment_.end(), at.segment, written_);
+  written_ += scratch_.size() + raft::Log::kEntryOverheadBytes;
+  turn_.end = {at.segment, at.offset + 1};
+  sync_due_ = true;
+  groups_.wake();
+  return {at.segment, at.offset};
+}
+
+void Store::write_entries(Replica& replica, LogIndex first) {
+  raft::Log& entries = replica.raft.log();
+  for (LogIndex index = first; index <= entries.last_index(); index = index.next()) {
+    const raft::Entry& entry = entries.at(index);
+    const std::uint64_t uncommitted = index.value - std::min(index, replica.raft.commit()).value;
+    const raft::EntryView view{entry.term, entry.is_membership, *entry.payload};
+    entries.set_place(index, write(EntryRecord{replica.id, index, uncommitted, view}));
+  }
+}
+
+void Store::save(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  if (!raft.has_unsaved()) return;
+  if (raft.state_unsaved()) write(StateRecord{replica.id, raft.state()});
+  write_entries(replica, raft.first_unsaved());
+  turn_.saves.push_back({replica.shared_from_this(), raft.begin_save()});
+}
+
+void Store::save_base(Replica& replica, bool carry) {
+  save(replica);
+  replica.base_segment = write(BaseRecord{replica.id, replica.raft.state(), replica.base, !carry}).segment;
+  if (carry) write_entries(replica, replica.base.position.index.next());
+}
+
+void Store::save_node() {
+  NodeRecord record = node_;
+  record.format = kRecordFormat;
+  for (const auto& [id, tombstone] : tombstones_) record.tombstones.push_back(tombstone);
+  node_segment_ = write(std::move(record)).segment;
+}
+
+void Store::after_sync(Task task) {
+  turn_.tasks.push_back(std::move(task));
+  sync_due_ = true;
+  groups_.wake();
+}
+
+void Store::end_turn() {
+  if (!std::exchange(sync_due_, false)) return;
+  turn_.written = written_;
+  turn_.started = env_.loop.now();
+  syncing_.push_back(std::exchange(turn_, {}));
+  wal_->sync([this] { finish_sync(); });
+}
+
+void Store::finish_sync() {
+  Turn turn = std::move(syncing_.front());
+  syncing_.pop_front();
+  synced_end_ = std::max(synced_end_, turn.end);
+  synced_ = turn.written;
+  for (const auto& [replica, ticket] : turn.saves) {
+    replica->raft.on_saved(ticket);
+    groups_.touch(*replica);
+  }
+  for (Task& task : turn.tasks) task();
+}
+
+bool Store::sync_delay_exceeds(Duration limit) const {
+  return !syncing_.empty() && env_.loop.now() - syncing_.front().started > limit;
+}
+
+void Store::evict(Replica& replica, LogIndex needless_through) {
+  raft::Log& entries = replica.raft.log();
+  const bool crowded = cached_bytes_ > env_.limits.cached_entry_bytes;
+  entries.evict(std::min(crowded ? entries.last_index() : needless_through, replica.raft.durable()), synced_end_);
+  cached_bytes_ += entries.cached_bytes() - std::exchange(replica.cached_bytes, entries.cached_bytes());
+}
+
+Store::Pin Store::pin() { return pins_.insert(written_before_segment_.begin()->first); }
+
+Result<> Store::load(Run& run) const {
+  LogIndex index = raft::before(run.first);
+  for (raft::Entry& entry : run.entries) {
+    index = index.next();
+    if (entry.payload) continue;
+    TH_PROBE("replica.entry_read_back");
+    const Bytes bytes = TH_TRY(wal_->read({entry.place.segment, entry.place.offset}));
+    const Record record = TH_TRY(decode<Record>(bytes));
+    const auto* stored = std::get_if<EntryRecord>(&record);
+    if (!stored || stored->group != run.group || stored->index != index || stored->entry.term != entry.term) {
+      return fail(Code::corrupt, "misplaced_entry", "entry {} of group {} is not where it was put", index, run.group);
+    }
+    entry.payload = std::make_shared<const Bytes>(stored->entry.bytes);
+  }
+  return {};
+}
+
+std::uint64_t Store::first_needed_segment(const Replica& replica) const {
+  const LogIndex first = replica.base.position.index.next();
+  if (first >= replica.raft.first_unsaved()) return replica.base_segment;
+  return std::min(replica.base_segment, replica.raft.log().at(first).place.segment);
+}
+
+std::uint64_t Store::weight_from(std::uint64_t segment) const {
+  const auto found = written_before_segment_.lower_bound(segment);
+  return found == written_before_segment_.end() || found->first >= wal_->current_segment() ? 0
+                                                                                           : written_ - found->second;
+}
+
+std::uint64_t Store::size_bytes() const {
+  return (wal_->current_segment() - wal_->oldest_segment() + 1) * env_.limits.log_segment_bytes;
+}
+
+void Store::trim() {
+  std::uint64_t keep = node_segment_;
+  for (const auto& [id, replica] : groups_.all()) keep = std::min(keep, first_needed_segment(*replica));
+  if (keep <= wal_->oldest_segment()) return;
+  for (const auto& [id, replica] : groups_.all()) {
+    raft::Log& entries = replica->raft.log();
+    LogIndex through = entries.base().index;
+    while (through < replica->base.position.index && entries.at(through.next()).place.segment < keep) {
+      through = through.next();
+    }
+    entries.compact_through(through);
+  }
+  written_before_segment_.erase(written_before_segment_.begin(), written_before_segment_.lower_bound(keep));
+  after_sync([this, keep] {
+    const std::uint64_t unread = pins_.empty() ? keep : std::min(keep, *pins_.begin());
+    if (unread > wal_->oldest_segment()) wal_->drop_before(unread);
+  });
+}
+
+}  // namespace th::replica

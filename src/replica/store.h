@@ -1,0 +1,108 @@
+#pragma once
+
+#include <set>
+
+#include "replica/groups.h"
+#include "replica/replay.h"
+#include "wal/wal.h"
+
+namespace th::replica {
+
+// Consecutive entries of one group, copied out of its log so that a pool can use them.
+struct Run {
+  GroupId group;
+  LogIndex first;
+  std::vector<raft::Entry> entries;
+};
+
+Run copy_run(const Replica& replica, LogIndex first, LogIndex last);
+
+// Keeps every group's Raft state in the node's one log, with one sync a turn. Loop thread only, but for load().
+class Store {
+ public:
+  // Keeps the log from being cut while a pool reads from it.
+  using Pin = std::multiset<std::uint64_t>::const_iterator;
+
+  Store(Env& env, Groups& groups) : env_(env), groups_(groups) {}
+
+  // Blocks. Adds the stored replicas to the groups: in doubt, unless the disk is proven whole.
+  Result<> open();
+
+  Member self() const { return {env_.self, node_.incarnation}; }
+  const Tombstone* tombstone(GroupId group) const;
+
+  // Adds a replica with an empty log, bound by whatever this node may have promised in that group before.
+  Replica& create(GroupId group);
+  // Replaces a replica by a tombstone.
+  void bury(Replica& replica, raft::Configuration removed_by);
+
+  // Writes what the replica's Raft has unsaved. It hears of the sync that the end of the turn starts.
+  void save(Replica& replica);
+  // Writes `replica.base`. With `carry`, the entries after it are written anew; they must all be cached.
+  void save_base(Replica& replica, bool carry);
+  void save_node();
+  // Runs once all that has been written so far is durable.
+  void after_sync(Task task);
+  void end_turn();
+
+  // Drops the payloads that the replica no longer needs, and more if the node holds too many.
+  void evict(Replica& replica, LogIndex needless_through);
+  Pin pin();
+  void unpin(Pin pin) { pins_.erase(pin); }
+  // Reads the payloads that were evicted. Blocks; safe from any thread.
+  Result<> load(Run& run) const;
+
+  // The oldest segment that a restart of this replica would need.
+  std::uint64_t first_needed_segment(const Replica& replica) const;
+  std::uint64_t node_segment() const { return node_segment_; }
+  // The weight of the log from this segment on, or zero for the current one, which cannot be dropped.
+  std::uint64_t weight_from(std::uint64_t segment) const;
+  std::uint64_t weight() const { return weight_from(0); }
+  std::uint64_t size_bytes() const;
+  // Frees the segments that no one needs.
+  void trim();
+
+  std::uint64_t unsynced_bytes() const { return written_ - synced_; }
+  bool sync_delay_exceeds(Duration limit) const;
+  bool waiting_for_room() const { return wal_->waiting_for_room(); }
+
+ private:
+  struct Saved {
+    std::shared_ptr<Replica> replica;
+    raft::SaveTicket ticket;
+  };
+  // What one sync will make durable.
+  struct Turn {
+    std::vector<Saved> saves;
+    std::vector<Task> tasks;
+    raft::Place end;
+    std::uint64_t written = 0;
+    Instant started;
+  };
+
+  Result<> start_afresh();
+  void adopt(GroupId id, RecoveredGroup group);
+  raft::Place write(const Record& record);
+  void write_entries(Replica& replica, LogIndex first);
+  void finish_sync();
+
+  Env& env_;
+  Groups& groups_;
+  std::unique_ptr<Wal> wal_;
+  NodeRecord node_;
+  std::uint64_t node_segment_ = 0;
+  std::map<GroupId, Tombstone> tombstones_;
+
+  Bytes scratch_;
+  Turn turn_;
+  bool sync_due_ = false;
+  std::deque<Turn> syncing_;
+  raft::Place synced_end_;
+  std::uint64_t written_ = 0;  // Weights, counted from the start of the replay.
+  std::uint64_t synced_ = 0;
+  std::map<std::uint64_t, std::uint64_t> written_before_segment_;
+  std::multiset<std::uint64_t> pins_;
+  std::uint64_t cached_bytes_ = 0;
+};
+
+}  // namespace th::replica
