@@ -15,5 +15,7 @@ struct ClientOptions;
 void add_client_options(CLI::App& command, ClientOptions& options);
 
 // One file a command, named <name>_command.cc.
+void add_certs_command(CLI::App& app);
+void add_node_command(CLI::App& app);
 
 }  // namespace th

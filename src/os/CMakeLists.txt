@@ -1,1 +1,2 @@
-th_module(os DEPS th_env OpenSSL::SSL rocksdb)
+find_package(spdlog REQUIRED)
+th_module(os DEPS th_node OpenSSL::SSL rocksdb spdlog::spdlog)

@@ -1,0 +1,57 @@
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "os/certificates.h"
+#include "os/secret.h"
+
+namespace th {
+namespace {
+
+struct CertsOptions {
+  std::string dir;
+  std::string authority;
+  std::vector<std::string> hosts;
+  unsigned days = kCertificateDays;
+};
+
+// The secret is kept with the authority, so that every folder issued from it gets the same one.
+Result<> provide_secret(const std::filesystem::path& folder, const std::filesystem::path& home) {
+  Result<std::string> secret = read_local_file(home / "secret");
+  if (!secret && secret.error().code == Code::not_found) {
+    secret = make_secret() + "\n";
+    TH_TRY(write_private_file(home / "secret", *secret));
+  }
+  return write_private_file(folder / "secret", TH_TRY(secret));
+}
+
+Result<> make(const CertsOptions& options) {
+  const std::filesystem::path folder = options.dir;
+  const std::filesystem::path home = options.authority.empty() ? options.dir : options.authority;
+  TH_TRY(make_certificates(folder, options.hosts, options.days, home));
+  TH_TRY(provide_secret(folder, home));
+  fmt::print(
+      "Wrote a certificate for {} days to {}.\n"
+      "  Nodes need    ca.pem, node.pem, node.key and secret: --tls-dir DIR --secret-file DIR/secret\n"
+      "  Clients need  ca.pem: --ca DIR/ca.pem\n"
+      "  Keep {} off the nodes. It is needed only to run this command again.\n",
+      options.days, folder.string(), (home / "ca.key").string());
+  return {};
+}
+
+}  // namespace
+
+void add_certs_command(CLI::App& app) {
+  const auto options = std::make_shared<CertsOptions>();
+  CLI::App& command = *app.add_subcommand("certs", "Make or renew a cluster's certificates and secret");
+  command.add_option("--dir", options->dir, "The folder to write")->required();
+  command.add_option("--hosts", options->hosts, "The names and IP addresses that clients use, separated by commas")
+      ->delimiter(',')
+      ->required();
+  command.add_option("--days", options->days, "How long the certificate lasts")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+  command.add_option("--authority", options->authority, "The folder of the authority and the secret [--dir]");
+  on_run(command, [options] { return make(*options); });
+}
+
+}  // namespace th

@@ -1,0 +1,67 @@
+#include "os/greeter.h"
+
+namespace th {
+namespace {
+
+// Connections that have not yet proved anything. Enough for every node of a large cluster to dial at once.
+constexpr std::size_t kMostStrangers = 2048;
+
+}  // namespace
+
+Greeter::Greeter(IoThreads& io, const Limits& limits, Credentials credentials)
+    : io_(io), limits_(limits), credentials_(std::move(credentials)), resolver_(io.main(), "resolve", 8, 0) {
+  for (EventLoop* const loop : io.loops()) running_[loop];
+}
+
+void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return refuse(parsed.error(), std::move(done));
+  if (const auto endpoint = numeric_endpoint(*parsed)) return connect(endpoint, std::move(self), std::move(done));
+  resolver_.post([this, name = *parsed, self = std::move(self), done = std::move(done)]() mutable {
+    io_.main().post([this, endpoint = resolve(name), self = std::move(self), done = std::move(done)]() mutable {
+      connect(endpoint, std::move(self), std::move(done));
+    });
+  });
+}
+
+void Greeter::connect(const Result<Endpoint>& endpoint, Hello self, Done<Greeted> done) {
+  if (!endpoint) return refuse(endpoint.error(), std::move(done));
+  Result<Descriptor> socket = start_connecting(*endpoint);
+  if (!socket) return refuse(socket.error(), std::move(done));
+  greet(*std::move(socket), Handshake::Side::dialling, std::move(self), std::move(done));
+}
+
+void Greeter::accept(Descriptor socket, Hello self, Done<Greeted> done) {
+  if (strangers_ >= kMostStrangers) {
+    return refuse({Code::failed, "overloaded", "too many handshakes are running"}, std::move(done));
+  }
+  ++strangers_;
+  greet(std::move(socket), Handshake::Side::accepting, std::move(self),
+        [this, done = std::move(done)](Result<Greeted> greeted) mutable {
+          --strangers_;
+          done(std::move(greeted));
+        });
+}
+
+void Greeter::refuse(Error error, Done<Greeted> done) {
+  io_.main().post([error = std::move(error), done = std::move(done)]() mutable { done(std::unexpected(error)); });
+}
+
+void Greeter::greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done) {
+  limit_silence(socket.get(), limits_.peer_silence);
+  EventLoop& loop = io_.next();
+  auto& running = running_.at(&loop);
+  const std::uint64_t number = ++started_;
+  auto finished = [this, &loop, &running, number, done = std::move(done)](Result<Greeted> greeted) mutable {
+    running.erase(number);
+    loop.hand_to(io_.main(),
+                 [done = std::move(done), greeted = std::move(greeted)]() mutable { done(std::move(greeted)); });
+  };
+  io_.main().hand_to(loop, [=, this, &loop, &running, socket = std::move(socket), self = std::move(self),
+                            finished = std::move(finished)]() mutable {
+    running[number] = std::make_unique<Handshake>(loop, limits_, credentials_, std::move(socket), side, std::move(self),
+                                                  std::move(finished));
+  });
+}
+
+}  // namespace th

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "os/handshake.h"
+#include "os/sockets.h"
+#include "os/threads.h"
+
+namespace th {
+
+// Makes authenticated connections for the main loop, which alone calls it. Names are resolved on a thread of their
+// own and handshakes run on the IO threads.
+class Greeter {
+ public:
+  Greeter(IoThreads& io, const Limits& limits, Credentials credentials);
+
+  // Both call `done` once, never from inside the call.
+  void dial(const std::string& address, Hello self, Done<Greeted> done);
+  void accept(Descriptor socket, Hello self, Done<Greeted> done);
+
+ private:
+  void connect(const Result<Endpoint>& endpoint, Hello self, Done<Greeted> done);
+  void greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done);
+  void refuse(Error error, Done<Greeted> done);
+
+  IoThreads& io_;
+  const Limits& limits_;
+  const Credentials credentials_;
+  // Each inner map belongs to its loop's thread.
+  std::map<EventLoop*, std::map<std::uint64_t, std::unique_ptr<Handshake>>> running_;
+  std::uint64_t started_ = 0;
+  std::size_t strangers_ = 0;
+  WorkerPool resolver_;
+};
+
+}  // namespace th

@@ -1,0 +1,230 @@
+#include "os/http_connection.h"
+
+#include <sys/socket.h>
+
+#include "os/response_writer.h"
+
+namespace th {
+namespace {
+
+// A body up to this size is read before the handler has seen who sent it, and is not counted.
+constexpr std::uint64_t kSmallBodyBytes = 16_KiB;
+
+}  // namespace
+
+HttpConnection::HttpConnection(Home& home, Descriptor socket, std::unique_ptr<TlsSession> tls, Quota::Share seat)
+    : home_(home),
+      stream_(std::make_unique<Stream>(std::move(socket), std::move(tls))),
+      seat_(std::move(seat)),
+      body_share_(home.body_bytes),
+      timer_(home.loop) {}
+
+void HttpConnection::start(bool welcome) {
+  welcome_ = welcome;
+  home_.open.insert(shared_from_this());
+  stream_->attach(home_.loop, *this);
+  await_request();
+}
+
+void HttpConnection::await_request() {
+  state_ = State::idle;
+  timer_.start(welcome_ ? home_.limits.http_idle_timeout : home_.limits.slow_client_grace, [this] { close(); });
+}
+
+// ---- Reading
+
+std::size_t HttpConnection::on_input(std::string_view bytes) {
+  if (state_ == State::lingering) return bytes.size();
+  if (state_ == State::waiting || state_ == State::writing) {
+    input_held_ = true;
+    stream_->set_reading(false);
+    return 0;
+  }
+  if (state_ == State::idle) {
+    state_ = State::reading;
+    parser_.emplace(home_.limits);
+    screened_ = head_only_ = false;
+    watch_rate(0);
+  }
+  const Result<std::size_t> used = read_request(bytes);
+  if (!used) {
+    refuse(used.error());
+    return bytes.size();
+  }
+  input_held_ = *used < bytes.size();
+  if (parser_->done()) {
+    dispatch();
+  } else if (parser_->has_head() && !screened_) {
+    screen();
+  }
+  return *used;
+}
+
+// Stops after the head if the handler must screen the request first.
+Result<std::size_t> HttpConnection::read_request(std::string_view bytes) {
+  std::size_t used = 0;
+  if (!parser_->has_head()) {
+    used = TH_TRY(parser_->feed(bytes));
+    head_only_ = parser_->request().method == "HEAD";
+    if (!parser_->has_head()) return used;
+    if (!welcome_) {
+      return fail(Code::unavailable, "overloaded", "this node has {} connections", home_.limits.http_connections);
+    }
+    const auto declared = parser_->declared_body_bytes();
+    screened_ = declared && *declared <= kSmallBodyBytes && !parser_->expects_continue();
+    if (!screened_) return used;
+  }
+  used += TH_TRY(parser_->feed(bytes.substr(used)));
+  TH_TRY(reserve_body(parser_->request().body.size()));
+  return used;
+}
+
+// The largest bodies may take only three quarters of the room, so that loads cannot shut out calls.
+Result<> HttpConnection::reserve_body(std::uint64_t size_bytes) {
+  const std::uint64_t room = home_.limits.bodies_in_flight_bytes;
+  if (size_bytes <= kSmallBodyBytes ||
+      body_share_.grow_to(size_bytes, size_bytes > home_.limits.call_body_bytes ? room - room / 4 : room)) {
+    return {};
+  }
+  return fail(Code::unavailable, "overloaded", "this node has no room for another body of {} bytes now", size_bytes);
+}
+
+void HttpConnection::screen() {
+  state_ = State::waiting;
+  timer_.cancel();
+  home_.loop.hand_to(home_.main, [this, self = shared_from_this(), head = parser_->request()] {
+    home_.loop.post([self, refusal = home_.handler.screen(head)]() mutable { self->screened(std::move(refusal)); });
+  });
+}
+
+void HttpConnection::screened(std::optional<HttpResponse> refusal) {
+  if (state_ == State::closed) return;
+  keep_alive_ = false;
+  if (refusal) return respond(*std::move(refusal));
+  if (const Result<> room = reserve_body(parser_->declared_body_bytes().value_or(0)); !room)
+    return refuse(room.error());
+  if (parser_->expects_continue()) {
+    stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
+    stream_->flush();
+  }
+  screened_ = true;
+  state_ = State::reading;
+  watch_rate(0);
+  resume_reading();
+}
+
+void HttpConnection::resume_reading() {
+  input_held_ = false;
+  stream_->set_reading(true);
+  stream_->offer_input();
+  if (input_ended_ && (state_ == State::idle || state_ == State::reading)) close();
+}
+
+void HttpConnection::on_end(const Error& cause) {
+  if (cause.reason == "plain_http") {
+    const HttpResponse hint = transport_refusal({Code::bad_request, "tls_required", "this port needs https://"});
+    const Bytes bytes = response_head(hint, /*keep_alive=*/false) + hint.body;
+    std::ignore = send(stream_->socket(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+  input_ended_ = true;
+  // A client may close its side as soon as it has sent its request.
+  if (cause.reason != "closed" || (state_ != State::waiting && state_ != State::writing)) close();
+}
+
+// ---- Answering
+
+void HttpConnection::dispatch() {
+  state_ = State::waiting;
+  timer_.cancel();
+  keep_alive_ = parser_->keep_alive();
+  HttpRequest request = std::move(parser_->request());
+  parser_.reset();
+  // The body counts until its answer, even if the client has gone.
+  auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
+    share.release();
+    home_.main.hand_to(home_.loop, [self, response = std::move(response)]() mutable {
+      if (self->state_ != State::closed) self->respond(std::move(response));
+    });
+  };
+  home_.loop.hand_to(home_.main,
+                     [&handler = home_.handler, request = std::move(request), respond = std::move(respond)]() mutable {
+                       handler.handle(std::move(request), std::move(respond));
+                     });
+}
+
+void HttpConnection::refuse(const Error& error) {
+  home_.metrics.counter("http_transport_refusals_total", "Requests refused unread.", {{"reason", error.reason}})
+      .Increment();
+  keep_alive_ = false;
+  respond(transport_refusal(error));
+}
+
+void HttpConnection::respond(HttpResponse response) {
+  parser_.reset();
+  body_share_.release();
+  state_ = State::writing;
+  Bytes head = response_head(response, keep_alive_);
+  if (head_only_ || !status_has_body(response.status)) response.body.clear();
+  if (response.body.size() <= kSmallBodyBytes) head += std::exchange(response.body, {});  // One TLS record.
+  stream_->write(std::move(head));
+  stream_->write(std::move(response.body));
+  response_bytes_ = stream_->unsent_bytes();
+  stream_->flush();
+  if (stream_->unsent_bytes() == 0) return responded();
+  watch_rate(moved_bytes());
+}
+
+void HttpConnection::on_drained() {
+  if (state_ == State::writing) responded();
+}
+
+void HttpConnection::responded() {
+  timer_.cancel();
+  if (input_ended_ && !(keep_alive_ && input_held_)) return close();
+  if (!keep_alive_) {
+    state_ = State::lingering;
+    stream_->finish_writing();
+    stream_->set_reading(true);
+    return timer_.start(home_.limits.slow_client_grace, [this] { close(); });
+  }
+  if (!input_held_) return await_request();
+  // One pipelined request a turn, so that a client cannot hold the loop.
+  state_ = State::waiting;
+  timer_.start(0us, [this] {
+    await_request();
+    resume_reading();
+  });
+}
+
+// ---- Slow clients
+
+std::uint64_t HttpConnection::moved_bytes() const {
+  return parser_ ? parser_->request().body.size()
+                 : response_bytes_ - std::min(response_bytes_, stream_->unsent_bytes());
+}
+
+// A head must arrive within the grace period, and in each such period a body must move at the least rate.
+void HttpConnection::watch_rate(std::uint64_t moved_before_bytes) {
+  const Limits& limits = home_.limits;
+  timer_.start(limits.slow_client_grace, [this, &limits, moved_before_bytes] {
+    const auto least_bytes = limits.slow_client_rate_bytes * (limits.slow_client_grace / 1ms) / 1000;
+    if (moved_bytes() > moved_before_bytes + least_bytes) return watch_rate(moved_bytes());
+    if (state_ == State::writing) return close();
+    refuse({Code::deadline, "slow_client", "the request arrived too slowly"});
+  });
+}
+
+void HttpConnection::close() {
+  if (std::exchange(state_, State::closed) == State::closed) return;
+  timer_.cancel();
+  stream_->detach();
+  home_.loop.at_end_of_turn([this, self = shared_from_this()] {
+    stream_.reset();
+    parser_.reset();
+    body_share_.release();
+    seat_.release();
+    home_.open.erase(self);
+  });
+}
+
+}  // namespace th

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "os/http_connection.h"
+#include "os/sockets.h"
+#include "os/threads.h"
+
+namespace th {
+
+// Serves HTTP/1.1, on the IO threads if there are any. Made on the main loop's thread, and destroyed once all loops
+// have stopped and whoever holds a `respond` has gone.
+class HttpServer {
+ public:
+  HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
+             std::optional<TlsContext> tls);
+
+  void start(HttpHandler& handler);
+
+ private:
+  void accept(Descriptor socket);
+
+  IoThreads& io_;
+  const Limits& limits_;
+  Metrics& metrics_;
+  const std::optional<TlsContext> tls_;
+  Quota connections_;
+  Quota body_bytes_;
+  std::deque<HttpConnection::Home> homes_;
+  std::size_t accepted_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace th

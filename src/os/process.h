@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "os/event_loop.h"
+
+namespace th {
+
+// Makes the folder if need be, and keeps other processes out of it for as long as the descriptor lives.
+Result<Descriptor> lock_data_folder(const std::filesystem::path& folder);
+
+// Raises the limit on open files as far as it goes, and returns it.
+std::uint64_t raise_file_limit();
+
+// Calls `stop` on the loop at the first SIGTERM or SIGINT. The same signal again ends the process at once. One a
+// process.
+class StopSignal final : Poller::Watcher {
+ public:
+  StopSignal(EventLoop& loop, Task stop);
+  ~StopSignal() override;
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+
+  EventLoop& loop_;
+  Task stop_;
+};
+
+}  // namespace th

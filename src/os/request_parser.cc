@@ -1,0 +1,113 @@
+#include "os/request_parser.h"
+
+#include <absl/strings/ascii.h>
+
+#include <boost/beast/core/string.hpp>
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/status.hpp>
+
+namespace th {
+
+namespace http = boost::beast::http;
+using boost::beast::iequals;
+using boost::beast::string_view;
+using boost::system::error_code;
+
+class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true> {
+ public:
+  explicit Beast(const Limits& limits) : limits(limits) {
+    header_limit(limits.header_bytes);
+    body_limit(limits.body_bytes);
+  }
+
+  const Limits& limits;
+  HttpRequest request;
+  std::size_t head_bytes = 0;
+  bool head_done = false;
+  bool expects_continue = false;
+  bool http_1_1 = false;
+
+ private:
+  static constexpr std::size_t kMostFields = 128;
+
+  void on_request_impl(http::verb /*verb*/, string_view method, string_view target, int version,
+                       error_code& /*error*/) override {
+    request.method = method;
+    request.target = target;
+    request.headers.reserve(8);
+    http_1_1 = version == 11;
+  }
+
+  void on_field_impl(http::field field, string_view name, string_view value, error_code& error) override {
+    if (head_done) return;  // A trailer, which must not pass for a header.
+    if (request.headers.size() == kMostFields) error = http::error::header_limit;
+    // Beast would take the body of any other coding for the next request.
+    if (field == http::field::transfer_encoding && !iequals(value, "chunked")) {
+      error = http::error::bad_transfer_encoding;
+    }
+    if (field == http::field::expect) expects_continue = http_1_1 && iequals(value, "100-continue");
+    absl::AsciiStrToLower(&request.headers.emplace_back(name, value).first);
+  }
+
+  void on_header_impl(error_code& /*error*/) override { head_done = true; }
+
+  std::size_t on_body_impl(string_view bytes, error_code& /*error*/) override {
+    if (request.body.empty()) request.body.reserve(content_length().value_or(0));
+    request.body.append(bytes.data(), bytes.size());
+    return bytes.size();
+  }
+
+  std::size_t on_chunk_body_impl(std::uint64_t /*left*/, string_view bytes, error_code& error) override {
+    return on_body_impl(bytes, error);
+  }
+
+  void on_response_impl(int /*status*/, string_view /*reason*/, int /*version*/, error_code& /*error*/) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>& /*size*/, error_code& /*error*/) override {}
+  void on_chunk_header_impl(std::uint64_t /*size*/, string_view /*extensions*/, error_code& /*error*/) override {}
+  void on_finish_impl(error_code& /*error*/) override {}
+};
+
+RequestParser::RequestParser(const Limits& limits) : beast_(std::make_unique<Beast>(limits)) {}
+RequestParser::~RequestParser() = default;
+
+Result<std::size_t> RequestParser::feed(std::string_view bytes) {
+  const Limits& limits = beast_->limits;
+  const bool in_body = has_head();
+  std::size_t used = 0;
+  error_code error;
+  while (!error && used < bytes.size() && !done() && has_head() == in_body) {
+    used += beast_->put(boost::asio::buffer(bytes.substr(used)), error);
+  }
+  if (!in_body) beast_->head_bytes += used;
+  // Beast puts no bound on a chunk's header or on trailers.
+  const std::size_t pending = error == http::error::need_more ? bytes.size() - used : 0;
+  if (error == http::error::header_limit || (in_body ? 0 : beast_->head_bytes) + pending > limits.header_bytes) {
+    return fail(Code::too_large, "header_bytes", "the request's head has more than {} bytes or too many fields",
+                limits.header_bytes);
+  }
+  if (error == http::error::body_limit) {
+    return fail(Code::too_large, "body_bytes", "the body is larger than {} bytes", limits.body_bytes);
+  }
+  if (error && error != http::error::need_more) {
+    return fail(Code::bad_request, "malformed_http", "the request is not valid HTTP/1.1: {}", error.message());
+  }
+  return used;
+}
+
+bool RequestParser::has_head() const { return beast_->head_done; }
+bool RequestParser::done() const { return beast_->is_done(); }
+HttpRequest& RequestParser::request() const { return beast_->request; }
+bool RequestParser::keep_alive() const { return beast_->keep_alive(); }
+bool RequestParser::expects_continue() const { return beast_->expects_continue; }
+
+std::optional<std::uint64_t> RequestParser::declared_body_bytes() const {
+  if (beast_->chunked()) return std::nullopt;
+  return beast_->content_length().value_or(0);
+}
+
+std::string_view status_phrase(unsigned status) {
+  const http::status known = http::int_to_status(status);
+  return known == http::status::unknown ? std::string_view() : std::string_view(http::obsolete_reason(known));
+}
+
+}  // namespace th

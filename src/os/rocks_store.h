@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <shared_mutex>
+
+#include "base/limits.h"
+#include "env/key_value.h"
+
+namespace rocksdb {
+class DB;
+class Status;
+}  // namespace rocksdb
+
+namespace th {
+
+// The real KeyValueStore: RocksDB without its write-ahead log, since the Raft log already holds every change.
+//
+// It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
+// Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
+class RocksStore final : public KeyValueStore {
+ public:
+  RocksStore(std::filesystem::path folder, const Limits& limits);
+  ~RocksStore() override;
+
+  Result<std::optional<Bytes>> get(std::string_view key) override;
+  Result<> write(const std::vector<Change>& batch) override;
+  Result<> scan(std::string_view from, std::string_view to,
+                Fn<bool(std::string_view key, std::string_view value)> visit) override;
+  Result<> erase_range(std::string_view from, std::string_view to) override;
+  Result<> flush() override;
+
+ private:
+  enum class IfAbsent : std::uint8_t { skip, create };
+
+  template <class Action>
+  Result<> with_database(IfAbsent if_absent, Action action);
+  Result<> open(IfAbsent if_absent);
+  Result<> set_aside(const rocksdb::Status& cause);
+
+  const std::filesystem::path folder_;
+  const Limits& limits_;
+  std::shared_mutex mutex_;  // Exclusive to open or close.
+  std::unique_ptr<rocksdb::DB> database_;
+  bool absent_ = false;
+  std::uint64_t opened_count_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,154 @@
+#include "os/run_node.h"
+
+#include <unistd.h>
+
+#include "node/node.h"
+#include "os/boot_memory.h"
+#include "os/http_server.h"
+#include "os/logging.h"
+#include "os/peer_network.h"
+#include "os/process.h"
+#include "os/process_compiler.h"
+#include "os/process_monitor.h"
+#include "os/rocks_store.h"
+#include "os/secret.h"
+
+namespace th {
+namespace {
+
+// If the hand-over has not finished by then, stopping is no worse than a crash.
+constexpr Duration kLongestStop = 20s;
+
+// All that can be refused, gathered before any thread starts.
+struct Resources {
+  Descriptor lock;
+  std::filesystem::path boot_memory;
+  Credentials credentials;
+  std::optional<TlsContext> client_tls;
+  std::unique_ptr<Listener> clients;
+  std::unique_ptr<Listener> peers;
+};
+
+Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
+  Resources resources;
+  resources.credentials.secret = TH_TRY(read_secret_file(config.secret_file));
+  if (!config.tls_dir.empty()) {
+    resources.credentials.tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::peers));
+    resources.client_tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::clients));
+  }
+  resources.lock = TH_TRY(lock_data_folder(config.data_dir));
+  resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir));
+  resources.clients = TH_TRY(Listener::open(loop, config.listen));
+  resources.peers = TH_TRY(Listener::open(loop, config.peer_listen));
+  return resources;
+}
+
+NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
+  const Address peers = config.advertise.value_or(Address{config.peer_listen.host, resources.peers->port()});
+  const Address clients{is_wildcard(config.listen) ? peers.host : config.listen.host, resources.clients->port()};
+  const std::string url = (resources.client_tls ? "https://" : "http://") + to_string(clients);
+  NodeOptions options;
+  options.cluster.profile = {.address = to_string(peers),
+                             .url = config.url.empty() ? url : config.url,
+                             .zone = config.zone,
+                             .role = config.role};
+  options.cluster.seeds = config.seeds;
+  options.api.formation_token = sha256(formation_token(resources.credentials.secret));
+  return options;
+}
+
+// Clients must not be able to use up the descriptors that the log and the peers need.
+void fit_connections(Limits& limits) {
+  const std::uint64_t files = raise_file_limit();
+  if (limits.http_connections <= files / 2) return;
+  limits.http_connections = files / 2;
+  log::warn("this process may open only {} files, so it takes {} connections from clients", files, files / 2);
+}
+
+[[noreturn]] void halt(const Error& cause) {
+  log::error("halting: {}", cause.detail);
+  finish_logging();
+  _exit(1);
+}
+
+// The real Env, and a node on it. Members are destroyed from the last to the first, once no thread runs.
+class Runtime {
+ public:
+  Runtime(EventLoop& loop, const NodeConfig& config, Resources& resources, const NodeOptions& options)
+      : loop_(loop),
+        pools_(loop, config.cores),
+        io_(loop, IoThreads::count_for(config.cores)),
+        disk_(config.data_dir),
+        boot_memory_(resources.boot_memory),
+        key_values_(config.data_dir / "results", config.limits),
+        compiler_(config.limits, config.data_dir / "compile"),
+        network_(io_, config.limits, metrics_, std::move(resources.peers),
+                 {config.id, options.cluster.profile.address, resources.credentials}),
+        server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
+        env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
+             boot_memory_, key_values_,   compiler_, metrics_, halt} {
+    if (resources.client_tls) {
+      metrics_.gauge("certificate_expiry_time_seconds", "When this node's certificate expires, since the Unix epoch.")
+          .Set(static_cast<double>(resources.client_tls->expires_at_s()));
+    }
+  }
+
+  ~Runtime() {
+    io_.stop();
+    compiler_.stop();
+    pools_.stop();
+    loop_.drop_tasks();
+    node_.reset();
+    loop_.drop_tasks();
+  }
+
+  Result<> run(const NodeOptions& options) {
+    const StopSignal signal(loop_, [this] { stop(); });
+    node_ = TH_TRY(Node::open(env_, options));
+    server_.start(node_->http());
+    const ProcessMonitor monitor(loop_, metrics_);
+    log::info("serving clients at {} and peers at {}", options.cluster.profile.url, options.cluster.profile.address);
+    loop_.run();
+    return {};
+  }
+
+ private:
+  void stop() {
+    log::info("stopping");
+    loop_.start_timer(kLongestStop, [this] { loop_.stop(); });
+    node_->prepare_to_stop([this] { loop_.stop(); });
+  }
+
+  EventLoop& loop_;
+  Metrics metrics_;
+  ThreadPools pools_;
+  IoThreads io_;
+  PosixFiles disk_;
+  PosixFiles boot_memory_;
+  RocksStore key_values_;
+  ProcessCompiler compiler_;
+  PeerNetwork network_;
+  HttpServer server_;
+  Env env_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace
+
+Result<> run_node(NodeConfig config) {
+  TH_TRY(check_config(config));
+  config.data_dir = std::filesystem::absolute(config.data_dir);
+  if (config.cores == 0) config.cores = available_cores();
+  EventLoop loop;
+  Resources resources = TH_TRY(acquire(loop, config));
+  const NodeOptions options = node_options(config, resources);
+
+  start_logging(config.id, config.log_level);
+  fit_connections(config.limits);
+  const Result<> outcome = Runtime(loop, config, resources, options).run(options);
+  if (outcome) log::info("stopped");
+  finish_logging();
+  return outcome;
+}
+
+}  // namespace th

@@ -1,0 +1,109 @@
+#include "os/sockets.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cstring>
+
+#include "base/log.h"
+
+namespace th {
+namespace {
+
+void set_option(int socket, int level, int name, int value) { setsockopt(socket, level, name, &value, sizeof value); }
+
+const sockaddr* generic(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint.storage); }
+
+Result<Endpoint> look_up(const Address& address, int flags) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found)) {
+    return fail(Code::unavailable, "unreachable", "cannot resolve {}: {}", address.host, gai_strerror(error));
+  }
+  const addrinfo* chosen = found;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = found;
+  Endpoint endpoint{.size = chosen->ai_addrlen};
+  std::memcpy(&endpoint.storage, chosen->ai_addr, endpoint.size);
+  freeaddrinfo(found);
+  return endpoint;
+}
+
+// Accepted sockets inherit these options.
+Descriptor make_socket(const Endpoint& endpoint) {
+  Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return socket;
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // Also when dialling, or an ephemeral port could keep a restarting node on this machine from listening on it.
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return socket;
+}
+
+template <class Query>
+Address address_of(int socket, Query query) {
+  Endpoint endpoint{.size = sizeof(sockaddr_storage)};
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (query(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size) != 0 ||
+      getnameinfo(generic(endpoint), endpoint.size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {.host = "unknown"};
+  }
+  return {host.data(), static_cast<std::uint16_t>(std::stoul(port.data()))};
+}
+
+}  // namespace
+
+Result<Endpoint> numeric_endpoint(const Address& address) { return look_up(address, AI_NUMERICHOST); }
+
+Result<Endpoint> resolve(const Address& address) { return look_up(address, 0); }
+
+Result<Descriptor> start_connecting(const Endpoint& endpoint) {
+  Descriptor socket = make_socket(endpoint);
+  if (!socket || (connect(socket.get(), generic(endpoint), endpoint.size) != 0 && errno != EINPROGRESS)) {
+    return fail(Code::unavailable, "unreachable", "{}", std::generic_category().message(errno));
+  }
+  return socket;
+}
+
+void limit_silence(int socket, Duration silence) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min<Duration>(silence, 24h) / 1ms));
+}
+
+std::string remote_address(int socket) { return to_string(address_of(socket, getpeername)); }
+
+Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Address& address) {
+  const Endpoint endpoint = TH_TRY(resolve(address));
+  Descriptor socket = make_socket(endpoint);
+  if (!socket || bind(socket.get(), generic(endpoint), endpoint.size) != 0 || listen(socket.get(), 65535) != 0) {
+    return system_failure("listen on", to_string(address), errno);
+  }
+  return std::make_unique<Listener>(loop, std::move(socket));
+}
+
+std::uint16_t Listener::port() const { return address_of(socket_.get(), getsockname).port; }
+
+void Listener::start(Fn<void(Descriptor)> accepted) {
+  accepted_ = std::move(accepted);
+  loop_.poller().watch(socket_.get(), *this, {});
+}
+
+void Listener::on_ready(bool /*readable*/, bool /*writable*/) {
+  for (int taken = 0; taken < 128; ++taken) {
+    Descriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (connection) {
+      accepted_(std::move(connection));
+    } else if (errno == EAGAIN) {
+      return;
+    } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+      // The connection stays queued, so the loop would spin.
+      log::warn("cannot accept connections: {}", std::generic_category().message(errno));
+      loop_.poller().forget(socket_.get());
+      return pause_.start(200ms, [this] { loop_.poller().watch(socket_.get(), *this, {}); });
+    }
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include "os/address.h"
+#include "os/event_loop.h"
+
+namespace th {
+
+struct Endpoint {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+};
+
+// Never blocks, and fails for a host that is not an IP address.
+Result<Endpoint> numeric_endpoint(const Address& address);
+// May block on DNS. Prefers IPv4.
+Result<Endpoint> resolve(const Address& address);
+
+// A non-blocking socket that has begun to connect.
+Result<Descriptor> start_connecting(const Endpoint& endpoint);
+// Makes the kernel end the connection once bytes have gone unacknowledged for this long.
+void limit_silence(int socket, Duration silence);
+// For the log.
+std::string remote_address(int socket);
+
+// Accepts connections on one loop, as non-blocking sockets that send without delay.
+class Listener final : Poller::Watcher {
+ public:
+  static Result<std::unique_ptr<Listener>> open(EventLoop& loop, const Address& address);
+  Listener(EventLoop& loop, Descriptor socket) : loop_(loop), socket_(std::move(socket)), pause_(loop) {}
+  ~Listener() override { loop_.poller().forget(socket_.get()); }
+
+  std::uint16_t port() const;
+  // Until this is called, connections wait in the kernel.
+  void start(Fn<void(Descriptor)> accepted);
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+
+  EventLoop& loop_;
+  Descriptor socket_;
+  Timer pause_;
+  Fn<void(Descriptor)> accepted_;
+};
+
+}  // namespace th

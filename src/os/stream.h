@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "os/event_loop.h"
+#include "os/tls.h"
+
+namespace th {
+
+// A TCP connection with its buffers, and perhaps TLS. It is used on the thread of the loop that it is attached to, and
+// may move to another while detached. A small exchange costs one system call each way.
+class Stream final : Poller::Watcher {
+ public:
+  // An owner may detach the stream from inside these calls, but not destroy it.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Returns how much it has used. The rest comes again, with what follows.
+    virtual std::size_t on_input(std::string_view bytes) = 0;
+    // Nothing more will arrive. If the reason is "closed", the other side may still be listening.
+    virtual void on_end(const Error& cause) = 0;
+    // The kernel has taken the last of what a flush() had left over.
+    virtual void on_drained() {}
+  };
+
+  Stream(Descriptor socket, std::unique_ptr<TlsSession> tls) : socket_(std::move(socket)), tls_(std::move(tls)) {}
+  ~Stream() override { detach(); }
+
+  void attach(EventLoop& loop, Owner& owner, bool urgent = false);
+  void detach();
+
+  // Neither calls the owner: a failure arrives later, through on_end().
+  void write(Bytes bytes);
+  void flush();
+  // Tells the other side that nothing follows. All must have been sent.
+  void finish_writing();
+  std::uint64_t unsent_bytes() const { return unsent_bytes_; }
+
+  void set_reading(bool reading);
+  // Offers the unused input again. Not from inside on_input().
+  void offer_input();
+  // Announces that the unused input will grow to this size.
+  void expect(std::size_t size_bytes) { expected_bytes_ = size_bytes; }
+
+  int socket() const { return socket_.get(); }
+  const TlsSession* tls() const { return tls_.get(); }
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+  bool receive();
+  void take(std::string_view received);
+  void queue(Bytes bytes);
+  bool send_some();
+  void end(const Error& cause);
+  void update_interest();
+
+  Descriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
+  EventLoop* loop_ = nullptr;
+  Owner* owner_ = nullptr;
+  bool urgent_ = false;
+  bool reading_ = true;
+  bool ended_ = false;
+
+  Bytes input_;
+  std::size_t expected_bytes_ = 0;
+  std::list<Bytes> output_;
+  std::size_t front_sent_bytes_ = 0;
+  std::uint64_t unsent_bytes_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "env/executor.h"
+#include "os/event_loop.h"
+
+namespace th {
+
+// Threads that take tasks in order. One is started only when the others are busy. Safe from any thread.
+class WorkerPool {
+ public:
+  // `niceness` is added to the process's. Threads inherit their starter's priority and cannot raise it, so `loop`
+  // starts those that workers ask for.
+  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness);
+  ~WorkerPool();
+
+  void post(Task task);
+  // Waits for the running tasks, and destroys the rest without running them.
+  void stop();
+
+ private:
+  void start_thread();
+  void work();
+
+  EventLoop& loop_;
+  const std::string name_;
+  const unsigned most_threads_;
+  const int niceness_;
+
+  TaskInbox inbox_;
+  sem_t waiting_tasks_{};
+  std::atomic<unsigned> unfinished_ = 0;
+  std::atomic<unsigned> thread_count_ = 0;
+  std::atomic<bool> stopping_ = false;
+
+  std::mutex queue_mutex_;  // Taken by this pool's workers only.
+  std::deque<Task> queue_;
+  std::mutex threads_mutex_;
+  std::vector<std::thread> threads_;
+};
+
+// The real Executor. Each pool but the log's has two threads more than its width, so that a guest that spins until
+// its budget ends, or a long compaction, does not hold up a node with one core.
+class ThreadPools final : public Executor {
+ public:
+  ThreadPools(EventLoop& loop, unsigned cores);
+
+  void post(Pool pool, Task task) override { pools_[std::to_underlying(pool)]->post(std::move(task)); }
+  unsigned width(Pool pool) const override;
+  void stop();
+
+ private:
+  unsigned cores_;
+  std::array<std::unique_ptr<WorkerPool>, 5> pools_;
+};
+
+// The loops that serve sockets. A small node has none of its own: hopping threads would cost more than it saves.
+class IoThreads {
+ public:
+  IoThreads(EventLoop& main, unsigned count);
+  ~IoThreads() { stop(); }
+
+  static unsigned count_for(unsigned cores);
+
+  EventLoop& main() { return main_; }
+  // The IO loops, or the main loop alone.
+  const std::vector<EventLoop*>& loops() const { return loops_; }
+  // Each of loops() in turn. Safe from any thread.
+  EventLoop& next() { return *loops_[turn_.fetch_add(1, std::memory_order_relaxed) % loops_.size()]; }
+  // Ends the threads. Their loops stay, for the sockets that are still to be destroyed.
+  void stop();
+
+ private:
+  EventLoop& main_;
+  std::vector<std::unique_ptr<EventLoop>> own_;
+  std::vector<EventLoop*> loops_;
+  std::vector<std::thread> threads_;
+  std::atomic<std::size_t> turn_ = 0;
+};
+
+// The cores that this process may use, by its affinity and its control group's quota.
+unsigned available_cores();
+
+}  // namespace th
