@@ -16,6 +16,8 @@ void add_client_options(CLI::App& command, ClientOptions& options);
 
 // One file a command, named <name>_command.cc.
 void add_certs_command(CLI::App& app);
+void add_deploy_command(CLI::App& app);
+void add_load_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 
 }  // namespace th

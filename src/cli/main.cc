@@ -11,6 +11,8 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
 
   // Commands, in the order that --help lists them.
+  th::add_deploy_command(app);
+  th::add_load_command(app);
   th::add_certs_command(app);
 
   try {
