@@ -38,7 +38,15 @@ struct Limits {
   std::uint64_t disk_reserve_bytes = 256_MiB;  // With less free, writes to partitions are refused.
 
   // ---- Rows
-  std::uint64_t row_cache_bytes = 1_GiB;
+  std::uint64_t row_cache_bytes = 1_GiB;   // Decoded columns and indexes.
+  std::uint64_t new_rows_bytes = 192_MiB;  // Rows in no file yet. Above this, the largest holders checkpoint.
+  std::uint32_t memory_table_rows = 2048;
+  std::uint32_t block_rows = 131072;
+  std::uint64_t grouped_rows = 16'000'000;  // Of one partition in one grouped scan.
+  Duration compaction_interval = 100ms;
+  Duration scrub_interval = 1h;  // Between the starts of passes that check every block and purge deleted rows.
+  std::uint64_t scrub_bytes_per_s = 4_MiB;
+  Duration write_id_tick = 20s;  // How often remembered write ids age.
 
   // ---- Results
   Duration result_retention = 24h;

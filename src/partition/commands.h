@@ -5,12 +5,11 @@
 #include <vector>
 
 #include "rows/schema.h"
+#include "rows/write_outcome.h"
 
 namespace th {
 
-enum class OnConflict : std::uint8_t { reject, skip, replace };
-
-// Makes a write apply once: a repeat gets the first outcome.
+// Makes a write apply once: a repeat gets the first outcome. An id of all zeros is not remembered.
 struct WriteId {
   std::array<std::uint8_t, 16> id{};
   // Derived from a client's Idempotency-Key, and remembered as long as results are. Otherwise it is random, guards
@@ -60,16 +59,5 @@ struct AgeWrites {
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites>;
-
-struct WriteOutcome {
-  std::uint32_t inserted = 0;
-  std::uint32_t duplicates = 0;
-  std::uint32_t replaced = 0;
-  std::uint32_t skipped = 0;
-  std::uint64_t deleted = 0;
-  // With OnConflict::reject, a conflict stores nothing of the batch. These are the first few, as positions in it.
-  std::uint32_t conflicts = 0;
-  std::vector<std::uint32_t> conflicting_rows;
-};
 
 }  // namespace th

@@ -1,20 +1,45 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <span>
 
 #include "env/env.h"
 #include "replica/state_machine.h"
+#include "rows/merge.h"
 #include "rows/scan_spec.h"
 
 namespace th {
 
+namespace rows {
+class TableScan;
+}
+struct Contents;
+class Scrubber;
+class Upkeep;
+
 // A partition's tables after one log entry. Immutable and safe from any thread.
 class PartitionVersion {
  public:
-  LogIndex index() const;
+  LogIndex index() const { return index_; }
   std::uint64_t stored_rows() const;
-  std::uint64_t stored_bytes() const;
+  std::uint64_t stored_bytes() const;  // Of its blocks.
+  // Whether AgeWrites has anything to age.
+  bool remembers_writes() const { return remembers_writes_; }
+  // Null for a table that is unknown or dropped.
+  const rows::TableVersion* find(TableId table) const;
+
+ private:
+  friend class Partition;
+  friend class Scanner;
+
+  LogIndex index_;
+  absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> tables_;
+  bool remembers_writes_ = false;
+  const Limits* limits_ = nullptr;
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.
@@ -22,27 +47,80 @@ class Scanner {
  public:
   // The spec outlives the scanner.
   explicit Scanner(const ScanSpec& spec);
+  Scanner(Scanner&& other) noexcept;
+  ~Scanner();
 
   // Moves to a partition. Null `keys` means all rows; otherwise they are sorted and distinct. Both arguments outlive
   // the scan. An unknown table or column is Code::not_found, never an empty scan.
   Result<> open(const PartitionVersion& version, const abi::Values* keys);
   // Writes the next chunk (tallyhost/abi/chunk.h) and returns its rows; 0 only at the end. Damage is reported to the
-  // replica and returned as Code::corrupt.
+  // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
   Result<std::uint32_t> next(std::span<std::byte> buffer);
+
+ private:
+  const ScanSpec& spec_;
+  std::unique_ptr<rows::TableScan> scan_;
+  bool open_ = false;
 };
 
-// The state machine of one partition.
+// The state machine of one partition. Made by a PartitionStore.
 class Partition final : public StateMachine {
  public:
+  Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host);
+  ~Partition() override;
+
   // Safe from any thread. Holds at least every entry for which apply() has returned.
   std::shared_ptr<const PartitionVersion> version() const;
+
+  Result<> restore(const Checkpoint& checkpoint) override;
+  Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
+  Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
+  void discard() override;
+
+  // The rest is for the store's background work, on Pool::storage. None of it changes a row or an outcome.
+
+  // Whether there may be something to merge.
+  bool untidy() const { return untidy_; }
+  // Makes one merge, while apply() goes on, and returns the rows that it wrote; 0 if there was nothing to do.
+  std::uint32_t compact(rows::Effort effort);
+  std::uint64_t unsaved_bytes() const;
+  std::vector<std::weak_ptr<const rows::Block>> blocks() const;
+  // Whether rows were deleted or purged since the last freeze(), so that a checkpoint would take them off the disk.
+  bool has_stale_files() const;
+  void request_checkpoint() const { host_->request_checkpoint(); }
+
+ private:
+  struct MergeInput;
+
+  MergeInput choose_merge(rows::Effort effort);
+  void replace_contents(Contents contents);
+  void publish();
+
+  mutable std::mutex version_mutex_;  // Held only to copy the pointer.
+  std::shared_ptr<const PartitionVersion> version_;
+
+  std::shared_ptr<Upkeep> upkeep_;
+  std::shared_ptr<Host> host_;
+  std::shared_ptr<const rows::BlockHome> home_;
+  std::atomic<bool> untidy_ = false;
+
+  mutable std::mutex mutex_;  // Guards what follows. Scans never take it.
+  std::unique_ptr<Contents> contents_;
+  LogIndex applied_;
 };
 
-// What a node's partitions share: the cache, the memory budget of new rows, compaction and the scrub.
+// What a node's partitions share: the cache, the memory budget of new rows, compaction and the scrub. Made on the
+// loop thread.
 class PartitionStore {
  public:
   explicit PartitionStore(Env& env);
+
+  // Safe from any thread.
   std::shared_ptr<Partition> make(const std::string& folder, std::shared_ptr<StateMachine::Host> host);
+
+ private:
+  std::shared_ptr<Upkeep> upkeep_;
+  std::shared_ptr<Scrubber> scrubber_;
 };
 
 }  // namespace th

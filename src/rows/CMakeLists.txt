@@ -1,1 +1,2 @@
-th_module(rows DEPS th_env TEST_DEPS th_fake)
+find_package(hwy REQUIRED)
+th_module(rows DEPS th_env hwy::hwy zstd absl::flat_hash_set TEST_DEPS th_fake)

@@ -1,0 +1,110 @@
+#include "partition/contents.h"
+
+#include "base/codec.h"
+#include "rows/scan_spec.h"
+
+namespace th {
+namespace {
+
+// What the proposer is told. It is the same on every replica, unlike the error of a Result<Outcome>.
+using Outcome = Result<WriteOutcome>;
+
+Outcome unknown_table(TableId table) {
+  return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", table);
+}
+
+// `required` says which columns must have a value.
+template <class Required>
+Result<RowBatch> decode_complete(const Schema& schema, std::string_view bytes, Required required) {
+  RowBatch batch = TH_TRY(decode_rows(schema, bytes));
+  for (std::size_t position = 0; position < batch.columns; ++position) {
+    const Column& column = schema.columns[position];
+    if (!required(column)) continue;
+    for (std::size_t cell = position; cell < batch.cells.size(); cell += batch.columns) {
+      if (batch.cells[cell].index() == 0)
+        return fail(Code::bad_request, "bad_batch", "column '{}' needs a value", column.name);
+    }
+  }
+  return batch;
+}
+
+Result<Outcome> change(rows::Table& table, const WriteRows& write) {
+  const auto batch =
+      decode_complete(table.shape().schema, write.rows, [](const Column& column) { return !column.nullable; });
+  if (!batch) return Outcome(std::unexpected(batch.error()));
+  return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
+}
+
+Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
+  const Schema& schema = table.shape().schema;
+  const auto keys = check_values(*schema.find(schema.partition_by), erase.partition_keys);
+  if (!keys) return Outcome(std::unexpected(keys.error()));
+  const auto batch = decode_complete(schema, erase.primary_keys, [&](const Column& column) {
+    return std::ranges::count(schema.primary_key, column.id) > 0;
+  });
+  if (!batch) return Outcome(std::unexpected(batch.error()));
+  return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
+}
+
+// A refused write changed nothing and is not remembered, so that it can be tried again.
+template <class Write>
+Result<Bytes> apply_once(Contents& contents, const Write& write) {
+  if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
+  const auto table = contents.tables.find(write.table);
+  if (table == contents.tables.end()) return encode(unknown_table(write.table));
+  const Outcome outcome = TH_TRY(change(table->second.rows, write));
+  Bytes encoded = encode(outcome);
+  if (outcome) contents.writes.remember(write.write, encoded);
+  return encoded;
+}
+
+Outcome put_table(Contents& contents, const PutTable& put) {
+  if (!put.table || contents.dropped.contains(put.table)) return unknown_table(put.table);
+  const auto known = contents.tables.find(put.table);
+  if (known != contents.tables.end() && put.version <= known->second.version) return {};
+  TH_TRY(validate(put.schema));
+  if (known == contents.tables.end()) {
+    contents.tables.emplace(
+        put.table, Contents::UserTable{put.version, {contents.home, contents.shapes->get(put.table, put.schema)}});
+  } else if (rows::extends(put.schema, known->second.rows.shape().schema)) {
+    known->second.version = put.version;
+    known->second.rows.reshape(contents.shapes->get(put.table, put.schema));
+  } else {
+    return fail(Code::conflict, "schema_conflict", "a table can only gain nullable columns");
+  }
+  return {};
+}
+
+void drop_table(Contents& contents, TableId table) {
+  contents.dropped.insert(table);
+  if (auto entry = contents.tables.extract(table)) entry.mapped().rows.retire();
+}
+
+Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
+  const auto table = contents.tables.find(expire.table);
+  if (table == contents.tables.end()) return unknown_table(expire.table);
+  return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
+}
+
+}  // namespace
+
+Result<Bytes> Contents::apply(const PartitionCommand& command) {
+  using Applied = Result<Bytes>;
+  return std::visit(Overloaded{
+                        [&](const WriteRows& write) -> Applied { return apply_once(*this, write); },
+                        [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase); },
+                        [&](const PutTable& put) -> Applied { return encode(put_table(*this, put)); },
+                        [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
+                        [&](const DropTable& drop) -> Applied {
+                          drop_table(*this, drop.table);
+                          return encode(Outcome());
+                        },
+                        [&](const AgeWrites& step) -> Applied {
+                          TH_TRY(writes.age(step));
+                          return encode(Outcome());
+                        },
+                    },
+                    command);
+}
+
+}  // namespace th

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "partition/write_memory.h"
+
+namespace th {
+
+// The replicated state of a partition, and what each command does to it. One thread at a time.
+struct Contents {
+  struct UserTable {
+    std::uint64_t version = 0;
+    rows::Table rows;
+  };
+
+  // Returns the encoded outcome. An error is a local fault.
+  Result<Bytes> apply(const PartitionCommand& command);
+
+  // Those of users, then those of the write memory.
+  template <class Visit>
+  void for_each_table(Visit visit) {
+    for (auto& [id, table] : tables) visit(table.rows);
+    visit(writes.keyed());
+    visit(writes.unkeyed());
+  }
+
+  std::shared_ptr<const rows::BlockHome> home;
+  std::shared_ptr<rows::Shapes> shapes;
+  std::map<TableId, UserTable> tables;
+  std::set<TableId> dropped;
+  WriteMemory writes;
+};
+
+}  // namespace th

@@ -1,0 +1,194 @@
+#include "partition/partition.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "partition/manifest.h"
+#include "partition/scrubber.h"
+#include "partition/upkeep.h"
+#include "rows/cached_block.h"
+
+namespace th {
+namespace {
+
+// A merged block of this size is worth a checkpoint, to take it out of memory.
+constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
+
+// A scan searches all of the memory table, so a node that has time to spare seals it long before it is full.
+bool worth_sealing(const rows::Table& table, const Limits& limits) {
+  return table.version().memory_rows > limits.memory_table_rows / 8;
+}
+
+// Spares the scans that were reading the sources from having to decode their successor.
+Result<> warm(const rows::Merge& merge) {
+  for (const rows::Segment& source : merge.sources) {
+    if (const auto cached = source.block->cached()) TH_TRY(merge.block->pin()->load_like(*cached));
+  }
+  return {};
+}
+
+}  // namespace
+
+struct Partition::MergeInput {
+  std::shared_ptr<const rows::Shape> shape;
+  std::vector<rows::Segment> sources;
+};
+
+Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host)
+    : upkeep_(std::move(upkeep)),
+      host_(std::move(host)),
+      home_(std::make_shared<const rows::BlockHome>(
+          rows::BlockHome{upkeep_->env(), folder, upkeep_->cache(),
+                          [host = host_](const Error& cause) { host->report_damage(cause); }})) {
+  replace_contents(*load_contents({}, home_, upkeep_->shapes()));
+}
+
+Partition::~Partition() = default;
+
+std::shared_ptr<const PartitionVersion> Partition::version() const {
+  const std::lock_guard lock(version_mutex_);
+  return version_;
+}
+
+void Partition::publish() {
+  auto next = std::make_shared<PartitionVersion>();
+  next->index_ = applied_;
+  for (const auto& [id, table] : contents_->tables) next->tables_.emplace_back(id, table.rows.version());
+  next->remembers_writes_ = !contents_->writes.empty();
+  next->limits_ = &upkeep_->env().limits;
+  std::shared_ptr<const PartitionVersion> swapped = std::move(next);
+  const std::lock_guard lock(version_mutex_);
+  version_.swap(swapped);
+}
+
+void Partition::replace_contents(Contents contents) {
+  if (contents_) contents_->for_each_table([](rows::Table& table) { table.retire(); });
+  contents_ = std::make_unique<Contents>(std::move(contents));
+  publish();
+}
+
+Result<> Partition::restore(const Checkpoint& checkpoint) {
+  Contents contents = TH_TRY(load_contents(checkpoint, home_, upkeep_->shapes()));
+  const std::lock_guard lock(mutex_);
+  applied_ = checkpoint.index;
+  replace_contents(std::move(contents));
+  if (!checkpoint.files.empty() && !untidy_.exchange(true)) upkeep_->wake();
+  return {};
+}
+
+void Partition::discard() { TH_CHECK(restore({}).has_value()); }
+
+Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
+  std::vector<Bytes> outcomes;
+  outcomes.reserve(commands.size());
+  std::uint64_t written_bytes = 0;
+  bool frees_files = false;
+  const std::lock_guard lock(mutex_);
+  for (const Command& command : commands) {
+    Bytes& outcome = outcomes.emplace_back();
+    if (!command.bytes.empty()) {
+      const auto decoded = TH_TRY(decode<PartitionCommand>(command.bytes));
+      outcome = TH_TRY(contents_->apply(decoded));
+      frees_files = frees_files || std::holds_alternative<DropTable>(decoded);
+    }
+    applied_ = command.index;
+    written_bytes += command.bytes.size();
+  }
+  publish();
+
+  if (frees_files) host_->request_checkpoint();
+  upkeep_->count_written(written_bytes);
+  bool untidy = false;
+  contents_->for_each_table([&](rows::Table& table) {
+    untidy = table.take_changed() || worth_sealing(table, upkeep_->env().limits) || untidy;
+  });
+  if (untidy && !untidy_.exchange(true)) upkeep_->wake();
+  return outcomes;
+}
+
+Fn<Result<Checkpoint>()> Partition::freeze(Purpose /*purpose*/) {
+  const std::lock_guard lock(mutex_);
+  FrozenContents frozen(*contents_, applied_);
+  contents_->for_each_table([](rows::Table& table) { table.clear_shed(); });
+  publish();
+  if (!untidy_.exchange(true)) upkeep_->wake();
+  return [frozen = std::move(frozen), unique = upkeep_->unique_name()] { return save_contents(frozen, unique); };
+}
+
+Partition::MergeInput Partition::choose_merge(rows::Effort effort) {
+  const Limits& limits = upkeep_->env().limits;
+  const std::lock_guard lock(mutex_);
+  MergeInput input;
+  bool sealed = false;
+  contents_->for_each_table([&](rows::Table& table) {
+    if (input.shape) return;
+    const bool purging = effort == rows::Effort::purge && table.version().memory_dead;
+    if (purging || (effort != rows::Effort::thrifty && worth_sealing(table, limits))) {
+      table.seal();
+      sealed = true;
+    }
+    const rows::Layout& layout = *table.version().layout;
+    const auto sources = rows::choose_merge(layout, effort, std::min(limits.block_rows, rows::kMaxBlockRows));
+    if (!sources.empty()) input = {layout.shape, {sources.begin(), sources.end()}};
+  });
+  if (sealed) publish();
+  if (!input.shape && effort != rows::Effort::thrifty) untidy_ = false;
+  return input;
+}
+
+std::uint32_t Partition::compact(rows::Effort effort) {
+  MergeInput input = choose_merge(effort);
+  if (!input.shape) return 0;
+  auto merge = rows::merge_segments(std::move(input.sources), input.shape, home_);
+  const Result<> ready = merge ? warm(*merge) : std::unexpected(merge.error());
+  if (!ready) {
+    log::warn("compaction waits for the next write: {}", ready.error().detail);
+    untidy_ = false;
+    return 0;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    bool installed = false;
+    contents_->for_each_table([&](rows::Table& table) { installed = installed || table.install(*merge); });
+    if (installed) publish();
+  }
+  if (merge->block->summary().size_bytes >= kLargeBlockBytes) host_->request_checkpoint();
+  return merge->block->summary().rows;
+}
+
+std::uint64_t Partition::unsaved_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t total = 0;
+  contents_->for_each_table([&](const rows::Table& table) { total += table.unsaved_bytes(); });
+  return total;
+}
+
+bool Partition::has_stale_files() const {
+  const std::lock_guard lock(mutex_);
+  bool shed = false;
+  contents_->for_each_table([&](const rows::Table& table) { shed = shed || table.has_shed(); });
+  return shed;
+}
+
+std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::weak_ptr<const rows::Block>> all;
+  contents_->for_each_table([&](const rows::Table& table) {
+    for (const rows::Segment& segment : table.version().layout->segments) all.emplace_back(segment.block);
+  });
+  return all;
+}
+
+PartitionStore::PartitionStore(Env& env)
+    : upkeep_(std::make_shared<Upkeep>(env)), scrubber_(std::make_shared<Scrubber>(upkeep_)) {
+  scrubber_->start();
+}
+
+std::shared_ptr<Partition> PartitionStore::make(const std::string& folder, std::shared_ptr<StateMachine::Host> host) {
+  auto partition = std::make_shared<Partition>(upkeep_, folder, std::move(host));
+  upkeep_->add(partition);
+  return partition;
+}
+
+}  // namespace th

@@ -1,0 +1,50 @@
+#include "base/limits.h"
+#include "partition/partition.h"
+#include "rows/table_scan.h"
+
+namespace th {
+
+const rows::TableVersion* PartitionVersion::find(TableId table) const {
+  const auto found = std::ranges::lower_bound(tables_, table, {}, [](const auto& entry) { return entry.first; });
+  return found != tables_.end() && found->first == table ? &found->second : nullptr;
+}
+
+std::uint64_t PartitionVersion::stored_rows() const {
+  std::uint64_t total = 0;
+  for (const auto& [id, table] : tables_) total += table.live_rows();
+  return total;
+}
+
+std::uint64_t PartitionVersion::stored_bytes() const {
+  std::uint64_t total = 0;
+  for (const auto& [id, table] : tables_) total += table.layout->size_bytes;
+  return total;
+}
+
+Scanner::Scanner(const ScanSpec& spec) : spec_(spec) {}
+Scanner::Scanner(Scanner&& other) noexcept = default;
+Scanner::~Scanner() = default;
+
+Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys) {
+  open_ = false;
+  const rows::TableVersion* table = version.find(spec_.table);
+  if (table == nullptr) {
+    return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", spec_.table);
+  }
+  const auto& shape = table->layout->shape;
+  if (!scan_ || &scan_->shape() != shape.get()) {
+    scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
+  }
+  TH_TRY(scan_->open(*table, keys));
+  open_ = true;
+  return {};
+}
+
+Result<std::uint32_t> Scanner::next(std::span<std::byte> buffer) {
+  if (!open_) return fail(Code::internal, "scan_not_open", "the scan has failed or was never opened");
+  auto rows = scan_->next(buffer);
+  open_ = rows.has_value();
+  return rows;
+}
+
+}  // namespace th

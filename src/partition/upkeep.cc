@@ -1,0 +1,102 @@
+#include "partition/upkeep.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace th {
+namespace {
+
+// A round ends after about this much, so that checkpoints get their turn on the pool.
+constexpr std::uint64_t kRoundRows = 500'000;
+// Above this rate of writes, tidy merges would cost more than they save.
+constexpr double kPouringBytesPerS = 2_MiB;
+constexpr Duration kRatePeriod = 500ms;
+
+}  // namespace
+
+Upkeep::Upkeep(Env& env)
+    : env_(env),
+      cache_(std::make_shared<rows::BlockCache>(env.limits.row_cache_bytes, env.metrics)),
+      run_id_(env.loop.random()),
+      merged_rows_(env.metrics.counter("compacted_rows_total", "Rows rewritten by compaction.")),
+      unsaved_bytes_(env.metrics.gauge("unsaved_row_bytes", "Memory held by rows that are in no block file yet.")),
+      measured_at_(env.loop.now()) {}
+
+std::string Upkeep::unique_name() { return fmt::format("{:016x}-{}", run_id_, ++names_); }
+
+void Upkeep::add(std::weak_ptr<Partition> partition) {
+  const std::lock_guard lock(mutex_);
+  partitions_.push_back(std::move(partition));
+}
+
+std::vector<std::weak_ptr<Partition>> Upkeep::partitions() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(partitions_, [](const auto& partition) { return partition.expired(); });
+  return partitions_;
+}
+
+void Upkeep::wake() {
+  if (round_due_.exchange(true)) return;
+  on_storage_after(env_, env_.limits.compaction_interval, weak_from_this(), &Upkeep::run_round);
+}
+
+rows::Effort Upkeep::choose_effort() {
+  const Instant now = env_.loop.now();
+  const std::chrono::duration<double> period = std::max(now - measured_at_, kRatePeriod);
+  const bool pouring = static_cast<double>(written_bytes_) > kPouringBytesPerS * period.count();
+  pouring_ = pouring_ || pouring;
+  if (now - measured_at_ >= kRatePeriod) {
+    pouring_ = pouring;
+    written_bytes_ = 0;
+    measured_at_ = now;
+  }
+  return pouring_ ? rows::Effort::thrifty : rows::Effort::tidy;
+}
+
+// Returns the memory that is held now.
+std::uint64_t Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions) {
+  std::vector<std::pair<std::uint64_t, std::size_t>> holders;
+  std::uint64_t total = 0;
+  for (std::size_t at = 0; at < partitions.size(); ++at) {
+    if (const auto partition = partitions[at].lock())
+      total += holders.emplace_back(partition->unsaved_bytes(), at).first;
+  }
+  unsaved_bytes_.Set(static_cast<double>(total));
+  const std::uint64_t budget = env_.limits.new_rows_bytes;
+  if (total <= budget) return total;
+  TH_PROBE("partition_over_memory_budget");
+  std::ranges::sort(holders, std::greater());
+  std::uint64_t left = total;
+  for (auto holder = holders.begin(); left > budget - budget / 8; left -= holder++->first) {
+    if (const auto partition = partitions[holder->second].lock()) partition->request_checkpoint();
+  }
+  return total;
+}
+
+void Upkeep::run_round() {
+  const auto all = partitions();
+  // Merging brings saved rows back into memory, so it waits when checkpoints fall far behind or fail.
+  const bool has_room = hold_to_budget(all) / 2 <= env_.limits.new_rows_bytes;
+  const rows::Effort effort = choose_effort();
+  std::uint64_t merged = 0;
+  for (std::size_t finished = 0; has_room && finished < all.size() && merged < kRoundRows;) {
+    const auto partition = all[next_partition_ % all.size()].lock();
+    const std::uint32_t rows = partition && partition->untidy() ? partition->compact(effort) : 0;
+    merged += rows;
+    finished = rows > 0 ? 0 : finished + 1;
+    ++next_partition_;
+  }
+  merged_rows_.Increment(static_cast<double>(merged));
+
+  if (merged >= kRoundRows && effort == rows::Effort::thrifty) {
+    return on_storage_after(env_, Duration(0), weak_from_this(), &Upkeep::run_round);
+  }
+  round_due_ = false;
+  const auto untidy = [](const std::weak_ptr<Partition>& weak) {
+    const auto partition = weak.lock();
+    return partition && partition->untidy();
+  };
+  if (merged > 0 || std::ranges::any_of(partitions(), untidy)) wake();
+}
+
+}  // namespace th

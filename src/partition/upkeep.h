@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "partition/partition.h"
+#include "rows/block_cache.h"
+
+namespace th {
+
+// The shared part of a PartitionStore. While any partition is untidy it runs rounds on Pool::storage, one at a time,
+// that merge blocks and hold new rows to their memory budget. An idle node runs none. Safe from any thread.
+class Upkeep : public std::enable_shared_from_this<Upkeep> {
+ public:
+  explicit Upkeep(Env& env);
+
+  Env& env() const { return env_; }
+  const std::shared_ptr<rows::BlockCache>& cache() const { return cache_; }
+  const std::shared_ptr<rows::Shapes>& shapes() const { return shapes_; }
+  // Never the same twice, on any node.
+  std::string unique_name();
+
+  void add(std::weak_ptr<Partition> partition);
+  std::vector<std::weak_ptr<Partition>> partitions();
+
+  // A partition has become untidy.
+  void wake();
+  void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }
+
+ private:
+  void run_round();
+  rows::Effort choose_effort();
+  std::uint64_t hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
+
+  Env& env_;
+  std::shared_ptr<rows::BlockCache> cache_;
+  std::shared_ptr<rows::Shapes> shapes_ = std::make_shared<rows::Shapes>();
+  const std::uint64_t run_id_;
+  std::atomic<std::uint64_t> names_ = 0;
+  std::atomic<std::uint64_t> written_bytes_ = 0;
+  std::atomic<bool> round_due_ = false;
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<Partition>> partitions_;
+  prometheus::Counter& merged_rows_;
+  prometheus::Gauge& unsaved_bytes_;
+
+  // For rounds only.
+  std::size_t next_partition_ = 0;
+  Instant measured_at_;
+  bool pouring_ = false;
+};
+
+// Runs `work` on the object, on Pool::storage, after the delay, unless the object has gone. Safe from any thread.
+template <class Object>
+void on_storage_after(Env& env, Duration delay, std::weak_ptr<Object> object, void (Object::*work)()) {
+  Task run = [object = std::move(object), work] {
+    if (const auto alive = object.lock()) ((*alive).*work)();
+  };
+  env.loop.post([&env, delay, run = std::move(run)]() mutable {
+    env.loop.start_timer(delay,
+                         [&env, run = std::move(run)]() mutable { env.executor.post(Pool::storage, std::move(run)); });
+  });
+}
+
+}  // namespace th

@@ -1,0 +1,62 @@
+#include "partition/write_memory.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace th {
+namespace {
+
+enum Position : std::uint8_t { kIdHigh, kIdLow, kClock, kFingerprint, kOutcome, kPositions };
+
+std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us, std::string_view outcome) {
+  const auto halves = std::bit_cast<std::array<std::int64_t, 2>>(write.id);
+  return {halves[0], halves[1], clock_us, static_cast<std::int64_t>(write.fingerprint), outcome};
+}
+
+bool is_blank(const WriteId& write) { return write.id == WriteId().id; }
+
+}  // namespace
+
+std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
+  static const Schema kSchema{.columns = {{ColumnId(1), "id_high", ColumnType::int64},
+                                          {ColumnId(2), "id_low", ColumnType::int64},
+                                          {ColumnId(3), "clock", ColumnType::int64},
+                                          {ColumnId(4), "fingerprint", ColumnType::int64},
+                                          {ColumnId(5), "outcome", ColumnType::string}},
+                              .partition_by = ColumnId(1),
+                              .order_by = ColumnId(3),
+                              .primary_key = {ColumnId(1), ColumnId(2)}};
+  return shapes.get(TableId(), kSchema);
+}
+
+Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) const {
+  if (is_blank(write)) return std::nullopt;
+  const rows::TableVersion& version = (write.keyed ? keyed_ : unkeyed_).version();
+  const auto row = row_of(write, 0, {});
+  const auto stored = TH_TRY(rows::find_rows(version, {row.size(), {row.begin(), row.end()}}))[0].stored;
+  if (!stored) return std::nullopt;
+  TH_PROBE("partition_write_repeated");
+  rows::RowReader reader(version);
+  if (TH_TRY(reader.cell(*stored, kFingerprint)) == row[kFingerprint]) {
+    return Bytes(std::get<std::string_view>(TH_TRY(reader.cell(*stored, kOutcome))));
+  }
+  return encode<Result<WriteOutcome>>(
+      fail(Code::key_reused, "key_reused", "this idempotency key was used for a different write"));
+}
+
+void WriteMemory::remember(const WriteId& write, std::string_view outcome) {
+  if (!is_blank(write)) (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, clock_us_, outcome));
+}
+
+Result<> WriteMemory::age(const AgeWrites& step) {
+  clock_us_ += std::clamp(step.elapsed_us, std::int64_t{0}, kLongestStep.count());
+  const auto oldest_kept = [&](std::int64_t keep_us) {
+    return clock_us_ - kLongestStep.count() - std::clamp(keep_us, std::int64_t{0}, clock_us_);
+  };
+  const std::uint64_t forgotten = TH_TRY(keyed_.expire(oldest_kept(step.keep_keyed_us))) +
+                                  TH_TRY(unkeyed_.expire(oldest_kept(step.keep_unkeyed_us)));
+  if (forgotten > 0) TH_PROBE("partition_write_forgotten");
+  return {};
+}
+
+}  // namespace th

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "partition/commands.h"
+#include "rows/table.h"
+
+namespace th {
+
+// The outcomes of a partition's recent writes, by WriteId. They are rows of two tables of its own, one for each
+// retention, so a day of keyed writes lies in blocks like any other rows and takes no memory. They age by a clock that
+// only AgeWrites moves, so replicas forget at the same entry and no wall clock can cut the retention short.
+class WriteMemory {
+ public:
+  // The longest step of the clock. An id that was stored just before a step is credited with all of it.
+  static constexpr Duration kLongestStep = 60s;
+
+  static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
+
+  WriteMemory(rows::Table keyed, rows::Table unkeyed, std::int64_t clock_us)
+      : keyed_(std::move(keyed)), unkeyed_(std::move(unkeyed)), clock_us_(clock_us) {}
+
+  // The encoded outcome for a repeat of this write; nothing for a new one.
+  Result<std::optional<Bytes>> recall(const WriteId& write) const;
+  // recall() has just found nothing.
+  void remember(const WriteId& write, std::string_view outcome);
+  Result<> age(const AgeWrites& step);
+
+  bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }
+  std::int64_t clock_us() const { return clock_us_; }
+  rows::Table& keyed() { return keyed_; }
+  rows::Table& unkeyed() { return unkeyed_; }
+
+ private:
+  rows::Table keyed_;
+  rows::Table unkeyed_;
+  std::int64_t clock_us_;
+};
+
+}  // namespace th

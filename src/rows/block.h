@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "env/env.h"
+#include "rows/block_format.h"
+
+namespace th::rows {
+
+class BlockCache;
+class CachedBlock;
+
+// What the blocks of one partition share.
+struct BlockHome {
+  Env& env;
+  std::string folder;
+  std::shared_ptr<BlockCache> cache;
+  std::function<void(const Error&)> report_damage;
+};
+
+// Immutable rows of one table, sorted by the order column. A block starts as an image in memory and moves to a file at
+// the next checkpoint. It holds no file open while it is in use, since a node has thousands of them. Damage that a read
+// finds is reported to the home and returned as Code::corrupt. Safe from any thread.
+class Block : public std::enable_shared_from_this<Block> {
+ public:
+  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image);
+  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockSummary summary,
+        std::string file_name);
+
+  const BlockSummary& summary() const { return summary_; }
+  const Shape& shape() const { return *shape_; }
+  BlockCache& cache() const { return *home_->cache; }
+
+  // These bypass the cache. A column that was added to the table later is all null.
+  Result<ColumnValues> read_column(std::uint32_t position, ColumnType type) const;
+  Result<Bytes> read_filter(Run lines) const;
+  // Reads the whole file and checks it.
+  Result<> verify() const;
+
+  // The block's place in the cache, which stays in memory while it is held.
+  std::shared_ptr<CachedBlock> pin() const;
+  // Null if nothing of the block is cached.
+  std::shared_ptr<CachedBlock> cached() const;
+  void evict() const;
+
+  // Null once it is in a file.
+  std::shared_ptr<const Bytes> image() const;
+  // Empty until then.
+  std::string file_name() const;
+  void moved_to_file(std::string name) const;
+  // The table no longer lists the block, so its file may be deleted. Unless it is kept open, reads through older
+  // versions may then fail with Code::unavailable.
+  void retire(bool keep_readable) const;
+
+ private:
+  class Source;
+
+  Result<Source> open() const;
+  // Reports the damage that `read` finds.
+  template <class Read>
+  auto with_source(Read read) const;
+
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<CachedBlock> cached_;
+  mutable std::shared_ptr<const Bytes> image_;
+  mutable std::string file_name_;
+  mutable std::shared_ptr<File> kept_open_;
+  mutable bool retired_ = false;
+  mutable std::optional<Instant> missing_since_;
+  std::shared_ptr<const BlockHome> home_;
+  std::shared_ptr<const Shape> shape_;
+  BlockSummary summary_;
+};
+
+}  // namespace th::rows

@@ -1,0 +1,90 @@
+#include "rows/cached_block.h"
+
+#include "rows/block_cache.h"
+
+namespace th::rows {
+
+CachedBlock::CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache)
+    : columns_(block.summary().columns), slots_(std::size_t{columns_} * 2), block_(block), cache_(std::move(cache)) {}
+
+CachedBlock::~CachedBlock() { cache_->refund(charged_bytes_); }
+
+// `publish` returns false if another thread loaded the part first.
+template <class Part, class Publish>
+void CachedBlock::keep(Part part, std::size_t size_bytes, Publish publish) {
+  auto owned = std::make_shared<const Part>(std::move(part));
+  {
+    const std::lock_guard lock(mutex_);
+    if (!publish(*owned)) return;
+    if (parts_.empty()) size_bytes += sizeof *this + slots_.size() * sizeof(Slot);
+    parts_.push_back(std::move(owned));
+    charged_bytes_ += size_bytes;
+  }
+  cache_->charge(size_bytes);
+}
+
+template <class Part>
+const Part* CachedBlock::keep(Part part, std::size_t size_bytes, std::atomic<const Part*>& place) {
+  keep(std::move(part), size_bytes, [&](const Part& kept) {
+    const Part* absent = nullptr;
+    return place.compare_exchange_strong(absent, &kept);
+  });
+  return place;
+}
+
+Result<> CachedBlock::load_column(std::uint32_t position, RowOrder order, Slot& slot) {
+  const Shape& shape = block_.shape();
+  ColumnValues values = TH_TRY(block_.read_column(position, shape.type(position)));
+  if (order == RowOrder::by_key) values.pick(TH_TRY(key_index())->rows());
+  OwnedColumn column(std::move(values), shape.dictionaries[position].get());
+  const std::size_t size_bytes = column.size_bytes();
+  keep(std::move(column), size_bytes, [&](const OwnedColumn& kept) {
+    if (slot.ready) return false;
+    slot.view = kept.view();
+    slot.ready = true;
+    return true;
+  });
+  return {};
+}
+
+Result<const KeyIndex*> CachedBlock::key_index() {
+  if (const KeyIndex* index = key_index_) return index;
+  const Shape& shape = block_.shape();
+  KeyIndex index(TH_TRY(block_.read_column(shape.partition, shape.type(shape.partition))).tokens());
+  const std::size_t size_bytes = index.size_bytes();
+  return keep(std::move(index), size_bytes, key_index_);
+}
+
+Result<const HashIndex*> CachedBlock::primary_index() {
+  if (const HashIndex* index = primary_index_) return index;
+  const Shape& shape = block_.shape();
+  const std::uint32_t rows = block_.summary().rows;
+  std::vector<std::uint64_t> hashes(rows);
+  for (const std::uint32_t position : shape.primary_key) {
+    const ColumnView* view = TH_TRY(column(position, RowOrder::stored));
+    std::ranges::transform(hashes, ColumnValues::of(*view, rows, shape.type(position)).tokens(), hashes.begin(),
+                           mix_key);
+  }
+  HashIndex index(rows);
+  for (std::uint32_t row = 0; row < rows; ++row) index.add(hashes[row], row);
+  const std::size_t size_bytes = index.size_bytes();
+  return keep(std::move(index), size_bytes, primary_index_);
+}
+
+Result<const Bytes*> CachedBlock::key_filter() {
+  if (const Bytes* filter = key_filter_) return filter;
+  Bytes filter = TH_TRY(block_.read_filter({0, block_.summary().filter_lines}));
+  const std::size_t size_bytes = filter.size();
+  return keep(std::move(filter), size_bytes, key_filter_);
+}
+
+Result<> CachedBlock::load_like(const CachedBlock& other) {
+  for (std::uint32_t slot = 0; slot < other.slots_.size(); ++slot) {
+    const std::uint32_t position = slot / 2;
+    if (position >= columns_ || !other.slots_[slot].ready || slots_[slot].ready) continue;
+    TH_TRY(load_column(position, static_cast<RowOrder>(slot % 2), slots_[slot]));
+  }
+  return {};
+}
+
+}  // namespace th::rows

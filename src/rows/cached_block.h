@@ -1,0 +1,70 @@
+#pragma once
+
+#include "rows/block.h"
+#include "rows/hash_index.h"
+#include "rows/key_index.h"
+
+namespace th::rows {
+
+enum class RowOrder : std::uint8_t {
+  stored,  // By the order column: a time range of all keys is one run.
+  by_key,  // That of the KeyIndex: a time range of one key is one run.
+};
+
+// The parts of a block that have been asked for, decoded. Only the stored order is on disk; the indexes and the columns
+// in key order are derived when first used. Parts are added and never removed, so what is returned lives as long as
+// this object, and the cache drops a block whole. The block outlives every call. Safe from any thread; a hit takes no
+// lock.
+class CachedBlock {
+ public:
+  CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache);
+  ~CachedBlock();
+
+  Result<const ColumnView*> column(std::uint32_t position, RowOrder order) {
+    if (position >= columns_) return &null_column();
+    Slot& slot = slots_[position * 2 + static_cast<std::uint32_t>(order)];
+    if (!slot.ready.load(std::memory_order_acquire)) TH_TRY(load_column(position, order, slot));
+    return &slot.view;
+  }
+  Result<const KeyIndex*> key_index();
+  // Finds rows by hash_key().
+  Result<const HashIndex*> primary_index();
+  Result<const Bytes*> key_filter();
+
+  bool has_primary_index() const { return primary_index_ != nullptr; }
+  bool has_key_filter() const { return key_filter_ != nullptr; }
+  // Loads the columns that `other`, a block of the same table, has loaded.
+  Result<> load_like(const CachedBlock& other);
+
+  void mark_used() {
+    if (!used_.load(std::memory_order_relaxed)) used_.store(true, std::memory_order_relaxed);
+  }
+  // Returns the old mark.
+  bool clear_used() { return used_.exchange(false, std::memory_order_relaxed); }
+
+ private:
+  struct Slot {
+    std::atomic<bool> ready = false;
+    ColumnView view;
+  };
+
+  Result<> load_column(std::uint32_t position, RowOrder order, Slot& slot);
+  template <class Part, class Publish>
+  void keep(Part part, std::size_t size_bytes, Publish publish);
+  template <class Part>
+  const Part* keep(Part part, std::size_t size_bytes, std::atomic<const Part*>& place);
+
+  std::atomic<bool> used_ = true;
+  const std::uint32_t columns_;
+  std::vector<Slot> slots_;
+  std::atomic<const KeyIndex*> key_index_ = nullptr;
+  std::atomic<const HashIndex*> primary_index_ = nullptr;
+  std::atomic<const Bytes*> key_filter_ = nullptr;
+  const Block& block_;
+  std::shared_ptr<BlockCache> cache_;
+  std::mutex mutex_;  // Never held while loading: the apply thread must not wait for a scan of low priority.
+  std::vector<std::shared_ptr<const void>> parts_;
+  std::uint64_t charged_bytes_ = 0;
+};
+
+}  // namespace th::rows

@@ -1,0 +1,13 @@
+#pragma once
+
+// How one column of a block is stored (docs/formats/blocks.md).
+
+#include "rows/column.h"
+
+namespace th::rows {
+
+void encode_column(const ColumnValues& column, ColumnType type, Bytes& out);
+// Safe on any bytes. The result keeps what it needs of them.
+Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type);
+
+}  // namespace th::rows

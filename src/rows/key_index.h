@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "rows/packed.h"
+
+namespace th::rows {
+
+// A block's rows in key order: grouped by the token of the partition key, and within a key as they are stored. With
+// keys 7, 3, 7, 3, 9 the order is rows 0, 2, 1, 3, 4, and find(3) is places 2 up to 4.
+class KeyIndex {
+ public:
+  explicit KeyIndex(std::span<const std::int64_t> tokens);
+
+  Run find(std::int64_t token) const { return slots_[probe(token)].places; }
+  void prefetch(std::int64_t token) const { __builtin_prefetch(&slots_[home_of(token)]); }
+  // The row at each place.
+  std::span<const std::uint32_t> rows() const { return rows_; }
+  std::size_t size_bytes() const { return slots_.size() * sizeof(Slot) + rows_.size() * sizeof rows_[0]; }
+
+ private:
+  struct Slot {
+    std::int64_t token = 0;
+    Run places;  // Empty in a free slot.
+  };
+
+  std::size_t home_of(std::int64_t token) const;
+  std::size_t probe(std::int64_t token) const;
+
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> rows_;
+};
+
+}  // namespace th::rows

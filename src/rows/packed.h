@@ -1,0 +1,93 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <memory>
+#include <span>
+
+namespace th::rows {
+
+// The integers from min to max, both included. Starts empty.
+struct Range {
+  std::int64_t min = std::numeric_limits<std::int64_t>::max();
+  std::int64_t max = std::numeric_limits<std::int64_t>::min();
+
+  static constexpr Range all() { return {Range().max, Range().min}; }
+  static Range of(std::span<const std::int64_t> values);
+
+  bool empty() const { return min > max; }
+  // max - min, which may not fit a signed integer.
+  std::uint64_t spread() const { return static_cast<std::uint64_t>(max) - static_cast<std::uint64_t>(min); }
+  bool contains(std::int64_t value) const { return min <= value && value <= max; }
+  bool contains(Range other) const { return min <= other.min && other.max <= max; }
+  Range operator&(Range other) const { return {std::max(min, other.min), std::min(max, other.max)}; }
+  Range operator|(Range other) const { return {std::min(min, other.min), std::max(max, other.max)}; }
+  bool overlaps(Range other) const { return !(*this & other).empty(); }
+  void include(std::int64_t value) { *this = *this | Range{value, value}; }
+};
+
+// Rows from begin up to, but not including, end.
+struct Run {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+  std::uint32_t size() const { return end - begin; }
+};
+
+// Vector code may read and write this far past the last value of an array.
+inline constexpr std::size_t kVectorSlackBytes = 64;
+
+// Zeroed memory with slack at its end.
+class Buffer {
+ public:
+  Buffer() = default;
+  explicit Buffer(std::size_t size_bytes)
+      : size_bytes_(size_bytes + kVectorSlackBytes), bytes_(std::make_unique<std::byte[]>(size_bytes_)) {}
+
+  std::byte* data() const { return bytes_.get(); }
+  std::size_t size_bytes() const { return size_bytes_; }
+
+ private:
+  std::size_t size_bytes_ = 0;
+  std::unique_ptr<std::byte[]> bytes_;
+};
+
+// Integers stored as unsigned offsets from a base, all of one width. It does not own them.
+struct Packed {
+  const std::byte* data = nullptr;
+  std::int64_t base = 0;
+  std::uint8_t width = 0;  // In bytes: 0 (every value is the base), 1, 2, 4 or 8.
+
+  template <class T>
+  const T* as() const {
+    return reinterpret_cast<const T*>(data);
+  }
+
+  std::int64_t operator[](std::size_t row) const {
+    const std::uint64_t offset = width == 8   ? as<std::uint64_t>()[row]
+                                 : width == 4 ? as<std::uint32_t>()[row]
+                                 : width == 2 ? as<std::uint16_t>()[row]
+                                 : width == 1 ? as<std::uint8_t>()[row]
+                                              : 0;
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + offset);
+  }
+
+  void prefetch(std::size_t row) const { __builtin_prefetch(data + row * width); }
+};
+
+// Stores the values in `storage` at the least width that holds them. At width 8 the base is 0.
+Packed pack(std::span<const std::int64_t> values, Buffer& storage);
+
+// The part of an ascending run whose values are in `wanted`. All of the run's values are in `bounds`.
+Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted);
+
+// Floats are stored as integers that sort the same way, so that one kind of filter serves both. Its own inverse.
+constexpr std::int64_t flip_float_bits(std::int64_t bits) {
+  return bits < 0 ? bits ^ std::numeric_limits<std::int64_t>::max() : bits;
+}
+constexpr std::int64_t number_of(double value) { return flip_float_bits(std::bit_cast<std::int64_t>(value)); }
+
+}  // namespace th::rows

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "rows/row_batch.h"
+#include "rows/table_version.h"
+
+namespace th::rows {
+
+// Where a live row is stored.
+struct Place {
+  static constexpr std::uint32_t kMemory = ~0U;
+  std::uint32_t segment = kMemory;
+  std::uint32_t row = 0;
+  auto operator<=>(const Place&) const = default;
+};
+
+// What is known of one row of a batch.
+struct Match {
+  std::uint64_t hash = 0;       // Its hash_key().
+  std::uint32_t first = 0;      // The first row of the batch with this primary key. The rest is set for that row only.
+  std::optional<Place> stored;  // The stored row with this primary key.
+};
+
+// Looks up the primary keys of a batch. Most blocks are ruled out by the ranges of their keys, and most others by their
+// filter, so new keys seldom read a block. For the thread that appends to the table.
+Result<std::vector<Match>> find_rows(const TableVersion& version, const RowBatch& batch);
+
+// Reads stored rows. Strings stay valid until the next call.
+class RowReader {
+ public:
+  explicit RowReader(const TableVersion& version) : version_(version) {}
+  Result<Value> cell(Place place, std::uint32_t position);
+  Result<bool> equals(Place place, std::span<const Value> row);
+
+ private:
+  const TableVersion& version_;
+  std::uint32_t pinned_segment_ = Place::kMemory;
+  std::shared_ptr<CachedBlock> pinned_;
+};
+
+}  // namespace th::rows

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "rows/numbering.h"
+#include "rows/row_selector.h"
+
+namespace th::rows {
+
+// Selected rows, listed one by one, for scans that cannot copy whole runs. It keeps their blocks pinned.
+class RowList {
+ public:
+  struct Entry {
+    std::uint32_t first_view = 0;  // Where the columns of the row's source start in views_.
+    std::uint32_t row = 0;
+  };
+
+  void clear();
+  void add(const RowSelector& selector, const Piece& piece);
+
+  // The rows not yet taken.
+  std::span<const Entry> rest() const { return std::span(entries_).subspan(taken_); }
+  void take(std::size_t rows) { taken_ += rows; }
+  // `column` counts among the selector's columns.
+  const ColumnView& view(Entry entry, std::size_t column) const { return views_[entry.first_view + column]; }
+
+  // Brings together the rows with one value of the column `key`, and sorts each group by the columns `then_by`.
+  void group(std::size_t key, std::span<const std::size_t> then_by);
+
+ private:
+  std::uint32_t number_groups(std::size_t key);
+  bool before(Entry left, Entry right, std::span<const std::size_t> columns) const;
+
+  std::vector<Entry> entries_;
+  std::size_t taken_ = 0;
+  std::vector<ColumnView> views_;
+  std::vector<std::shared_ptr<CachedBlock>> pins_;
+  std::uint64_t last_source_ = 0;
+
+  // Scratch space of group().
+  Numbering<std::int64_t> integer_keys_;
+  Numbering<std::string_view> text_keys_;
+  std::vector<std::uint32_t> group_of_;
+  std::vector<std::uint32_t> group_ends_;
+  std::vector<Entry> grouped_;
+};
+
+}  // namespace th::rows

@@ -1,0 +1,141 @@
+#include "rows/row_selector.h"
+
+#include "rows/kernels.h"
+
+namespace th::rows {
+
+RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
+                         std::span<const BoundFilter> filters)
+    : shape_(std::move(shape)), outputs_(positions.size()), positions_(std::move(positions)) {
+  for (const BoundFilter& filter : filters) {
+    Predicate predicate(*shape_, shape_->position_of(filter.column).value_or(0), filter.compare, filter.values);
+    if (const auto range = predicate.range(); range && predicate.position() == shape_->order) {
+      window_ = window_ & *range;
+    } else {
+      positions_.push_back(predicate.position());
+      predicates_.push_back(std::move(predicate));
+    }
+  }
+  views_.resize(positions_.size());
+}
+
+void RowSelector::open(const TableVersion& version, const abi::Values* keys) {
+  version_ = &version;
+  keys_ = keys;
+  tokens_ = {};
+  if (const auto* integers = std::get_if<std::vector<std::int64_t>>(keys)) tokens_ = *integers;
+  if (const auto* texts = std::get_if<std::vector<std::string>>(keys)) {
+    text_tokens_.clear();
+    for (const std::string& text : *texts) text_tokens_.push_back(token_of(text));
+    std::ranges::sort(text_tokens_);
+    tokens_ = std::span(text_tokens_.begin(), std::ranges::unique(text_tokens_).begin());
+  }
+  const bool hopeless = window_.empty() || (keys != nullptr && tokens_.empty());
+  memory_due_ = !hopeless && version.memory_order.overlaps(window_);
+  segments_due_ = hopeless ? 0 : version.layout->segments.size();
+  runs_.clear();
+}
+
+Result<Piece> RowSelector::next(std::uint32_t most_rows) {
+  while (!runs_.empty() || TH_TRY(next_run())) {
+    Run& rest = runs_.back();
+    const Run run{rest.begin, std::min(rest.end, rest.begin + std::min(most_rows, kMaskRows))};
+    rest.begin = run.end;
+    if (rest.size() == 0) runs_.pop_back();
+    const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
+    if (selected > 0) return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
+  }
+  return Piece();
+}
+
+Result<bool> RowSelector::next_run() {
+  if (std::exchange(memory_due_, false)) {
+    enter_memory();
+    return true;
+  }
+  while (segments_due_ > 0) {
+    const Segment& segment = version_->layout->segments[--segments_due_];
+    if (segment.order_reach < window_.min) break;
+    if (segment.order.overlaps(window_)) TH_TRY(enter_block(segment));
+    if (!runs_.empty()) return true;
+  }
+  segments_due_ = 0;
+  pinned_ = nullptr;
+  return false;
+}
+
+void RowSelector::enter_memory() {
+  const MemoryTable& memory = *version_->memory;
+  ++source_;
+  pinned_ = nullptr;
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &memory.column(positions_[at]);
+  key_index_ = nullptr;
+  key_column_ = keys_ != nullptr ? &memory.column(shape_->partition) : nullptr;
+  order_column_ =
+      shape_->order && !window_.contains(version_->memory_order) ? &memory.column(*shape_->order).values : nullptr;
+  dead_ = version_->memory_dead.get();
+  runs_.push_back({0, version_->memory_rows});
+}
+
+Result<> RowSelector::enter_block(const Segment& segment) {
+  ++source_;
+  pinned_ = segment.block->pin();
+  pinned_->mark_used();
+  key_index_ = nullptr;
+  key_column_ = nullptr;
+  order_column_ = nullptr;
+  dead_ = segment.dead.get();
+
+  const RowOrder order = keys_ != nullptr ? RowOrder::by_key : RowOrder::stored;
+  if (keys_ != nullptr) {
+    TH_TRY(find_key_runs());
+  } else {
+    runs_.push_back({0, segment.rows});
+  }
+  if (!runs_.empty() && shape_->order && !window_.contains(segment.order)) {
+    const Packed& sorted = TH_TRY(pinned_->column(*shape_->order, order))->values;
+    for (Run& run : runs_) run = narrow(sorted, run, segment.order, window_);
+    std::erase_if(runs_, [](Run run) { return run.size() == 0; });
+  }
+  return runs_.empty() ? Result<>() : load_columns(order);
+}
+
+Result<> RowSelector::find_key_runs() {
+  key_index_ = TH_TRY(pinned_->key_index());
+  for (const std::int64_t token : tokens_) {
+    if (const Run run = key_index_->find(token); run.size() > 0) runs_.push_back(run);
+  }
+  // Different strings may share a token.
+  if (!runs_.empty() && shape_->type(shape_->partition) == ColumnType::string) {
+    key_column_ = TH_TRY(pinned_->column(shape_->partition, RowOrder::by_key));
+  }
+  return {};
+}
+
+Result<> RowSelector::load_columns(RowOrder order) {
+  for (std::size_t at = 0; at < positions_.size(); ++at) {
+    views_[at] = TH_TRY(pinned_->column(positions_[at], order));
+    views_[at]->values.prefetch(runs_.back().begin);
+  }
+  return {};
+}
+
+// False if there is nothing to apply, and mask_ is not set.
+bool RowSelector::apply_filters(Run run) {
+  if (predicates_.empty() && key_column_ == nullptr && order_column_ == nullptr && dead_ == nullptr) return false;
+  std::uint64_t* mask = mask_.data();
+  fill_mask(run.size(), mask);
+  if (key_column_ != nullptr) {
+    keep_listed(*key_column_, run, *keys_, mask);
+    if (count_mask(run.size(), mask) == 0) return true;
+  }
+  if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
+  if (dead_ != nullptr && key_index_ == nullptr) dead_->clear_from(run, mask);
+  if (dead_ != nullptr && key_index_ != nullptr) {
+    keep_if(run.size(), mask, [&](std::uint32_t at) { return !dead_->contains(key_index_->rows()[run.begin + at]); });
+  }
+  for (std::size_t at = 0; at < predicates_.size(); ++at) predicates_[at].keep(*views_[outputs_ + at], run, mask);
+  return true;
+}
+
+}  // namespace th::rows

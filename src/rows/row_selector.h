@@ -1,0 +1,69 @@
+#pragma once
+
+#include "rows/cached_block.h"
+#include "rows/predicate.h"
+#include "rows/scan_spec.h"
+#include "rows/table_version.h"
+
+namespace th::rows {
+
+// Selected rows that lie together in one block or in the memory table.
+struct Piece {
+  Run run;
+  const std::uint64_t* mask = nullptr;  // Null if the whole run is selected.
+  std::uint32_t selected = 0;
+};
+
+// Finds the rows of a table that a scan wants: the memory table first, then the blocks from the newest. Filters on the
+// order column become a window, which prunes blocks and narrows runs by search; the others are applied to what is left.
+// Once it has warmed up it allocates nothing. One thread.
+class RowSelector {
+ public:
+  // `positions` are the columns to make available. The filters have passed check_filter().
+  RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
+              std::span<const BoundFilter> filters);
+
+  // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
+  void open(const TableVersion& version, const abi::Values* keys);
+  // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
+  Result<Piece> next(std::uint32_t most_rows);
+
+  // These describe where the last piece lies.
+  std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }
+  const std::shared_ptr<CachedBlock>& pinned() const { return pinned_; }
+  // Changes whenever the other two do.
+  std::uint64_t source() const { return source_; }
+
+ private:
+  Result<bool> next_run();
+  void enter_memory();
+  Result<> enter_block(const Segment& segment);
+  Result<> find_key_runs();
+  Result<> load_columns(RowOrder order);
+  bool apply_filters(Run run);
+
+  std::shared_ptr<const Shape> shape_;
+  std::size_t outputs_;
+  std::vector<std::uint32_t> positions_;  // The outputs, then one for each predicate.
+  std::vector<Predicate> predicates_;
+  Range window_ = Range::all();
+
+  const TableVersion* version_ = nullptr;
+  const abi::Values* keys_ = nullptr;
+  std::span<const std::int64_t> tokens_;
+  std::vector<std::int64_t> text_tokens_;
+  bool memory_due_ = false;
+  std::size_t segments_due_ = 0;
+
+  std::shared_ptr<CachedBlock> pinned_;
+  std::uint64_t source_ = 0;
+  std::vector<const ColumnView*> views_;  // For positions_.
+  const KeyIndex* key_index_ = nullptr;
+  const ColumnView* key_column_ = nullptr;  // Set if each row's key must be checked.
+  const Packed* order_column_ = nullptr;    // Set if each row must be checked against the window.
+  const RowSet* dead_ = nullptr;
+  std::vector<Run> runs_;  // Still to read here, none empty.
+  Mask mask_{};
+};
+
+}  // namespace th::rows

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "rows/schema.h"
+#include "rows/shared_dictionary.h"
+
+namespace th::rows {
+
+// One version of a table's schema, with columns named by position. Columns are only ever appended, so a position
+// means the same in every version. Immutable.
+struct Shape {
+  Schema schema;
+  std::uint32_t partition = 0;
+  std::optional<std::uint32_t> order;
+  std::vector<std::uint32_t> primary_key;                       // Ascending.
+  std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
+
+  std::uint32_t columns() const { return static_cast<std::uint32_t>(schema.columns.size()); }
+  ColumnType type(std::uint32_t position) const { return schema.columns[position].type; }
+  std::optional<std::uint32_t> position_of(ColumnId id) const;
+};
+
+// Gives all of a node's partitions the same Shape for a table, so that a scan binds to it once. Safe from any thread.
+class Shapes {
+ public:
+  // The schema has passed validate().
+  std::shared_ptr<const Shape> get(TableId table, const Schema& schema);
+
+ private:
+  std::mutex mutex_;
+  std::multimap<TableId, std::weak_ptr<const Shape>> known_;
+};
+
+// Whether rows stored under `older` can be read under `newer`.
+bool extends(const Schema& newer, const Schema& older);
+
+// The hash of a primary key starts at 0 and takes its columns in ascending position. Blocks store filters of it, so it
+// is fixed for ever.
+constexpr std::uint64_t mix_key(std::uint64_t hash, std::int64_t token) {
+  std::uint64_t mixed = (hash ^ static_cast<std::uint64_t>(token)) + 0x9e3779b97f4a7c15;
+  mixed = (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
+  mixed = (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
+  return mixed ^ (mixed >> 32);
+}
+
+// What stands for a key's value in hashes and indexes: an integer itself, or the checksum of a string.
+std::int64_t token_of(const Value& key);
+// What stands for it in ranges: an integer itself, or the first bytes of a string.
+std::int64_t rank_of(const Value& key);
+std::uint64_t hash_key(const Shape& shape, std::span<const Value> row);
+
+}  // namespace th::rows

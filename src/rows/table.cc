@@ -1,0 +1,245 @@
+#include "rows/table.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "rows/cached_block.h"
+#include "rows/kernels.h"
+#include "rows/predicate.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::size_t kConflictsListed = 10;
+constexpr std::uint32_t kLeastMemoryRows = 32;
+constexpr std::size_t kMemoryTextBytes = 1_MiB;
+constexpr std::uint32_t kNoRow = ~0U;
+
+// The effect of a batch, worked out before anything changes.
+struct Effect {
+  WriteOutcome outcome;
+  std::vector<std::uint32_t> winners;  // For the first row of each key: the row of the batch to store, or kNoRow.
+  std::vector<Place> replaced;
+};
+
+Result<Effect> plan_write(const TableVersion& version, const RowBatch& batch, const std::vector<Match>& matches,
+                          OnConflict on_conflict) {
+  Effect effect{.winners = std::vector(matches.size(), kNoRow)};
+  WriteOutcome& outcome = effect.outcome;
+  RowReader reader(version);
+  for (std::uint32_t row = 0; row < matches.size(); ++row) {
+    const std::optional<Place>& stored = matches[matches[row].first].stored;
+    std::uint32_t& winner = effect.winners[matches[row].first];
+    const bool against_stored = winner == kNoRow && stored;
+    if (winner == kNoRow && !stored) {
+      ++outcome.inserted;
+      winner = row;
+    } else if (against_stored ? TH_TRY(reader.equals(*stored, batch.row(row)))
+                              : std::ranges::equal(batch.row(winner), batch.row(row), same_value)) {
+      ++outcome.duplicates;
+    } else if (on_conflict == OnConflict::replace) {
+      ++outcome.replaced;
+      if (against_stored) effect.replaced.push_back(*stored);
+      winner = row;
+    } else if (on_conflict == OnConflict::skip) {
+      ++outcome.skipped;
+    } else if (++outcome.conflicts <= kConflictsListed) {
+      outcome.conflicting_rows.push_back(row);
+    }
+  }
+  if (outcome.conflicts == 0) return effect;
+  return Effect{.outcome = {.conflicts = outcome.conflicts, .conflicting_rows = std::move(outcome.conflicting_rows)}};
+}
+
+// Adds the live rows that pass.
+void select(Predicate& predicate, const ColumnView& column, std::uint32_t segment, std::uint32_t rows,
+            const DeadRows& dead, std::vector<Place>& places) {
+  Mask mask;
+  for (std::uint32_t begin = 0; begin < rows; begin += kMaskRows) {
+    const Run run{begin, std::min(rows, begin + kMaskRows)};
+    fill_mask(run.size(), mask.data());
+    if (dead) dead->clear_from(run, mask.data());
+    predicate.keep(column, run, mask.data());
+    for_each_set(run.size(), mask.data(), [&](std::uint32_t at) { places.push_back({segment, begin + at}); });
+  }
+}
+
+// The live rows, of the memory table and of the blocks that `wanted` accepts, whose column passes. It leaves the cache
+// alone, since it may read the whole table.
+template <class Wanted>
+Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t position, Predicate predicate,
+                                      Wanted wanted) {
+  const Shape& shape = *version.layout->shape;
+  std::vector<Place> places;
+  for (std::uint32_t at = 0; at < version.layout->segments.size(); ++at) {
+    const Segment& segment = version.layout->segments[at];
+    if (!wanted(segment)) continue;
+    const OwnedColumn column(TH_TRY(segment.block->read_column(position, shape.type(position))),
+                             shape.dictionaries[position].get());
+    select(predicate, column.view(), at, segment.rows, segment.dead, places);
+  }
+  if (version.memory) {
+    select(predicate, version.memory->column(position), Place::kMemory, version.memory_rows, version.memory_dead,
+           places);
+  }
+  return places;
+}
+
+// The rows of the merged block that were deleted from its sources while it was being made.
+DeadRows died_during(const Merge& merge, std::span<const Segment> now) {
+  if (std::ranges::equal(merge.sources, now, {}, &Segment::dead, &Segment::dead)) return nullptr;
+  TH_PROBE("rows_delete_during_merge");
+  RowSet old_rows;
+  std::uint32_t first = 0;
+  for (const Segment& source : now) {
+    for (std::uint32_t row = 0; row < source.rows; ++row) {
+      if (is_dead(source.dead, row)) old_rows.add(first + row);
+    }
+    first += source.rows;
+  }
+  auto dead = std::make_shared<RowSet>();
+  for (std::uint32_t row = 0; row < merge.origins.size(); ++row) {
+    if (old_rows.contains(merge.origins[row])) dead->add(row);
+  }
+  return dead;
+}
+
+}  // namespace
+
+Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments)
+    : home_(std::move(home)),
+      version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {}
+
+Result<WriteOutcome> Table::write(const RowBatch& batch, OnConflict on_conflict) {
+  const std::vector<Match> matches = TH_TRY(find_rows(version_, batch));
+  Effect effect = TH_TRY(plan_write(version_, batch, matches, on_conflict));
+  kill(std::move(effect.replaced));
+  for (std::uint32_t row = 0; row < effect.winners.size(); ++row) {
+    const std::uint32_t winner = effect.winners[row];
+    if (winner != kNoRow)
+      append(batch.row(winner), matches[row].hash, static_cast<std::uint32_t>(matches.size()) - row);
+  }
+  return std::move(effect.outcome);
+}
+
+void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come) {
+  const std::uint32_t most_rows = std::clamp(home_->env.limits.memory_table_rows, 1U, kMaxBlockRows);
+  while (!memory_ || !memory_->append(row, hash)) {
+    const std::uint32_t expected = std::max({kLeastMemoryRows, sealed_rows_, version_.memory_rows + rows_to_come});
+    const std::uint32_t capacity = std::min(most_rows, expected * 2);
+    memory_ = memory_ ? memory_->grown(row, capacity) : std::make_shared<MemoryTable>(version_.layout->shape, capacity);
+    version_.memory = memory_;
+  }
+  version_.memory_rows = memory_->rows();
+  if (const auto order = shape().order) {
+    version_.memory_order.include(std::get<std::int64_t>(row[*order]));
+  } else {
+    version_.memory_order = Range::all();
+  }
+  if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes) seal();
+}
+
+Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const RowBatch& primary_keys) {
+  std::vector<Place> places;
+  if (std::visit([](const auto& keys) { return !keys.empty(); }, partition_keys)) {
+    const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
+    places = TH_TRY(select_all(version_, shape().partition, listed, [](const Segment&) { return true; }));
+  }
+  for (const Match& match : TH_TRY(find_rows(version_, primary_keys))) {
+    if (match.stored) places.push_back(*match.stored);
+  }
+  return kill(std::move(places));
+}
+
+Result<std::uint64_t> Table::expire(std::int64_t before) {
+  const auto order = shape().order;
+  if (!order) return 0;
+  const Predicate old(shape(), *order, abi::Compare::lt, std::vector{before});
+  const auto straddles = [&](const Segment& segment) {
+    return segment.order.min < before && before <= segment.order.max;
+  };
+  const std::uint64_t rows_before = version_.live_rows();
+  kill(TH_TRY(select_all(version_, *order, old, straddles)));
+  std::vector<Segment> kept;
+  for (const Segment& segment : version_.layout->segments) {
+    if (segment.order.max >= before) {
+      kept.push_back(segment);
+    } else {
+      segment.block->retire(false);
+      shed_ = true;
+    }
+  }
+  if (kept.size() < version_.layout->segments.size()) set_segments(std::move(kept));
+  return rows_before - version_.live_rows();
+}
+
+std::uint64_t Table::kill(std::vector<Place> places) {
+  if (places.empty()) return 0;
+  shed_ = true;
+  const std::uint64_t rows_before = version_.live_rows();
+  if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
+  const bool in_blocks = places.front().segment != Place::kMemory;
+  std::vector<Segment> segments = in_blocks ? version_.layout->segments : std::vector<Segment>();
+  for (auto place = places.begin(); place != places.end();) {
+    const std::uint32_t segment = place->segment;
+    DeadRows& dead = segment == Place::kMemory ? version_.memory_dead : segments[segment].dead;
+    auto more = dead ? std::make_shared<RowSet>(*dead) : std::make_shared<RowSet>();
+    for (; place != places.end() && place->segment == segment; ++place) more->add(place->row);
+    dead = std::move(more);
+  }
+  std::erase_if(segments, [](const Segment& segment) {
+    if (segment.live_rows() == 0) segment.block->retire(false);
+    return segment.live_rows() == 0;
+  });
+  if (in_blocks) set_segments(std::move(segments));
+  return rows_before - version_.live_rows();
+}
+
+void Table::reshape(std::shared_ptr<const Shape> shape) {
+  seal();
+  version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
+}
+
+void Table::seal() {
+  if (!memory_) return;
+  if (auto block = seal_memory(version_, home_)) {
+    std::vector<Segment> segments = version_.layout->segments;
+    segments.push_back({.block = std::move(block)});
+    set_segments(std::move(segments));
+  }
+  sealed_rows_ = version_.memory_rows;
+  memory_ = nullptr;
+  version_ = {.layout = std::move(version_.layout)};
+}
+
+bool Table::install(const Merge& merge) {
+  std::vector<Segment> segments = version_.layout->segments;
+  const auto found = std::ranges::search(segments, merge.sources, {}, &Segment::block, &Segment::block);
+  if (found.empty()) return false;
+  found.front() = {.block = merge.block, .dead = died_during(merge, found)};
+  segments.erase(found.begin() + 1, found.end());
+  set_segments(std::move(segments));
+  for (const Segment& source : merge.sources) {
+    source.block->retire(true);
+    shed_ = shed_ || source.dead;
+  }
+  return true;
+}
+
+void Table::retire() {
+  for (const Segment& segment : version_.layout->segments) segment.block->retire(false);
+}
+
+std::uint64_t Table::unsaved_bytes() const {
+  std::uint64_t total = memory_ ? memory_->size_bytes() : 0;
+  for (const Segment& segment : version_.layout->segments) {
+    if (segment.block->image()) total += segment.block->summary().size_bytes;
+  }
+  return total;
+}
+
+void Table::set_segments(std::vector<Segment> segments) {
+  changed_ = true;
+  version_.layout = std::make_shared<const Layout>(version_.layout->shape, std::move(segments));
+}
+
+}  // namespace th::rows

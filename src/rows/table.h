@@ -1,0 +1,60 @@
+#pragma once
+
+#include "rows/merge.h"
+#include "rows/row_finder.h"
+#include "rows/write_outcome.h"
+
+namespace th::rows {
+
+// One table of one partition: blocks, oldest first, and a memory table. A primary key has at most one live row among
+// them, so outcomes depend on the rows alone and never on how they are laid out. One thread at a time.
+//
+// Errors are local faults, and leave the table as it was.
+class Table {
+ public:
+  Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments = {});
+
+  const TableVersion& version() const { return version_; }
+  const Shape& shape() const { return *version_.layout->shape; }
+
+  // Nulls are in nullable columns only.
+  Result<WriteOutcome> write(const RowBatch& batch, OnConflict on_conflict);
+  // Adds a row whose primary key is known to be new.
+  void add_new(std::span<const Value> row) { append(row, hash_key(shape(), row), 1); }
+  // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and
+  // `primary_keys` has no null in a column of the key.
+  Result<std::uint64_t> erase(const abi::Values& partition_keys, const RowBatch& primary_keys);
+  Result<std::uint64_t> expire(std::int64_t before);
+  // The new schema extends() the old.
+  void reshape(std::shared_ptr<const Shape> shape);
+
+  // Turns the memory table into a block.
+  void seal();
+  // Swaps the merged block for its sources, unless one of them has gone. Rows deleted meanwhile stay deleted.
+  bool install(const Merge& merge);
+  // To call when the table is dropped or replaced.
+  void retire();
+
+  // Whether the blocks, or their dead rows, have changed since the last call.
+  bool take_changed() { return std::exchange(changed_, false); }
+  // Whether rows were deleted, or deleted rows purged, since clear_shed().
+  bool has_shed() const { return shed_; }
+  void clear_shed() { shed_ = false; }
+  // The memory that a checkpoint would free.
+  std::uint64_t unsaved_bytes() const;
+
+ private:
+  void append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come);
+  // Deletes live rows, which may be listed more than once, and returns their number.
+  std::uint64_t kill(std::vector<Place> places);
+  void set_segments(std::vector<Segment> segments);
+
+  std::shared_ptr<const BlockHome> home_;
+  TableVersion version_;
+  std::shared_ptr<MemoryTable> memory_;
+  bool changed_ = false;
+  bool shed_ = false;
+  std::uint32_t sealed_rows_ = 0;  // Of the last memory table: a guess at the size of the next.
+};
+
+}  // namespace th::rows

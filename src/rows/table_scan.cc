@@ -1,0 +1,100 @@
+#include "rows/table_scan.h"
+
+namespace th::rows {
+namespace {
+
+Result<std::uint32_t> position_of(const Shape& shape, TableId table, ColumnId column) {
+  if (const auto position = shape.position_of(column)) return *position;
+  return fail(Code::not_found, "unknown_column", "table {} has no column {} on this partition", table, column);
+}
+
+std::size_t index_of(std::vector<std::uint32_t>& positions, std::uint32_t position) {
+  const auto index = static_cast<std::size_t>(std::ranges::find(positions, position) - positions.begin());
+  if (index == positions.size()) positions.push_back(position);
+  return index;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TableScan>> TableScan::bind(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape,
+                                                   std::uint64_t most_grouped_rows) {
+  Columns columns;
+  columns.positions.reserve(spec.columns.size() + spec.filters.size());
+  for (const ColumnId id : spec.columns) columns.positions.push_back(TH_TRY(position_of(*shape, spec.table, id)));
+  for (const BoundFilter& filter : spec.filters) {
+    const std::uint32_t position = TH_TRY(position_of(*shape, spec.table, filter.column));
+    TH_TRY(check_filter(shape->schema.columns[position], filter.compare, filter.values));
+  }
+  if (spec.grouped) {
+    columns.group_key = index_of(columns.positions, shape->partition);
+    if (shape->order) columns.group_order.push_back(index_of(columns.positions, *shape->order));
+    for (const ColumnId id : shape->schema.primary_key) {
+      if (id == shape->schema.partition_by) continue;
+      columns.group_order.push_back(index_of(columns.positions, TH_TRY(position_of(*shape, spec.table, id))));
+    }
+  }
+  return std::unique_ptr<TableScan>(new TableScan(spec, shape, std::move(columns), most_grouped_rows));
+}
+
+TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape, Columns columns,
+                     std::uint64_t most_grouped_rows)
+    : shape_(shape),
+      columns_(std::move(columns)),
+      grouped_(spec.grouped),
+      most_grouped_rows_(most_grouped_rows),
+      selector_(shape, columns_.positions, spec.filters),
+      writer_(*shape, std::span(columns_.positions).first(spec.columns.size())) {}
+
+Result<> TableScan::open(const TableVersion& version, const abi::Values* keys) {
+  if (keys != nullptr) TH_TRY(check_values(shape_->schema.columns[shape_->partition], *keys));
+  selector_.open(version, keys);
+  list_.clear();
+  started_ = false;
+  return {};
+}
+
+Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer) {
+  TH_TRY(writer_.begin(buffer));
+  if (grouped_ && !std::exchange(started_, true)) TH_TRY(list_groups());
+  if (list_.rest().empty()) {
+    list_.clear();
+    TH_TRY(copy_runs());
+  }
+  if (writer_.rows() == 0 && !list_.rest().empty()) writer_.gather(list_);
+  return writer_.finish();
+}
+
+Result<> TableScan::copy_runs() {
+  // Filling the last of a chunk through a selective filter would take many short pieces.
+  const std::uint32_t enough_rows = writer_.room() - writer_.room() / 4;
+  while (writer_.rows() < enough_rows) {
+    const Piece piece = TH_TRY(selector_.next(writer_.room()));
+    if (piece.selected == 0) break;
+    if (!writer_.takes_runs(selector_.columns())) {
+      list_.add(selector_, piece);
+      return list_rows(enough_rows);
+    }
+    writer_.append(selector_.columns(), piece);
+  }
+  return {};
+}
+
+Result<> TableScan::list_rows(std::uint64_t rows) {
+  while (list_.rest().size() < rows) {
+    const Piece piece = TH_TRY(selector_.next(kMaskRows));
+    if (piece.selected == 0) break;
+    list_.add(selector_, piece);
+  }
+  return {};
+}
+
+Result<> TableScan::list_groups() {
+  TH_TRY(list_rows(most_grouped_rows_ + 1));
+  if (list_.rest().size() > most_grouped_rows_) {
+    return fail(Code::budget, "rows", "a grouped input takes at most {} rows of one partition", most_grouped_rows_);
+  }
+  list_.group(columns_.group_key, columns_.group_order);
+  return {};
+}
+
+}  // namespace th::rows

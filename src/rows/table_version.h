@@ -1,0 +1,44 @@
+#pragma once
+
+#include "rows/block.h"
+#include "rows/memory_table.h"
+#include "rows/row_set.h"
+
+namespace th::rows {
+
+// A block as one version of a table sees it.
+struct Segment {
+  std::shared_ptr<const Block> block;
+  DeadRows dead;
+  // Copied from the summary, so that a scan passes over a block without touching it.
+  std::uint32_t rows = 0;
+  Range order;
+  std::int64_t order_reach = 0;  // The highest order.max of this segment and all older ones.
+
+  std::uint32_t live_rows() const { return rows - count_dead(dead); }
+};
+
+// The part of a table that most writes leave alone. Immutable.
+struct Layout {
+  // Fills in all but `block` and `dead` of the segments.
+  Layout(std::shared_ptr<const Shape> table_shape, std::vector<Segment> oldest_first);
+
+  std::shared_ptr<const Shape> shape;
+  std::vector<Segment> segments;
+  std::vector<Range> key_ranks;  // Over all blocks.
+  std::uint64_t live_rows = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+// A table at one moment. Cheap to copy, and safe to read from any thread.
+struct TableVersion {
+  std::shared_ptr<const Layout> layout;
+  std::shared_ptr<const MemoryTable> memory;  // Null if it has no rows.
+  DeadRows memory_dead;
+  std::uint32_t memory_rows = 0;
+  Range memory_order;
+
+  std::uint64_t live_rows() const { return layout->live_rows + memory_rows - count_dead(memory_dead); }
+};
+
+}  // namespace th::rows
