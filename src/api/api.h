@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "call/calls.h"
 #include "deploy/deployer.h"
 #include "env/http.h"
@@ -11,13 +13,20 @@ struct ApiOptions {
   Digest formation_token{};
 };
 
-// The HTTP interface. Loop thread only.
+// The HTTP interface: finds a request's endpoint, authorises it and hands it over. Loop thread only.
 class Api final : public HttpHandler {
  public:
   Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options);
+  ~Api() override;
 
   std::optional<HttpResponse> screen(const HttpRequest& head) override;
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override;
+
+ private:
+  void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh);
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace th

@@ -29,6 +29,7 @@ enum class Code : std::uint8_t {
   io,
   disk_full,
   corrupt,
+  bad_method,
 };
 
 struct Error {

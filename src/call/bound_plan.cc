@@ -2,24 +2,10 @@
 
 #include <algorithm>
 
+#include "base/path.h"
+
 namespace th {
 namespace {
-
-// Takes the first segment off a path that starts with "/".
-std::string_view take_segment(std::string_view& path) {
-  const std::string_view segment = path.substr(0, path.find('/', 1));
-  path.remove_prefix(segment.size());
-  return segment;
-}
-
-bool path_matches(std::string_view pattern, std::string_view path) {
-  while (!pattern.empty() && !path.empty()) {
-    const std::string_view wanted = take_segment(pattern);
-    const std::string_view given = take_segment(path);
-    if (wanted.starts_with("/{") ? given.size() < 2 : wanted != given) return false;
-  }
-  return pattern.empty() && path.empty();
-}
 
 template <class Key>
 Targets targets_of(std::vector<Key> keys, std::uint32_t partition_count) {
@@ -93,7 +79,7 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
 
 Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path) {
   for (std::uint32_t i = 0; i < manifest.routes.size(); ++i) {
-    if (manifest.routes[i].method == method && path_matches(manifest.routes[i].path, path)) return i;
+    if (manifest.routes[i].method == method && match_path(manifest.routes[i].path, path)) return i;
   }
   std::string known;
   for (const abi::Route& route : manifest.routes) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "catalog/catalog.h"
+#include "env/http.h"
+
+namespace th {
+
+// What an endpoint asks of its caller. The last four apply to the table or service named in the path.
+enum class Need : std::uint8_t { nothing, formation_token, any_token, admin, call, write, read, deploy };
+
+struct Caller {
+  std::shared_ptr<const Catalog> catalog;  // Owns what the other two point to.
+  std::string_view name;
+  const PrincipalInfo* principal = nullptr;
+
+  bool may(Need need, std::string_view subject) const;
+};
+
+// Finds the principal behind a bearer token. Tokens are compared by hash, so timing reveals nothing of them.
+// Loop thread only.
+class Access {
+ public:
+  explicit Access(const Digest& formation_token) : formation_token_(formation_token) {}
+
+  Result<Caller> authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
+                           std::string_view subject);
+
+ private:
+  const Digest formation_token_;
+  std::shared_ptr<const Catalog> indexed_;
+  std::map<Digest, Caller> callers_;
+};
+
+}  // namespace th

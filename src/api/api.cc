@@ -1,0 +1,111 @@
+#include "api/api.h"
+
+#include "api/endpoints.h"
+#include "base/log.h"
+#include "base/path.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kRefreshTimeout = 500ms;
+
+struct Match {
+  const Endpoint* endpoint = nullptr;
+  std::vector<std::string> parameters;
+  std::string query;
+
+  std::string_view subject() const { return parameters.empty() ? std::string_view() : parameters.front(); }
+};
+
+std::expected<Match, HttpResponse> match(const HttpRequest& request) {
+  const std::string_view target = request.target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view method = request.method == "HEAD" ? "GET" : std::string_view(request.method);
+  std::string allowed;
+  for (const Endpoint& endpoint : endpoints()) {
+    const auto captured = match_path(endpoint.pattern, path);
+    if (!captured) continue;
+    if (endpoint.method.empty() || endpoint.method == method) {
+      return Match{&endpoint, {captured->begin(), captured->end()},
+                   std::string(target.substr(std::min(target.size(), path.size() + 1)))};
+    }
+    allowed += fmt::format("{}{}", allowed.empty() ? "" : ", ", endpoint.method);
+  }
+  if (allowed.empty()) return std::unexpected(problem({Code::not_found, "unknown_path", "there is no such path"}));
+  HttpResponse refusal = problem({Code::bad_method, "bad_method", "this path takes " + allowed});
+  refusal.headers.emplace_back("Allow", allowed);
+  return std::unexpected(std::move(refusal));
+}
+
+Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Limits& limits) {
+  if (size_bytes <= limits.*endpoint.body_limit) return {};
+  return fail(Code::too_large, "body_bytes", "the body may have {} bytes", limits.*endpoint.body_limit);
+}
+
+// Logs who asked for a deploy or an administrative change, and how it ended.
+Fn<void(HttpResponse)> audited(const Caller& caller, const HttpRequest& request, Fn<void(HttpResponse)> respond) {
+  return [what = fmt::format("{} {} by {}", request.method, request.target, caller.name),
+          respond = std::move(respond)](HttpResponse response) mutable {
+    log::info("audit: {}: {}", what, response.status);
+    respond(std::move(response));
+  };
+}
+
+}  // namespace
+
+struct Api::Parts {
+  ApiParts shared;
+  Access access;
+};
+
+Api::Api(Env& env, Bus& bus, Replicas& /*replicas*/, Cluster& cluster, Calls& calls, Deployer& deployer,
+         ApiOptions options)
+    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, bus, cluster), CallMetrics(env.metrics)},
+                       Access(options.formation_token)}) {}
+
+Api::~Api() = default;
+
+std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
+  const auto found = match(head);
+  if (!found) return found.error();
+  const Result<> allowed = [&]() -> Result<> {
+    TH_TRY(parts_->access.authorize(parts_->shared.cluster.catalog(), head, found->endpoint->need, found->subject()));
+    const auto size_bytes = parse_count(head.header("content-length").value_or("0"), "Content-Length");
+    return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts_->shared.env.limits);
+  }();
+  if (allowed) return std::nullopt;
+  return problem(allowed.error());
+}
+
+void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
+  dispatch(std::move(request), std::move(respond), false);
+}
+
+void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh) {
+  ApiParts& parts = parts_->shared;
+  auto found = match(request);
+  if (!found) return respond(std::move(found).error());
+  const Endpoint& endpoint = *found->endpoint;
+
+  auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
+  if (!caller) {
+    // The token or right may be newer than this node's copy of the catalog.
+    const bool may_be_stale = caller.error().reason == "unknown_token" || caller.error().code == Code::forbidden;
+    if (catalog_is_fresh || !may_be_stale) return respond(problem(caller.error()));
+    return parts.cluster.refresh(
+        kRefreshTimeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
+          fresh ? dispatch(std::move(request), std::move(respond), true) : respond(problem(fresh.error()));
+        });
+  }
+
+  if (request.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy)) {
+    respond = audited(*caller, request, std::move(respond));
+  }
+  Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),
+                    std::move(respond)};
+  Result<> handled = check_size(exchange.request.body.size(), endpoint, parts.env.limits);
+  if (handled) handled = endpoint.handler(parts, exchange);
+  if (!handled) exchange.respond(problem(handled.error()));
+}
+
+}  // namespace th

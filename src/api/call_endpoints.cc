@@ -1,0 +1,110 @@
+#include "api/endpoints.h"
+#include "api/json.h"
+#include "base/log.h"
+
+namespace th {
+namespace {
+
+HttpResponse render_result(StoredResult result) {
+  HttpResponse response{result.response.status, {{"Tallyhost-Artifact", to_hex(result.artifact)}},
+                        std::move(result.response.body)};
+  if (!result.response.content_type.empty()) response.headers.emplace_back("Content-Type", result.response.content_type);
+  // A service shares the console's origin, so a page that it returns must not run there.
+  response.headers.emplace_back("Content-Security-Policy", "sandbox");
+  return response;
+}
+
+std::string server_timing(const CallTiming& timing, Duration took) {
+  std::string text = fmt::format("total;dur={:.2f}", static_cast<double>(took.count()) / 1e3);
+  for (const CallStage& stage : kCallStages) {
+    if (timing.*stage.time_us != 0) text += fmt::format(", {};dur={:.2f}", stage.name, timing.*stage.time_us / 1e3);
+  }
+  if (timing.last_host) {
+    text += fmt::format(R"(, slowest;dur={:.2f};desc="partition {}", last;desc="node {}", rows;desc={}, bytes;desc={})",
+                        timing.slowest_partition_us / 1e3, timing.slowest_partition, timing.last_host, timing.rows,
+                        timing.network_bytes);
+  }
+  return text;
+}
+
+HttpResponse render_outcome(CallOutcome outcome, Duration took) {
+  HttpResponse response = outcome.result ? render_result(*std::move(outcome.result)) : problem(outcome.result.error());
+  response.headers.emplace_back("Tallyhost-Call-Id", to_string(outcome.id));
+  response.headers.emplace_back("Server-Timing", server_timing(outcome.timing, took));
+  if (outcome.replayed) response.headers.emplace_back("Idempotent-Replayed", "true");
+  return response;
+}
+
+HttpResponse render_receipt(const StoredResult& result) {
+  if (!result.receipt) {
+    return problem({Code::not_found, "no_receipt", "the call was not made with Tallyhost-Receipt: full"});
+  }
+  Json partitions = Json::array();
+  for (const PartitionReceipt& one : *result.receipt) {
+    partitions.push_back({{"id", one.id.value},
+                          {"epoch", one.epoch.value},
+                          {"index", one.index.value},
+                          {"node", one.node.value},
+                          {"rows", one.rows},
+                          {"run_us", one.run_us},
+                          {"round", one.round}});
+  }
+  return json_response(
+      {{"call_id", to_string(result.id)}, {"artifact", to_hex(result.artifact)}, {"partitions", std::move(partitions)}});
+}
+
+// Another principal's call looks like no call at all.
+Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&)) {
+  const auto unknown = [] { return fail(Code::not_found, "unknown_call", "no result was published under this id"); };
+  const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
+  if (!id) return unknown();
+  parts.calls.read(*id, [unknown, caller = exchange.caller,
+                         done = exchange.answer<StoredResult>(render)](Result<StoredResult> result) mutable {
+    const bool hidden = result ? result->principal != caller.principal->id && !caller.principal->rights.admin
+                               : result.error().code == Code::not_found;
+    hidden ? done(unknown()) : done(std::move(result));
+  });
+  return {};
+}
+
+}  // namespace
+
+Result<> call_service(ApiParts& parts, Exchange& exchange) {
+  const auto receipt = exchange.request.header("tallyhost-receipt");
+  if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
+  const Duration deadline = TH_TRY(exchange.deadline(parts.env.limits)).value_or(parts.env.limits.default_deadline);
+  std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
+  CallRequest call{.service = exchange.parameters[0],
+                   .principal = exchange.caller.principal->id,
+                   .request = {.method = std::move(exchange.request.method),
+                               .path = exchange.parameters[1].empty() ? "/" : exchange.parameters[1],
+                               .query = std::move(exchange.query),
+                               .body = std::move(exchange.request.body),
+                               .caller = std::string(exchange.caller.name)},
+                   .idempotency_key = std::move(key),
+                   .deadline_us = deadline.count(),
+                   .wants_receipt = receipt.has_value()};
+  parts.calls.call(std::move(call), [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
+                                     respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
+    const Duration took = parts.env.loop.now() - start;
+    parts.call_metrics.record(service, outcome, took);
+    if (!outcome.result && outcome.result.error().reason != "overloaded") {
+      const Error& error = outcome.result.error();
+      log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason, error.detail);
+    }
+    respond(render_outcome(std::move(outcome), took));
+  });
+  return {};
+}
+
+Result<> get_call(ApiParts& parts, Exchange& exchange) {
+  return read_call(parts, exchange, [](const StoredResult& result) {
+    HttpResponse response = render_result(result);
+    response.headers.emplace_back("Tallyhost-Call-Id", to_string(result.id));
+    return response;
+  });
+}
+
+Result<> get_receipt(ApiParts& parts, Exchange& exchange) { return read_call(parts, exchange, render_receipt); }
+
+}  // namespace th

@@ -1,0 +1,47 @@
+#include "api/call_metrics.h"
+
+#include "api/problem.h"
+
+namespace th {
+
+CallMetrics::RouteSeries& CallMetrics::series(const std::string& service, const std::string& route) {
+  // Without a route the service's name is only what the caller typed, and must not make a series.
+  const auto [entry, added] = routes_.try_emplace({route.empty() ? "" : service, route});
+  RouteSeries& series = entry->second;
+  if (!added) return series;
+  series.labels = {{"service", entry->first.first}, {"route", route}};
+  series.latency = &metrics_.latency("call_seconds", "Time to a published result", series.labels);
+  series.rows = &metrics_.counter("call_rows_total", "Rows that calls matched", series.labels);
+  series.network_bytes = &metrics_.counter("call_network_bytes_total", "Plans and partials sent", series.labels);
+  for (const CallStage& stage : kCallStages) {
+    Metrics::Labels labels = series.labels;
+    labels["stage"] = stage.name;
+    series.stages.push_back(&metrics_.counter("call_stage_seconds_total", "Calls' time by stage", labels));
+  }
+  return series;
+}
+
+void CallMetrics::record(const std::string& service, const CallOutcome& outcome, Duration took) {
+  RouteSeries& route = series(service, outcome.route);
+  std::string code = outcome.replayed ? "replayed" : "published";
+  std::string reason;
+  if (!outcome.result) {
+    code = public_code(outcome.result.error().code);
+    reason = outcome.result.error().reason;
+  }
+  prometheus::Counter*& counter = route.outcomes[code + reason];
+  if (counter == nullptr) {
+    Metrics::Labels labels = route.labels;
+    labels.insert({{"outcome", code}, {"reason", reason}});
+    counter = &metrics_.counter("calls_total", "Calls by how they ended", labels);
+  }
+  counter->Increment();
+  if (!outcome.result) return;
+
+  route.latency->Observe(std::chrono::duration<double>(took).count());
+  route.rows->Increment(static_cast<double>(outcome.timing.rows));
+  route.network_bytes->Increment(static_cast<double>(outcome.timing.network_bytes));
+  for (std::size_t i = 0; i < kCallStages.size(); ++i) route.stages[i]->Increment(outcome.timing.*kCallStages[i].time_us / 1e6);
+}
+
+}  // namespace th

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "base/metrics.h"
+#include "call/call.h"
+
+namespace th {
+
+// Counts the calls that entered through this node, by route, stage and refusal. Loop thread only.
+class CallMetrics {
+ public:
+  explicit CallMetrics(Metrics& metrics) : metrics_(metrics) {}
+
+  void record(const std::string& service, const CallOutcome& outcome, Duration took);
+
+ private:
+  struct RouteSeries {
+    Metrics::Labels labels;
+    prometheus::Histogram* latency;
+    prometheus::Counter* rows;
+    prometheus::Counter* network_bytes;
+    std::vector<prometheus::Counter*> stages;
+    std::map<std::string, prometheus::Counter*> outcomes;
+  };
+
+  RouteSeries& series(const std::string& service, const std::string& route);
+
+  Metrics& metrics_;
+  std::map<std::pair<std::string, std::string>, RouteSeries> routes_;
+};
+
+struct CallStage {
+  const char* name;
+  std::uint32_t CallTiming::* time_us;
+};
+
+inline constexpr std::array<CallStage, 5> kCallStages{{{"handle", &CallTiming::handle_us},
+                                                       {"scan", &CallTiming::scan_us},
+                                                       {"merge", &CallTiming::merge_us},
+                                                       {"reduce", &CallTiming::reduce_us},
+                                                       {"publish", &CallTiming::publish_us}}};
+
+}  // namespace th

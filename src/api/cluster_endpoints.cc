@@ -1,0 +1,122 @@
+#include "api/endpoints.h"
+#include "api/json.h"
+#include "cluster/diagnosis.h"
+
+namespace th {
+namespace {
+
+Json describe(const std::vector<NodeId>& nodes) {
+  Json ids = Json::array();
+  for (const NodeId node : nodes) ids.push_back(node.value);
+  return ids;
+}
+
+Json describe(std::uint32_t id, const GroupReport& group) {
+  return {{"id", id},
+          {"leader", group.hint.leader ? Json(group.hint.leader.value) : Json()},
+          {"epoch", group.hint.term.value},
+          {"replicas", describe(group.replicas)},
+          {"lagging", describe(group.lagging)},
+          {"awaited", describe(group.awaited)},
+          {"rows", group.rows},
+          {"size_bytes", group.size_bytes}};
+}
+
+Json describe(const NodeInfo& info, const NodeReport& node) {
+  return {{"id", node.id.value},
+          {"url", info.profile.url},
+          {"address", info.profile.address},
+          {"zone", info.profile.zone},
+          {"role", info.profile.role == NodeRole::gateway ? "gateway" : "data"},
+          {"state", to_string(info.state)},
+          {"reachable", node.reachable},
+          {"ready", node.ready},
+          {"slow", node.slow},
+          {"joined", node.joined},
+          {"free_bytes", node.free_bytes}};
+}
+
+Json describe(const Env& env, const Catalog& catalog, const ClusterReport& report) {
+  Json nodes = Json::array();
+  for (const NodeReport& node : report.nodes) {
+    if (const NodeInfo* info = catalog.find(node.id)) nodes.push_back(describe(*info, node));
+  }
+  Json partitions = Json::array();
+  Json result_groups = Json::array();
+  for (GroupId group = result_group(0); group.value < report.groups.size(); group = group.next()) {
+    Json& list = kind_of(group) == GroupKind::partition ? partitions : result_groups;
+    list.push_back(describe(static_cast<std::uint32_t>(list.size()), report.groups[group.value]));
+  }
+  Json problems = Json::array();
+  for (const Problem& one : diagnose(catalog, report, env.limits)) {
+    problems.push_back({{"severity", one.severity}, {"what", one.what}, {"advice", one.advice}});
+  }
+  return {{"cluster", fmt::format("{:016x}", catalog.cluster.value)},
+          {"node", env.self.value},
+          {"version", catalog.version},
+          {"replicas", catalog.replicas},
+          {"problems", std::move(problems)},
+          {"nodes", std::move(nodes)},
+          {"catalog", describe(0, report.groups.at(kCatalogGroup.value))},
+          {"result_groups", std::move(result_groups)},
+          {"partitions", std::move(partitions)}};
+}
+
+HttpResponse plain_text(std::string text, std::string type = "text/plain") {
+  return {200, {{"Content-Type", std::move(type)}}, std::move(text)};
+}
+
+}  // namespace
+
+Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
+  exchange.respond(plain_text("ok\n"));
+  return {};
+}
+
+Result<> get_ready(ApiParts& parts, Exchange& exchange) {
+  if (!parts.cluster.ready()) return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
+  exchange.respond(plain_text("ready\n"));
+  return {};
+}
+
+Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
+  exchange.respond(plain_text(parts.env.metrics.text(), "text/plain; version=0.0.4"));
+  return {};
+}
+
+Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
+  parts.cluster.report([&parts, respond = std::move(exchange.respond)](ClusterReport report) mutable {
+    offload(
+        parts.env, Pool::request,
+        [&env = parts.env, catalog = parts.cluster.catalog(), report = std::move(report)] {
+          return json_response(describe(env, *catalog, report));
+        },
+        std::move(respond));
+  });
+  return {};
+}
+
+Result<> form_cluster(ApiParts& parts, Exchange& exchange) {
+  const Json body = TH_TRY(parse_object(exchange.request.body, {"nodes", "partitions", "replicas", "admin_token_sha256"}));
+  Formation formation;
+  formation.nodes = TH_TRY(count_field(body, "nodes"));
+  formation.partitions = TH_TRY(count_field(body, "partitions"));
+  formation.replicas = TH_TRY(count_field(body, "replicas", formation.replicas));
+  if (!from_hex(TH_TRY(text_field(body, "admin_token_sha256")), formation.admin_token)) {
+    return fail(Code::bad_request, "bad_field", "admin_token_sha256 must be 64 hex digits");
+  }
+  parts.cluster.form(formation, exchange.acknowledge());
+  return {};
+}
+
+Result<> drain_node(ApiParts& parts, Exchange& exchange) {
+  const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
+  return change_catalog(parts, exchange, DrainNode{node});
+}
+
+Result<> lose_node(ApiParts& parts, Exchange& exchange) {
+  const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
+  return change_catalog(parts, exchange, DeclareLost{node});
+}
+
+}  // namespace th

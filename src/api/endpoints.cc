@@ -1,0 +1,45 @@
+#include "api/endpoints.h"
+
+namespace th {
+
+std::span<const Endpoint> endpoints() {
+  static constexpr Endpoint kAll[] = {
+      {"", "/services/{name}/{...}", Need::call, call_service},
+      {"GET", "/v1/calls/{id}", Need::any_token, get_call},
+      {"GET", "/v1/calls/{id}/receipt", Need::any_token, get_receipt},
+
+      {"POST", "/v1/tables/{name}/rows", Need::write, insert_rows, &Limits::body_bytes},
+      {"GET", "/v1/tables", Need::any_token, list_tables},
+      {"GET", "/v1/tables/{name}", Need::any_token, get_table},
+      {"PUT", "/v1/tables/{name}", Need::admin, put_table},
+      {"DELETE", "/v1/tables/{name}", Need::admin, drop_table},
+
+      {"GET", "/v1/services", Need::any_token, list_services},
+      {"GET", "/v1/services/{name}", Need::deploy, get_service},
+      {"PUT", "/v1/services/{name}", Need::deploy, put_service, &Limits::wasm_bytes},
+      {"POST", "/v1/services/{name}/rollback", Need::deploy, roll_back_service},
+      {"DELETE", "/v1/services/{name}", Need::deploy, remove_service},
+
+      {"GET", "/v1/principals", Need::admin, list_principals},
+      {"PUT", "/v1/principals/{name}", Need::admin, put_principal},
+      {"DELETE", "/v1/principals/{name}", Need::admin, remove_principal},
+      {"POST", "/v1/principals/{name}/tokens", Need::admin, make_token},
+      {"DELETE", "/v1/principals/{name}/tokens/{id}", Need::admin, revoke_token},
+
+      {"GET", "/healthz", Need::nothing, get_health},
+      {"GET", "/readyz", Need::nothing, get_ready},
+      {"GET", "/metrics", Need::any_token, get_metrics},
+      {"GET", "/v1/cluster", Need::any_token, get_cluster},
+      {"POST", "/v1/cluster/init", Need::formation_token, form_cluster},
+      {"POST", "/v1/nodes/{id}/drain", Need::admin, drain_node},
+      {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
+  };
+  return kAll;
+}
+
+Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change) {
+  parts.cluster.change(std::move(change), exchange.acknowledge());
+  return {};
+}
+
+}  // namespace th

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+
+#include "api/call_metrics.h"
+#include "api/exchange.h"
+#include "call/calls.h"
+#include "deploy/deployer.h"
+#include "ingest/ingest.h"
+
+namespace th {
+
+// What the endpoints work on.
+struct ApiParts {
+  Env& env;
+  Cluster& cluster;
+  Calls& calls;
+  Deployer& deployer;
+  Ingest ingest;
+  CallMetrics call_metrics;
+};
+
+// A handler returns an error only if it has not taken Exchange::respond.
+using Handler = Result<>(ApiParts&, Exchange&);
+
+struct Endpoint {
+  std::string_view method;  // Empty for any.
+  std::string_view pattern;
+  Need need;
+  Handler* handler;
+  std::uint64_t Limits::* body_limit = &Limits::call_body_bytes;
+};
+
+std::span<const Endpoint> endpoints();
+
+// Makes the change and acknowledges it.
+Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
+
+Handler call_service, get_call, get_receipt;                                                 // call_endpoints.cc
+Handler list_tables, get_table, put_table, drop_table, insert_rows;                          // table_endpoints.cc
+Handler list_services, get_service, put_service, roll_back_service, remove_service;          // service_endpoints.cc
+Handler list_principals, put_principal, remove_principal, make_token, revoke_token;          // access_endpoints.cc
+Handler get_health, get_ready, get_metrics, get_cluster, form_cluster, drain_node, lose_node;  // cluster_endpoints.cc
+
+}  // namespace th

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "api/access.h"
+#include "api/problem.h"
+#include "base/limits.h"
+#include "env/http.h"
+
+namespace th {
+
+// One authorised request and the way to answer it, once. Loop thread only.
+struct Exchange {
+  HttpRequest request;
+  std::vector<std::string> parameters;  // What stood in the braces of the endpoint's pattern.
+  std::string query;                    // Without the "?", still percent-encoded.
+  Caller caller;
+  Fn<void(HttpResponse)> respond;
+
+  // The query, decoded. A name given twice is an error.
+  Result<std::map<std::string, std::string>> options() const;
+  Result<std::optional<std::string>> idempotency_key() const;
+  Result<std::optional<Duration>> deadline(const Limits& limits) const;
+
+  // Takes `respond` for a later result: a problem if it is an error, else what `render` makes of it.
+  template <class T, class Render>
+  Done<T> answer(Render render);
+  // The same with an empty object for a success.
+  Done<> acknowledge();
+};
+
+template <class T, class Render>
+Done<T> Exchange::answer(Render render) {
+  return [respond = std::move(respond), render = std::move(render)](Result<T> result) mutable {
+    respond(result ? render(*result) : problem(result.error()));
+  };
+}
+
+// The names of tables, services and principals.
+Result<> check_name(std::string_view name);
+Result<std::uint32_t> parse_count(std::string_view text, std::string_view what);
+
+}  // namespace th

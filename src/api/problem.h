@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/result.h"
+#include "env/http.h"
+
+namespace th {
+
+// The `code` that callers see.
+std::string_view public_code(Code code);
+
+// An application/problem+json response.
+HttpResponse problem(const Error& error);
+
+}  // namespace th

@@ -1,0 +1,64 @@
+#include "api/endpoints.h"
+#include "api/json.h"
+
+namespace th {
+namespace {
+
+Json describe(const ServiceVersion& version) {
+  return {{"version", version.number},
+          {"artifact", to_hex(version.artifact)},
+          {"tables", version.tables},
+          {"deployed_by", version.deployed_by},
+          {"deployed_us", version.deployed_us}};
+}
+
+HttpResponse render_version(const ServiceVersion& version) { return json_response(describe(version)); }
+
+}  // namespace
+
+Result<> list_services(ApiParts& /*parts*/, Exchange& exchange) {
+  Json services = Json::array();
+  for (const auto& [name, service] : exchange.caller.catalog->services) {
+    if (!exchange.caller.may(Need::call, name) && !exchange.caller.may(Need::deploy, name)) continue;
+    Json entry{{"name", name}};
+    entry.update(describe(service.versions.back()));
+    services.push_back(std::move(entry));
+  }
+  exchange.respond(json_response({{"services", std::move(services)}}));
+  return {};
+}
+
+Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
+  const std::string& name = exchange.parameters[0];
+  const auto service = exchange.caller.catalog->services.find(name);
+  if (service == exchange.caller.catalog->services.end()) {
+    return fail(Code::not_found, "unknown_service", "there is no service named {}", name);
+  }
+  Json versions = Json::array();
+  for (const ServiceVersion& version : service->second.versions) versions.push_back(describe(version));
+  exchange.respond(json_response({{"name", name}, {"live", service->second.versions.back().number}, {"versions", versions}}));
+  return {};
+}
+
+Result<> put_service(ApiParts& parts, Exchange& exchange) {
+  TH_TRY(check_name(exchange.parameters[0]));
+  const Rights& rights = exchange.caller.principal->rights;
+  Deployment deployment{exchange.parameters[0], std::move(exchange.request.body), std::string(exchange.caller.name),
+                        rights.admin ? std::vector<std::string>{"*"} : rights.read};
+  parts.deployer.deploy(std::move(deployment), exchange.answer<ServiceVersion>(render_version));
+  return {};
+}
+
+Result<> roll_back_service(ApiParts& parts, Exchange& exchange) {
+  const Json body = TH_TRY(parse_object(exchange.request.body, {"version"}));
+  const std::uint32_t number = TH_TRY(count_field(body, "version", 0));
+  parts.deployer.roll_back(exchange.parameters[0], number, std::string(exchange.caller.name),
+                           exchange.answer<ServiceVersion>(render_version));
+  return {};
+}
+
+Result<> remove_service(ApiParts& parts, Exchange& exchange) {
+  return change_catalog(parts, exchange, RemoveService{exchange.parameters[0]});
+}
+
+}  // namespace th
