@@ -1,0 +1,236 @@
+// Two replicas take the same random commands as a naive model, while each flushes, compacts, restarts and takes
+// snapshots on its own schedule. Every outcome and every scan must match. TH_SEEDS=n runs more seeds.
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "partition/test_model.h"
+
+namespace th::rig {
+namespace {
+
+constexpr TableId kTable(7);
+
+struct Node {
+  Node(fake::World& world, NodeId id) : host(world.host(id)) { boot(); }
+
+  void boot() {
+    Env& env = host.boot();
+    store = std::make_unique<PartitionStore>(env);
+    replica = std::make_unique<Replica>(env, *store, "groups/30");
+  }
+
+  fake::Host& host;
+  std::unique_ptr<PartitionStore> store;
+  std::unique_ptr<Replica> replica;
+  Fn<Result<Checkpoint>()> frozen;
+};
+
+class Trial {
+ public:
+  explicit Trial(std::uint64_t seed) : world_(seed), random_(seed), draws_(random_), large_(seed % 10 == 0) {
+    Limits& limits = world_.limits();
+    limits.memory_table_rows = large_ ? 4096 : random_.one_of<std::uint32_t>({1, 7, 64, 2048});
+    limits.block_rows = large_ ? 40'000 : random_.one_of<std::uint32_t>({8, 100, 5000});
+    limits.row_cache_bytes = random_.one_of<std::uint64_t>({0, 64_KiB, 1_GiB});
+    limits.new_rows_bytes = random_.one_of<std::uint64_t>({16_KiB, 1_GiB});
+    limits.scrub_interval = 2s;
+    nodes_.reserve(2);
+    for (const std::uint32_t id : {1, 2}) nodes_.emplace_back(world_, NodeId(id));
+    model_.schema = first_schema_ = draws_.schema();
+    expect_outcome(PutTable{kTable, ++schema_version_, model_.schema}, {});
+  }
+
+  void run() {
+    for (int step = 0; step < (large_ ? 50 : 150) && !testing::Test::HasFailure(); ++step) {
+      change();
+      disturb(nodes_[random_.below(2)]);
+      if (random_.chance(0.5)) compare_scan();
+    }
+    for (Node& node : nodes_) {
+      EXPECT_EQ(node.replica->partition().version()->stored_rows(), model_.rows.size());
+      EXPECT_TRUE(node.replica->host().damage.empty());
+      finish_checkpoint(node);
+      ASSERT_TRUE(node.replica->checkpoint());
+      EXPECT_EQ(node.host.disk().paths("groups/30/").size(), node.replica->stored().files.size());
+    }
+  }
+
+ private:
+  void change() {
+    const std::uint64_t kind = random_.below(100);
+    if (kind < 75) return write();
+    if (kind < 87) return erase();
+    if (kind < 90) return expire();
+    if (kind < 93) return add_column();
+    if (!remembered_.empty()) {
+      const auto& [command, outcome] = remembered_[random_.below(remembered_.size())];
+      expect_outcome(command, outcome);
+    }
+  }
+
+  WriteId write_id() {
+    return {std::bit_cast<decltype(WriteId::id)>(std::array{random_.next(), random_.next()}), random_.chance(0.5),
+            random_.next()};
+  }
+
+  void expect_outcome(const PartitionCommand& command, const WriteOutcome& expected) {
+    log_.push_back(command);
+    for (Node& node : nodes_) {
+      const auto outcome = node.replica->apply(command);
+      ASSERT_TRUE(outcome) << outcome.error().detail;
+      ASSERT_EQ(*outcome, expected) << "at entry " << log_.size();
+    }
+  }
+
+  void expect_once(PartitionCommand command, WriteOutcome expected) {
+    expect_outcome(command, expected);
+    remembered_.emplace_back(std::move(command), std::move(expected));
+  }
+
+  void write() {
+    const Schema& schema = random_.chance(0.1) ? first_schema_ : model_.schema;
+    const double repeats = random_.one_of({0.0, 0.0, 0.05, 0.5});
+    Rows rows;
+    for (auto left = random_.one_of<std::uint64_t>({0, 1, 1, 3, 30, large_ ? 5000ULL : 200ULL}); left > 0; --left) {
+      Row row = draws_.row(schema);
+      if (!rows.empty() && !model_.rows.empty() && random_.chance(repeats)) {
+        const Cell other = row.back();
+        row = random_.chance(0.3) ? random_.pick(rows) : draws_.stored_row(model_);
+        row.resize(schema.columns.size());
+        if (random_.chance(0.5)) row.back() = other;
+      }
+      rows.push_back(std::move(row));
+    }
+    const auto on_conflict = random_.one_of({OnConflict::reject, OnConflict::skip, OnConflict::replace});
+    expect_once(WriteRows{write_id(), kTable, on_conflict, batch_of(schema, rows)}, model_.write(rows, on_conflict));
+  }
+
+  void erase() {
+    const Schema& schema = model_.schema;
+    const abi::Values keys = draws_.values(model_, schema.columns[0], random_.one_of<std::uint64_t>({0, 0, 0, 1, 2}));
+    Rows rows;
+    std::set<Row> primary_keys;
+    for (std::uint64_t left = draws_.list_length(); left > 0 && !model_.rows.empty(); --left) {
+      const Row source = random_.chance(0.8) ? draws_.stored_row(model_) : draws_.row(schema);
+      primary_keys.insert(ModelTable::project(source, schema.primary_key));
+      Row& row = rows.emplace_back(source.size());
+      for (const ColumnId id : schema.primary_key) row[id.value - 1] = ModelTable::cell(source, id);
+    }
+    expect_once(DeleteRows{write_id(), kTable, keys, batch_of(schema, rows)}, model_.erase([&](const Row& row) {
+      return ModelTable::passes(row[0], abi::Compare::in, keys) ||
+             primary_keys.contains(ModelTable::project(row, schema.primary_key));
+    }));
+  }
+
+  void expire() {
+    const auto before = std::get<0>(draws_.values(model_, model_.schema.columns[2], 8)).front();
+    expect_outcome(ExpireRows{kTable, before}, model_.erase([&](const Row& row) {
+      return model_.schema.order_by && std::get<std::int64_t>(row[2]) < before;
+    }));
+  }
+
+  void add_column() {
+    draws_.add_column(model_.schema, draws_.type(), true);
+    for (auto& [key, row] : model_.rows) row.emplace_back();
+    expect_outcome(PutTable{kTable, ++schema_version_, model_.schema}, {});
+  }
+
+  static void finish_checkpoint(Node& node) {
+    if (node.frozen) ASSERT_TRUE(node.replica->store(std::exchange(node.frozen, nullptr)));
+  }
+
+  void replay_log(Node& node) {
+    for (std::size_t at = node.replica->stored().index.value; at < log_.size(); ++at)
+      ASSERT_TRUE(node.replica->apply(log_[at]));
+  }
+
+  void disturb(Node& node) {
+    const std::uint64_t kind = random_.below(100);
+    if (kind < 15 || node.replica->host().wants_checkpoint) {
+      finish_checkpoint(node);
+      node.frozen = node.replica->freeze();
+    } else if (kind < 35) {
+      finish_checkpoint(node);
+    } else if (kind < 50) {
+      world_.run_for(random_.between(1ms, 3s));
+    } else if (kind < 60) {
+      node.replica->partition().compact(rows::Effort::thrifty);
+    } else if (kind < 63) {
+      const Checkpoint stored = node.replica->stored();
+      node.frozen = nullptr;
+      node.host.power_loss();
+      node.boot();
+      ASSERT_TRUE(node.replica->restore(stored));
+      replay_log(node);
+    } else if (kind < 66) {
+      node.frozen = nullptr;
+      ASSERT_TRUE(node.replica->install(*nodes_[&node == nodes_.data() ? 1 : 0].replica));
+      replay_log(node);
+    }
+  }
+
+  // Sorts what has no promised order: all rows, or whole groups by their key, which is the first column.
+  static Rows canonical(Rows rows, bool grouped) {
+    if (!grouped) {
+      std::ranges::sort(rows);
+      return rows;
+    }
+    std::map<Cell, Rows> groups;
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      Rows& group = groups[rows[at][0]];
+      EXPECT_TRUE(group.empty() || rows[at - 1][0] == rows[at][0]) << "a key's rows are apart";
+      group.push_back(rows[at]);
+    }
+    rows.clear();
+    for (const auto& [key, group] : groups) rows.insert(rows.end(), group.begin(), group.end());
+    return rows;
+  }
+
+  void compare_scan() {
+    const ScanSpec spec = draws_.spec(kTable, model_);
+    const abi::Values listed = draws_.values(model_, model_.schema.columns[0], draws_.list_length());
+    const abi::Values* keys = random_.chance(0.5) ? &listed : nullptr;
+    Rows expected = model_.select(spec, keys);
+    for (Row& row : expected) row = ModelTable::project(row, spec.columns);
+    expected = canonical(std::move(expected), spec.grouped);
+
+    Scanner scanner(spec);
+    for (Node& node : nodes_) {
+      const auto version = node.replica->partition().version();
+      if (random_.chance(0.3)) {  // A scan that is given up leaves nothing behind for the next.
+        ChunkBuffer buffer(spec.columns.size());
+        ASSERT_TRUE(scanner.open(*version, nullptr) && scanner.next(buffer.bytes()));
+      }
+      ASSERT_TRUE(scanner.open(*version, keys));
+      const auto rows = drain(scanner, spec, model_.schema);
+      ASSERT_TRUE(rows) << rows.error().detail;
+      ASSERT_EQ(rows->size(), expected.size()) << "after entry " << log_.size();
+      ASSERT_TRUE(canonical(*rows, spec.grouped) == expected) << "after entry " << log_.size();
+    }
+  }
+
+  fake::World world_;
+  fake::Random random_;
+  Draws draws_;
+  bool large_;  // Blocks get filters and dictionaries.
+  std::vector<Node> nodes_;
+  ModelTable model_;
+  Schema first_schema_;
+  std::uint64_t schema_version_ = 0;
+  std::vector<PartitionCommand> log_;
+  std::vector<std::pair<PartitionCommand, WriteOutcome>> remembered_;
+};
+
+TEST(PartitionModel, ReplicasMatchANaiveTableWhateverTheirLayout) {
+  const char* wanted = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread runs.
+  const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 60;
+  for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Trial(seed).run();
+  }
+}
+
+}  // namespace
+}  // namespace th::rig
