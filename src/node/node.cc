@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "call/coordinator.h"
+#include "partition/write_ager.h"
 #include "results/result_clock.h"
 #include "shard/shard_host.h"
 
@@ -51,6 +52,7 @@ struct Node::Parts {
   Replicas& replicas = *store->replicas;
   Cluster& cluster = *store->cluster;
   ResultClock result_clock{env, replicas};
+  WriteAger write_ager{env, replicas};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
   ShardHost shard_host{env, bus, replicas, artifacts};
