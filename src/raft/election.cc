@@ -6,13 +6,20 @@
 namespace th::raft {
 
 void Raft::campaign() {
+  constexpr std::uint32_t kTriesPerInquiry = 4;
+  if (!leader_.node && ++tries_ % kTriesPerInquiry == 0) inquire(log_.configuration());
   if (doubt_) return ask_questions();
   if (leader_.node) return;
-  if (members().has_voter(self_) && may_vote_for(log_.last())) return seek_pre_votes();
-  for (const Member member : members().all()) {
+  if (members().has_voter(self_) && may_vote_for(log_.last())) seek_pre_votes();
+}
+
+// The group may have moved on without this replica, and any member that it knows of may be the only one left to say so.
+void Raft::inquire(const Configuration& among) {
+  inquired_ = among.index;
+  for (const Member member : among.members.all()) {
     if (member != self_) send(member, Inquiry{});
   }
-  if (last_leader_.node && !members().has(last_leader_)) send(last_leader_, Inquiry{});
+  if (last_leader_.node && last_leader_ != self_ && !among.members.has(last_leader_)) send(last_leader_, Inquiry{});
 }
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
@@ -27,7 +34,6 @@ void Raft::seek_pre_votes() {
   role_ = Role::pre_candidate;
   votes_.clear();
   ++pre_vote_serial_;
-  ++tries_;
   if (count_vote(self_)) return seek_votes();
   for (const Member voter : members().voters) {
     if (voter != self_) send(voter, PreVote{log_.last(), pre_vote_serial_});
@@ -137,6 +143,7 @@ void Raft::try_to_end_doubt() {
   state_.in_doubt = false;
   change_state();
   doubt_.reset();
+  tries_ = 0;
   pause_ = Pause::brief;
 }
 
@@ -149,7 +156,11 @@ void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_
 
 void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
   if (leader_.node || removed.by.index < log_.configuration().index) return;
-  if (removed.by.index > log_.configuration().index || !members().has(self_)) removed_by_ = removed.by;
+  if (!removed.by.members.has(self_)) {
+    if (removed.by.index > log_.configuration().index || !members().has(self_)) removed_by_ = removed.by;
+  } else if (removed.by.index > inquired_) {
+    inquire(removed.by);
+  }
 }
 
 }  // namespace th::raft

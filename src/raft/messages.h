@@ -69,10 +69,10 @@ struct Answer {
   bool in_doubt = false;
 };
 
-// From a replica that has no leader and cannot campaign: "am I still a member?"
+// From a replica that has long had no leader: "am I still a member?"
 struct Inquiry {};
 
-// This committed configuration leaves the receiver out.
+// A committed configuration that leaves out the receiver, or else the sender, who thereby says whom to ask instead.
 struct Removed {
   Configuration by;
 };

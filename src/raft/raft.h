@@ -150,6 +150,7 @@ class Raft {
   void seek_pre_votes();
   void seek_votes();
   void take_office();
+  void inquire(const Configuration& among);
   void ask_questions();
   void try_to_end_doubt();
   void tell_if_removed(Member sender);
@@ -208,6 +209,7 @@ class Raft {
   Pause pause_ = Pause::none;
   std::optional<Doubt> doubt_;
   std::vector<Member> lost_;
+  LogIndex inquired_;  // The configuration whose members were last asked.
   std::optional<Configuration> removed_by_;
 
   // As a leader.

@@ -57,8 +57,9 @@ Replica& Replicas::Parts::create(GroupId group) {
 }
 
 void Replicas::Parts::receive(NodeId from, Batch batch) {
-  if (batch.to != store.self().incarnation || from == env.self) return;
+  if (from == env.self) return;
   Peer& peer = peers.peer({from, batch.from});
+  if (batch.to != store.self().incarnation) return deliver(peer, batch.items, /*for_earlier_disk=*/true);
   peers.receive(peer, batch);
   deliver(peer, batch.items);
 }
@@ -70,10 +71,12 @@ void Replicas::Parts::receive(NodeId from, Cargo cargo, Done<> done) {
   store.after_sync([done = std::move(done)]() mutable { done({}); });
 }
 
-void Replicas::Parts::deliver(Peer& from, std::string_view items) {
+void Replicas::Parts::deliver(Peer& from, std::string_view items, bool for_earlier_disk) {
   for (abi::Reader reader(items); !reader.rest().empty();) {
     const auto item = reader.get<Item>();
     if (!reader.ok()) return log::warn("node {} sent a Raft message that this release cannot read", from.member.node);
+    // A new disk promises nothing in the name of an old one, but it may know that the sender was removed.
+    if (for_earlier_disk && !std::holds_alternative<raft::Inquiry>(item.body)) continue;
     Replica* replica = groups.find(item.group);
     if (!replica) replica = receive_while_absent(from, item);
     if (!replica) continue;

@@ -39,7 +39,7 @@ struct Replicas::Parts {
  private:
   void receive(NodeId from, replica::Batch batch);
   void receive(NodeId from, replica::Cargo cargo, Done<> done);
-  void deliver(replica::Peer& from, std::string_view items);
+  void deliver(replica::Peer& from, std::string_view items, bool for_earlier_disk = false);
   Replica* receive_while_absent(replica::Peer& from, const replica::Item& item);
 
   void end_turn();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/log.h"
 #include "fake/world.h"
 #include "replica/replicas.h"
 
@@ -44,7 +45,9 @@ class ListMachine final : public StateMachine {
 // Nodes that run Replicas and nothing else. It fails the test if a term ever has two leaders.
 class Nodes {
  public:
-  explicit Nodes(std::uint64_t seed = 1) : world(seed) {}
+  explicit Nodes(std::uint64_t seed = 1) : world(seed) {
+    log::set_sink(log::Level::error, [](auto...) {});
+  }
 
   Replicas& operator[](NodeId node) { return *running_.at(node); }
   bool up(NodeId node) { return world.host(node).up(); }
