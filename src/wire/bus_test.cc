@@ -1,0 +1,57 @@
+#include "wire/bus.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/world.h"
+
+namespace th {
+namespace {
+
+struct Double {
+  static constexpr MessageKind kKind{999, Lane::calls};
+  using Reply = std::int64_t;
+  std::int64_t number = 0;
+};
+
+class BusTest : public testing::Test {
+ protected:
+  BusTest() {
+    server_.serve<Double>([](NodeId, Double request, Done<std::int64_t> done) {
+      request.number < 0 ? done(fail(Code::bad_request, "negative", "no")) : done(2 * request.number);
+    });
+  }
+
+  Bus& boot(NodeId node) { return world_.host(node).make<Bus>(world_.boot(node)); }
+  Result<std::int64_t> ask(std::int64_t number) {
+    return world_.await<Result<std::int64_t>>([&](auto done) { client_.ask(NodeId(2), Double{number}, 1s, done); });
+  }
+
+  fake::World world_;
+  Bus& client_ = boot(NodeId(1));
+  Bus& server_ = boot(NodeId(2));
+};
+
+TEST_F(BusTest, CarriesRepliesAndErrors) {
+  EXPECT_EQ(ask(21).value(), 42);
+  EXPECT_EQ(ask(-1).error().reason, "negative");
+}
+
+TEST_F(BusTest, TellsSilenceFromABrokenConnection) {
+  world_.net().cut(NodeId(1), NodeId(2));
+  EXPECT_EQ(ask(1).error().reason, "timeout");
+  world_.net().heal();
+  world_.after(1us, [this] { world_.net().reset(NodeId(1), NodeId(2)); });
+  EXPECT_EQ(ask(1).error().reason, "unreachable");
+}
+
+TEST_F(BusTest, AnswersOnceDespiteDuplicatesAndNeverAfterAbandon) {
+  world_.net().conditions.duplication = 1;
+  int answers = 0;
+  client_.ask(NodeId(2), Double{1}, 1s, [&](const auto&) { ++answers; });
+  client_.abandon(client_.ask(NodeId(2), Double{1}, 1s, [&](const auto&) { answers += 100; }));
+  world_.run_for(2s);
+  EXPECT_EQ(answers, 1);
+}
+
+}  // namespace
+}  // namespace th
