@@ -1,0 +1,106 @@
+#include "os/rocks_store.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/hash.h"
+#include "os/test_support.h"
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Rocks : public testing::Test {
+ protected:
+  void reopen() {
+    store.reset();
+    store.emplace(folder / "results", limits);
+  }
+
+  std::vector<std::string> keys() {
+    std::vector<std::string> found;
+    EXPECT_TRUE(store->scan("a", "z", [&](std::string_view key, std::string_view /*value*/) {
+      found.emplace_back(key);
+      return true;
+    }));
+    return found;
+  }
+
+  void fill_and_close() {
+    for (int i = 0; i < 2000; ++i) {
+      ASSERT_TRUE(store->write({{fmt::format("k{:04}", i), to_hex(sha256(std::to_string(i)))}}));
+    }
+    ASSERT_TRUE(store->flush());
+    store.reset();
+  }
+
+  fs::path file_named(std::string_view part) {
+    for (const auto& entry : fs::directory_iterator(folder / "results")) {
+      if (entry.path().filename().string().contains(part)) return entry;
+    }
+    return {};
+  }
+
+  // It gives the right value or says that it is damaged, and afterwards it is empty and usable.
+  void expect_set_aside() {
+    reopen();
+    for (int i = 0; i < 2000; ++i) {
+      const auto value = store->get(fmt::format("k{:04}", i));
+      if (!value) EXPECT_EQ(value.error().code, Code::corrupt);
+      if (!value || !*value) break;
+      ASSERT_EQ(**value, to_hex(sha256(std::to_string(i))));
+    }
+    EXPECT_THAT(keys(), IsEmpty());
+    EXPECT_TRUE(store->write({{"new", "value"}}));
+    EXPECT_THAT(keys(), ElementsAre("new"));
+  }
+
+  test::TempFolder folder;
+  Limits limits;
+  std::optional<RocksStore> store{std::in_place, folder / "results", limits};
+};
+
+TEST_F(Rocks, NothingIsCreatedBeforeTheFirstWrite) {
+  EXPECT_EQ(store->get("a").value(), std::nullopt);
+  EXPECT_THAT(keys(), IsEmpty());
+  EXPECT_TRUE(store->erase_range("a", "z") && store->flush());
+  EXPECT_TRUE(fs::is_empty(folder.path()));
+}
+
+TEST_F(Rocks, WhatWasFlushedSurvivesAndRangesAreHalfOpen) {
+  ASSERT_TRUE(store->write({{"a", "1"}, {"b", ""}, {"c", "3"}, {"d", "4"}, {"e", "5"}, {"z", "6"}}));
+  ASSERT_TRUE(store->write({{"a", std::nullopt}}) && store->erase_range("c", "e") && store->flush());
+  reopen();
+  EXPECT_THAT(keys(), ElementsAre("b", "e"));
+  EXPECT_EQ(store->get("b").value(), "");
+  EXPECT_EQ(store->get("d").value(), std::nullopt);
+}
+
+TEST_F(Rocks, R4_AFlippedBitInATableSetsTheStoreAside) {
+  fill_and_close();
+  std::fstream(file_named(".sst"), std::ios::in | std::ios::out).seekp(50'000).put('\xff').flush();
+  expect_set_aside();
+  EXPECT_TRUE(fs::exists(folder / "results.damaged"));
+}
+
+TEST_F(Rocks, R4_ADamagedManifestSetsTheStoreAside) {
+  fill_and_close();
+  std::fstream(file_named("MANIFEST"), std::ios::in | std::ios::out).seekp(12).put('\xff').flush();
+  expect_set_aside();
+}
+
+class RocksMissing : public Rocks, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, RocksMissing, testing::Values(".sst", "MANIFEST", "CURRENT"));
+
+TEST_P(RocksMissing, AMissingFileLeavesAnEmptyStore) {
+  fill_and_close();
+  fs::remove(file_named(GetParam()));
+  expect_set_aside();
+}
+
+}  // namespace
+}  // namespace th

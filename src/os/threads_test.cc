@@ -1,0 +1,66 @@
+#include "os/threads.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "os/test_support.h"
+
+namespace th {
+namespace {
+
+int own_niceness() { return getpriority(PRIO_PROCESS, gettid()); }
+
+class Pools : public testing::Test {
+ protected:
+  Pools() { runner.start(); }
+  ~Pools() override { runner.stop(); }
+
+  test::LoopThread runner;
+  ThreadPools pools{runner.loop(), /*cores=*/1};
+};
+
+TEST_F(Pools, TheLogRunsItsTasksInOrder) {
+  std::vector<int> order;
+  std::promise<void> done;
+  for (int i = 0; i < 10'000; ++i) pools.post(Pool::log, [&order, i] { order.push_back(i); });
+  pools.post(Pool::log, [&] { done.set_value(); });
+  done.get_future().wait();
+  pools.stop();
+  EXPECT_EQ(order.size(), 10'000);
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST_F(Pools, ATaskThatNeverYieldsDoesNotBlockANodeWithOneCore) {
+  std::atomic<bool> second_ran = false;
+  std::atomic<bool> release = false;
+  pools.post(Pool::scan, [&] { release.wait(false); });
+  pools.post(Pool::scan, [&] { second_ran = true; });
+  EXPECT_TRUE(test::eventually([&] { return second_ran.load(); }));
+  release = true;
+  release.notify_all();
+  pools.stop();
+}
+
+TEST_F(Pools, AThreadAskedForByALowPriorityWorkerStillGetsItsOwnPriority) {
+  std::promise<int> scan;
+  std::promise<int> apply;
+  pools.post(Pool::scan, [&] {
+    scan.set_value(own_niceness());
+    pools.post(Pool::apply, [&] { apply.set_value(own_niceness()); });
+  });
+  EXPECT_EQ(scan.get_future().get(), std::min(own_niceness() + 10, 19));
+  EXPECT_EQ(apply.get_future().get(), own_niceness());
+  pools.stop();
+}
+
+TEST_F(Pools, TasksPostedAfterTheStopAreDestroyedWithoutRunning) {
+  const auto captured = std::make_shared<int>(0);
+  pools.stop();
+  pools.post(Pool::storage, [captured] { ++*captured; });
+  pools.stop();
+  EXPECT_EQ(captured.use_count(), 1);
+  EXPECT_EQ(*captured, 0);
+}
+
+}  // namespace
+}  // namespace th

@@ -1,0 +1,247 @@
+#include "results/result_store.h"
+
+#include <gmock/gmock.h>
+
+#include "fake/world.h"
+
+namespace th {
+namespace {
+
+using Purpose = StateMachine::Purpose;
+constexpr GroupId kGroup = result_group(3);
+constexpr Duration kKept = 100s;
+constexpr Duration kRemembered = 1000s;
+
+CallId id(std::uint64_t serial) { return {kGroup, Term(2), serial}; }
+CallKey key(std::string_view name, std::string_view request = "request") { return {sha256(name), sha256(request)}; }
+
+Bytes publish(std::optional<CallKey> key, std::uint64_t serial, std::string body) {
+  Publish command{.key = key, .result = {.id = id(serial)}};
+  command.result.response.body = std::move(body);
+  return encode(ResultCommand(command));
+}
+
+Bytes age(Duration elapsed) {
+  return encode(ResultCommand(AgeResults{elapsed.count(), kKept.count(), kRemembered.count()}));
+}
+
+// The stored body, "none", or the reason of the error.
+std::string said(const PublishOutcome& outcome) {
+  return !outcome ? outcome.error().reason : *outcome ? (*outcome)->response.body : "none";
+}
+
+struct Reports final : StateMachine::Host {
+  void request_checkpoint() override {}
+  void report_damage(const Error& /*cause*/) override { ++damage; }
+  int damage = 0;
+};
+
+// A store with the log that a replica would keep for it.
+class Replica {
+ public:
+  Replica(fake::World& world, std::uint32_t node) : host(world.host(NodeId(node))) { EXPECT_TRUE(boot({})); }
+
+  // Restores and replays the log.
+  Result<> boot(const Checkpoint& checkpoint) {
+    if (host.up()) host.crash();
+    env = &host.boot();
+    store = std::make_unique<ResultStore>(*env, kGroup, "group", reports);
+    TH_TRY(store->restore(checkpoint));
+    for (std::size_t done = checkpoint.index.value; done < log.size(); ++done) {
+      TH_TRY(store->apply(std::array{Command{LogIndex(done + 1), log[done]}}));
+    }
+    return {};
+  }
+
+  // Applies the commands as one batch.
+  std::vector<std::string> run(const std::vector<Bytes>& batch) {
+    std::vector<Command> commands;
+    for (const Bytes& bytes : batch) {
+      log.push_back(bytes);
+      commands.push_back({LogIndex(log.size()), bytes});
+    }
+    std::vector<std::string> answers;
+    for (const Bytes& outcome : store->apply(commands).value()) {
+      if (!outcome.empty()) answers.push_back(said(decode<PublishOutcome>(outcome).value()));
+    }
+    return answers;
+  }
+
+  Checkpoint checkpoint(Purpose purpose = Purpose::restart) { return store->freeze(purpose)().value(); }
+  std::string find(const CallKey& key) const { return said(store->find(key)); }
+  std::string read(std::uint64_t serial) const {
+    const auto result = store->read(id(serial));
+    return result ? result->response.body : result.error().reason;
+  }
+  std::size_t pairs() const { return host.disk().copy().pairs.size(); }
+
+  fake::Host& host;
+  Env* env = nullptr;
+  std::shared_ptr<Reports> reports = std::make_shared<Reports>();
+  std::unique_ptr<ResultStore> store;
+  std::vector<Bytes> log;
+};
+
+using testing::ElementsAre;
+
+class Results : public testing::Test {
+ protected:
+  fake::World world;
+  Replica a{world, 1};
+};
+
+TEST_F(Results, TheFirstPublicationUnderAKeyWinsInAndAcrossBatches) {
+  EXPECT_EQ(a.find(key("k")), "none");
+  EXPECT_THAT(a.run({publish(key("k"), 1, "first"), "", publish(key("k"), 2, "second")}), ElementsAre("none", "first"));
+  EXPECT_THAT(a.run({publish(key("k"), 3, "third"), publish(key("k", "other"), 4, "fourth")}),
+              ElementsAre("first", "key_reused"));
+  EXPECT_EQ(a.find(key("k")), "first");
+  EXPECT_EQ(a.find(key("k", "other")), "key_reused");
+  EXPECT_EQ(a.read(1), "first");
+  EXPECT_EQ(a.read(2), "no_result");
+}
+
+TEST_F(Results, ALateDuplicateNeitherReplacesNorResurrects) {
+  const std::vector<Bytes> duplicates{publish(key("k"), 1, "late"), publish({}, 2, "late")};
+  a.run({publish(key("k"), 1, "keyed"), publish({}, 2, "plain"), age(0s)});
+  EXPECT_THAT(a.run(duplicates), ElementsAre("keyed", "plain"));
+  a.run({age(kKept)});
+  EXPECT_THAT(a.run(duplicates), ElementsAre("result_expired", "stale_call"));
+  a.run({age(kRemembered)});
+  EXPECT_THAT(a.run(duplicates), ElementsAre("stale_call", "stale_call"));
+  EXPECT_EQ(a.find(key("k")), "none");
+  EXPECT_EQ(a.read(2), "no_result");
+}
+
+TEST_F(Results, AResultLastsItsRetentionAndItsKeyThatOfTombstones) {
+  a.run({publish(key("k"), 1, "first"), age(kKept * 5), age(kKept - 1us)});
+  EXPECT_EQ(a.find(key("k")), "first") << "time from before its publication does not count";
+  a.run({age(1us), age(kRemembered - 1us)});
+  EXPECT_EQ(a.find(key("k")), "result_expired");
+  EXPECT_EQ(a.find(key("k", "other")), "result_expired");
+  EXPECT_EQ(a.read(1), "result_expired");
+  EXPECT_THAT(a.run({publish(key("k"), 2, "too soon"), age(1us), publish(key("k"), 3, "anew")}),
+              ElementsAre("result_expired", "none"));
+  a.run({age(1s)});
+  EXPECT_EQ(a.find(key("k")), "anew");
+}
+
+TEST_F(Results, WhatHasExpiredLeavesTheDisk) {
+  a.run({""});
+  EXPECT_EQ(a.pairs(), 0);
+  EXPECT_FALSE(a.store->needs_ageing());
+  for (std::uint64_t serial = 1; serial <= 1000; ++serial) a.run({publish(key(std::to_string(serial)), serial, "x")});
+  a.run({age(0s), age(kKept)});
+  EXPECT_EQ(a.pairs(), 1000 + 3);
+  a.run({age(kRemembered - 1s)});
+  for (int tick = 0; tick < 10 && a.store->needs_ageing(); ++tick) a.run({age(1s)});
+  EXPECT_FALSE(a.store->needs_ageing());
+  EXPECT_EQ(a.pairs(), 3);
+}
+
+TEST_F(Results, ReplayOverAStoreThatIsAheadAgesNothingTwice) {
+  a.run({publish(key("k"), 1, "first"), age(0s)});
+  const Checkpoint checkpoint = a.checkpoint();
+  a.run({age(kKept - 1s), publish(key("j"), 2, "second")});
+  for (int restart = 0; restart < 3; ++restart) ASSERT_TRUE(a.boot(checkpoint));
+  EXPECT_EQ(a.find(key("k")), "first");
+  EXPECT_EQ(a.find(key("j")), "second");
+}
+
+TEST(ResultsAcrossPowerLoss, K4_AReplicaRestartedAcrossAnExpiryAgreesWithOneThatWasNot) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    fake::World world(seed);
+    Replica steady(world, 1);
+    Replica shaky(world, 2);
+    Checkpoint checkpoint;
+    for (std::uint64_t serial = 1; serial <= 120; ++serial) {
+      const std::vector<Bytes> batch{publish(key(std::to_string(serial % 50)), serial, std::to_string(serial)),
+                                     age(kKept / 4)};
+      ASSERT_EQ(shaky.run(batch), steady.run(batch));
+      if (world.random().next() % 10 == 0) checkpoint = shaky.checkpoint();
+      if (world.random().next() % 5 != 0) continue;
+      shaky.host.power_loss();
+      ASSERT_TRUE(shaky.boot(checkpoint));
+    }
+    for (int name = 0; name < 50; ++name) {
+      ASSERT_EQ(shaky.find(key(std::to_string(name))), steady.find(key(std::to_string(name))));
+    }
+    EXPECT_EQ(shaky.find(key("10")), "result_expired");
+  }
+}
+
+TEST_F(Results, AStoreThatIsOlderThanItsCheckpointOrMissingIsDamage) {
+  a.run({publish(key("k"), 1, "first")});
+  const fake::Disk::Image old = a.host.disk().copy();
+  a.run({publish(key("j"), 2, "second")});
+  const Checkpoint checkpoint = a.checkpoint();
+  for (const fake::Disk::Image& image : {old, fake::Disk::Image()}) {
+    a.host.crash();
+    a.host.disk().restore(image);
+    EXPECT_EQ(a.boot(checkpoint).error().code, Code::corrupt);
+    EXPECT_EQ(a.store->find(key("j")).error().code, Code::unavailable);
+  }
+}
+
+TEST_F(Results, AStoreFromAnotherHistoryIsDamage) {
+  a.run({publish(key("k"), 1, "first")});
+  const Checkpoint checkpoint = a.checkpoint();
+  a.run({publish(key("j"), 2, "second")});
+  a.log.back() = publish(key("i"), 2, "other");
+  EXPECT_EQ(a.boot(checkpoint).error().code, Code::corrupt);
+}
+
+TEST_F(Results, AStoreThatVanishesWhileInUseIsNeverTakenForEmpty) {
+  a.run({publish(key("k"), 1, "first")});
+  ASSERT_TRUE(a.env->key_values.erase_range("", "\x7f"));
+  EXPECT_EQ(a.store->find(key("k")).error().code, Code::unavailable);
+  EXPECT_EQ(a.store->read(id(1)).error().code, Code::unavailable);
+  const Bytes second = publish(key("k"), 2, "second");
+  EXPECT_EQ(a.store->apply(std::array{Command{LogIndex(2), second}}).error().code, Code::corrupt);
+  EXPECT_EQ(a.store->freeze(Purpose::transfer)().error().code, Code::corrupt);
+  EXPECT_EQ(a.reports->damage, 4);
+}
+
+class ResultTransfer : public Results {
+ protected:
+  ResultTransfer() {
+    world.limits().result_dump_file_bytes = 500;
+    for (std::uint64_t serial = 1; serial <= 20; ++serial) {
+      a.run({publish(key(std::to_string(serial)), serial, "x"), age(kKept / 10)});
+    }
+    auto job = a.store->freeze(Purpose::transfer);
+    a.run({age(kKept / 10)});  // While the job waits for its turn.
+    checkpoint = job().value();
+    b.run({publish(key("stale"), 99, "x")});
+    b.log = a.log;
+    EXPECT_TRUE(b.host.disk().files().make_folder("group"));
+    for (const CheckpointFile& file : checkpoint.files) {
+      const Bytes bytes = read_file(a.env->disk, "group/" + file.name).value();
+      EXPECT_TRUE(write_file(b.host.disk().files(), "group/" + file.name, bytes));
+    }
+  }
+
+  Replica b{world, 2};
+  Checkpoint checkpoint;
+};
+
+TEST_F(ResultTransfer, R4_ACopyFromAPeerReplacesADamagedStore) {
+  ASSERT_TRUE(b.host.disk().damage_key_value());
+  EXPECT_GT(checkpoint.files.size(), 1);
+  ASSERT_TRUE(b.boot(checkpoint));
+  EXPECT_EQ(b.host.disk().copy().pairs, a.host.disk().copy().pairs);
+  EXPECT_EQ(b.find(key("1")), "result_expired");
+  EXPECT_EQ(b.find(key("20")), "x");
+  b.store->discard();
+  EXPECT_EQ(b.pairs(), 0);
+}
+
+TEST_F(ResultTransfer, ADamagedCopyIsRefusedAndWhatItLeftIsNotTrusted) {
+  b.host.disk().flip_bit("group/" + checkpoint.files.back().name, 3);
+  EXPECT_EQ(b.boot(checkpoint).error().code, Code::corrupt);
+  checkpoint.files.clear();
+  EXPECT_EQ(b.boot(checkpoint).error().code, Code::corrupt);
+}
+
+}  // namespace
+}  // namespace th
