@@ -15,6 +15,10 @@ struct ClientOptions;
 void add_client_options(CLI::App& command, ClientOptions& options);
 
 // One file a command, named <name>_command.cc.
+void add_cluster_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_drain_command(CLI::App& app);
+void add_declare_lost_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_load_command(CLI::App& app);

@@ -1,0 +1,190 @@
+#include <algorithm>
+#include <thread>
+
+#include "cli/cluster_view.h"
+#include "cli/commands.h"
+#include "cli/formation.h"
+#include "cli/local_cluster.h"
+#include "cli/node_process.h"
+#include "os/secret.h"
+
+namespace th {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kUpPatience = 180s;
+constexpr Duration kReadyPatience = 15s;  // Once every group has a leader, stragglers do not hold `up` back for long.
+constexpr Duration kRequestPatience = 5s;
+constexpr Duration kInitPatience = 60s;
+constexpr Duration kPollGap = 20ms;
+
+Result<> perform(Client& client, const HttpRequest& request, Duration timeout) {
+  std::ignore = TH_TRY(client.send(request, timeout));
+  return {};
+}
+
+// Repeats `step` while it fails with a retryable error and every node runs.
+Result<> keep_trying(const LocalCluster& cluster, Clock::time_point deadline, Fn<Result<>()> step) {
+  for (;; std::this_thread::sleep_for(kPollGap)) {
+    const Result<> outcome = step();
+    if (outcome) return {};
+    for (const auto& node : cluster.file().nodes) TH_TRY(cluster.check_running(node));
+    if (!outcome.error().retryable() || Clock::now() >= deadline) return outcome;
+  }
+}
+
+Result<> check_led(const ClusterView& view) {
+  if (view.leaderless == 0) return {};
+  const Problem problem = view.problems.empty() ? Problem{.what = "Some groups have no leader"} : view.problems.front();
+  return fail(Code::unavailable, "no_leader", "{}. {} The nodes are still running.", problem.what, problem.advice);
+}
+
+Result<> await_service(const LocalCluster& cluster) {
+  const auto deadline = Clock::now() + kUpPatience;
+  const std::vector<ClusterFile::Node>& nodes = cluster.file().nodes;
+  for (const auto& node : nodes) {
+    Client one = TH_TRY(Client::open({.url = node.url, .token = cluster.file().token}));
+    TH_TRY(keep_trying(cluster, deadline, [&] { return perform(one, {"GET", "/healthz"}, kRequestPatience); }));
+  }
+  Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
+  if (!cluster.formed()) {
+    const HttpRequest request = formation_request(TH_TRY(read_secret_file(cluster.secret_file())), nodes.size(),
+                                                  cluster.settings().partitions, cluster.settings().replicas);
+    TH_TRY(keep_trying(cluster, deadline, [&] { return perform(client, request, kInitPatience); }));
+  }
+  std::optional<Clock::time_point> led_at;
+  return keep_trying(cluster, deadline, [&]() -> Result<> {
+    const ClusterView view = TH_TRY(view_cluster(client, kRequestPatience));
+    TH_TRY(check_led(view));
+    if (!led_at) led_at = Clock::now();
+    const bool ready = view.nodes.size() >= nodes.size() && std::ranges::all_of(view.nodes, [](const auto& node) {
+                         return node.ready || node.state == "removed";
+                       });
+    if (ready || Clock::now() > *led_at + kReadyPatience) return {};
+    return fail(Code::unavailable, "not_ready", "some nodes are still catching up");
+  });
+}
+
+Result<> up(const std::string& dir, const LocalRequest& request) {
+  LocalCluster cluster = TH_TRY(LocalCluster::prepare(dir, request));
+  std::vector<NodeId> ids;
+  for (const auto& node : cluster.file().nodes) ids.push_back(node.id);
+  const std::vector<ClusterFile::Node> started = TH_TRY(cluster.start(ids));
+  if (const Result<> serving = await_service(cluster); !serving) {
+    if (serving.error().reason != "no_leader") std::ignore = stop_nodes(started);
+    return serving;
+  }
+  fmt::print("{} nodes are up with {} partitions, at {} and the URLs in {}\n", ids.size(),
+             cluster.settings().partitions, cluster.file().nodes.front().url,
+             (cluster.dir() / "cluster.json").string());
+  return {};
+}
+
+Result<> down(const std::string& dir) {
+  const LocalCluster cluster = TH_TRY(LocalCluster::open(dir));
+  fmt::print("stopped {} nodes\n", TH_TRY(stop_nodes(cluster.file().nodes)));
+  return {};
+}
+
+Result<> start_node(const std::string& dir, NodeId id) {
+  LocalCluster cluster = TH_TRY(LocalCluster::open(dir));
+  std::ignore = TH_TRY(cluster.find(id));
+  const bool started = !TH_TRY(cluster.start({id})).empty();
+  const ClusterFile::Node node = TH_TRY(cluster.find(id));
+  TH_TRY(cluster.check_running(node));
+  fmt::print("node {} {} as pid {}\n", id, started ? "runs" : "was already running", node.pid);
+  return {};
+}
+
+Result<> stop_node(const std::string& dir, NodeId id) {
+  const LocalCluster cluster = TH_TRY(LocalCluster::open(dir));
+  const bool stopped = TH_TRY(stop_nodes({TH_TRY(cluster.find(id))})) > 0;
+  fmt::print("node {} {}\n", id, stopped ? "has stopped" : "was not running");
+  return {};
+}
+
+struct InitOptions {
+  ClientOptions client;
+  std::string secret_file;
+  std::uint32_t nodes = 0;
+  std::uint32_t partitions = 0;
+  std::uint32_t replicas = 3;
+};
+
+Result<> init(InitOptions options) {
+  const std::string secret = TH_TRY(read_secret_file(options.secret_file));
+  options.client.token = formation_token(secret);
+  Client client = TH_TRY(Client::open(options.client));
+  TH_TRY(
+      perform(client, formation_request(secret, options.nodes, options.partitions, options.replicas), kInitPatience));
+  fmt::print(stderr, "The cluster is formed. Its admin token:\n");
+  fmt::print("{}\n", first_admin_token(secret));
+  return {};
+}
+
+struct Arguments {
+  std::string dir;
+  std::uint32_t node = 0;
+  LocalRequest request;
+  InitOptions init;
+};
+
+CLI::App& add_local(CLI::App& cluster, const char* name, const char* help, Arguments& arguments) {
+  CLI::App& command = *cluster.add_subcommand(name, help);
+  command.add_option("--dir", arguments.dir, "The cluster's folder")->required();
+  return command;
+}
+
+void add_up(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
+  CLI::App& command = add_local(cluster, "up", "Start a cluster on this machine, or reopen or grow one", *arguments);
+  LocalRequest& request = arguments->request;
+  command.add_option("--nodes", request.nodes, "Data nodes [3]")->check(CLI::Range(1, 1000));
+  command.add_option("--partitions", request.partitions, "Fixed for the cluster's life [120]")
+      ->check(CLI::Range(1, 65536));
+  command.add_option("--replicas", request.replicas, "Copies of each partition [3]")->check(CLI::Range(1, 7));
+  command.add_option("--base-port", request.base_port, "Each node takes two ports, from here up [7101]")
+      ->check(CLI::Range(1, 65534));
+  command.add_option("--gateways", request.gateways, "Further nodes that coordinate calls and hold no rows [0]")
+      ->check(CLI::Range(0, 100));
+  command.add_option("--zones", request.zones, "Spread the nodes over this many zones")->check(CLI::Range(1, 1000));
+  command.add_option("--cores", request.cores, "Size each node's threads for this many cores")
+      ->check(CLI::Range(1, 1024));
+  command.add_option("--set", request.limits, "A limit of every node, as name=value; it is remembered");
+  on_run(command, [arguments] { return up(arguments->dir, arguments->request); });
+}
+
+void add_init(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
+  CLI::App& command = *cluster.add_subcommand("init", "Form a cluster from running nodes, and print its admin token");
+  InitOptions& options = arguments->init;
+  command.add_option("--url", options.client.url, "The URL of any node [TALLYHOST_URL]");
+  command.add_option("--ca", options.client.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
+  command.add_option("--secret-file", options.secret_file, "The secret that the nodes share")->required();
+  command.add_option("--nodes", options.nodes, "How many nodes to wait for, gateways included")->required();
+  command.add_option("--partitions", options.partitions, "Fixed for the cluster's life")->required();
+  command.add_option("--replicas", options.replicas, "Copies of each partition [3]");
+  on_run(command, [arguments] { return init(arguments->init); });
+}
+
+}  // namespace
+
+void add_cluster_command(CLI::App& app) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run a cluster on this machine, or form one on many");
+  cluster.require_subcommand(1);
+  const auto arguments = std::make_shared<Arguments>();
+  add_up(cluster, arguments);
+  on_run(add_local(cluster, "down", "Stop a local cluster; its data stays", *arguments),
+         [arguments] { return down(arguments->dir); });
+
+  CLI::App& start = add_local(cluster, "start-node", "Start a stopped node on whatever is in its folder", *arguments);
+  start.add_option("id", arguments->node, "The node")->required();
+  on_run(start, [arguments] { return start_node(arguments->dir, NodeId(arguments->node)); });
+
+  CLI::App& stop = add_local(cluster, "stop-node", "Stop a node, once it has handed over its leaderships", *arguments);
+  stop.add_option("id", arguments->node, "The node")->required();
+  on_run(stop, [arguments] { return stop_node(arguments->dir, NodeId(arguments->node)); });
+
+  add_init(cluster, arguments);
+}
+
+}  // namespace th

@@ -1,0 +1,58 @@
+#include "cli/cluster_view.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace th {
+namespace {
+
+using Json = nlohmann::json;
+
+ClusterView parse(const Json& json) {
+  ClusterView view{.partitions = json.at("partitions").size(), .replicas = json.at("replicas")};
+  std::map<std::uint32_t, ClusterView::Node> tallies;
+  const auto leader_of = [&](const Json& group) -> std::uint32_t {
+    if (!group.at("leader").is_null()) return group.at("leader");
+    ++view.leaderless;
+    return 0;
+  };
+  leader_of(json.at("catalog"));
+  for (const Json& group : json.at("result_groups")) ++tallies[leader_of(group)].coordinates;
+  for (const Json& partition : json.at("partitions")) {
+    const std::uint64_t size_bytes = partition.at("size_bytes");
+    view.rows += partition.at("rows").get<std::uint64_t>();
+    view.size_bytes += size_bytes;
+    ++tallies[leader_of(partition)].leads;
+    for (const std::uint32_t id : partition.at("replicas")) {
+      ++tallies[id].replicas;
+      tallies[id].size_bytes += size_bytes;
+    }
+  }
+  for (const Json& node : json.at("nodes")) {
+    const std::uint32_t id = node.at("id");
+    const ClusterView::Node& tally = tallies[id];
+    view.nodes.push_back({NodeId(id), node.at("url"), node.at("zone"), node.at("role"), node.at("state"),
+                          node.at("reachable"), node.at("ready"), node.at("free_bytes"), tally.replicas, tally.leads,
+                          tally.size_bytes, tally.coordinates});
+  }
+  for (const Json& problem : json.at("problems")) {
+    view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});
+  }
+  return view;
+}
+
+}  // namespace
+
+Result<ClusterView> view_cluster(Client& client, Duration patience) {
+  HttpResponse response = TH_TRY(client.send_retrying({.method = "GET", .target = "/v1/cluster"}, patience));
+  try {
+    ClusterView view = parse(Json::parse(response.body));
+    view.json = std::move(response.body);
+    return view;
+  } catch (const Json::exception& error) {
+    return fail(Code::failed, "bad_answer", "{} did not describe a cluster: {}", client.url(), error.what());
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/client.h"
+#include "cluster/diagnosis.h"
+
+namespace th {
+
+// GET /v1/cluster, as far as the commands need it.
+struct ClusterView {
+  struct Node {
+    NodeId id;
+    std::string url;
+    std::string zone;
+    std::string role;
+    std::string state;
+    bool reachable = false;
+    bool ready = false;
+    std::uint64_t free_bytes = 0;
+    std::size_t replicas = 0;  // These three count partitions only.
+    std::size_t leads = 0;
+    std::uint64_t size_bytes = 0;
+    std::size_t coordinates = 0;  // Result groups that it leads.
+  };
+
+  std::vector<Node> nodes;
+  std::size_t partitions = 0;
+  std::size_t replicas = 0;
+  std::size_t leaderless = 0;  // Groups of any kind.
+  std::uint64_t rows = 0;
+  std::uint64_t size_bytes = 0;
+  std::vector<Problem> problems;
+  std::string json;
+};
+
+Result<ClusterView> view_cluster(Client& client, Duration patience);
+
+}  // namespace th

@@ -1,0 +1,62 @@
+#include <algorithm>
+#include <thread>
+
+#include "base/contains.h"
+#include "cli/cluster_view.h"
+#include "cli/commands.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kPatience = 30s;
+constexpr Duration kPollGap = 1s;
+
+struct Arguments {
+  ClientOptions client;
+  std::vector<std::uint32_t> nodes;
+  bool no_wait = false;
+};
+
+Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids) {
+  for (std::string shown;; std::this_thread::sleep_for(kPollGap)) {
+    const ClusterView view = TH_TRY(view_cluster(client, kPatience));
+    std::size_t draining = 0;
+    std::size_t replicas = 0;
+    for (const ClusterView::Node& node : view.nodes) {
+      if (!contains(ids, node.id.value) || node.state != "draining") continue;
+      ++draining;
+      replicas += node.replicas;
+    }
+    if (draining == 0) return {};
+    std::string progress = fmt::format("{} replicas left to move", replicas);
+    if (view.leaderless > 0) progress += "; some groups have no leader (see: tallyhost status)";
+    if (progress != shown) fmt::print(stderr, "{}\n", shown = progress);
+  }
+}
+
+Result<> drain(const Arguments& arguments) {
+  Client client = TH_TRY(Client::open(arguments.client));
+  for (const std::uint32_t id : arguments.nodes) {
+    std::ignore =
+        TH_TRY(client.send_retrying({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
+    fmt::print("node {} is draining\n", id);
+  }
+  if (arguments.no_wait) return {};
+  std::fflush(stdout);
+  TH_TRY(await_removal(client, arguments.nodes));
+  for (const std::uint32_t id : arguments.nodes) fmt::print("node {} is removed, and can be stopped\n", id);
+  return {};
+}
+
+}  // namespace
+
+void add_drain_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("drain", "Move everything off nodes, and remove them from the cluster");
+  const auto arguments = std::make_shared<Arguments>();
+  add_client_options(command, arguments->client);
+  command.add_option("id", arguments->nodes, "The nodes")->required();
+  command.add_flag("--no-wait", arguments->no_wait, "Return at once; the moves go on either way");
+  on_run(command, [arguments] { return drain(*arguments); });
+}
+
+}  // namespace th

@@ -1,0 +1,78 @@
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "cli/cluster_view.h"
+#include "cli/commands.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+std::string readable_size(std::uint64_t bytes) {
+  auto amount = static_cast<double>(bytes) / 1024;
+  for (const char* unit : {"KiB", "MiB", "GiB"}) {
+    if (amount < 1000) return fmt::format("{:.1f} {}", amount, unit);
+    amount /= 1024;
+  }
+  return fmt::format("{:.1f} TiB", amount);
+}
+
+// Zones, addresses and table names are other people's text.
+std::string printable(std::string text) {
+  std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
+  return text;
+}
+
+std::string condition_of(const ClusterView::Node& node) {
+  if (node.state != "active") return node.state;
+  if (!node.reachable) return "no answer";
+  return node.ready ? "ready" : "starting";
+}
+
+void print(const ClusterView& view) {
+  fmt::print("{} partitions x {} replicas, {} rows in {}\n\n", view.partitions, view.replicas, view.rows,
+             readable_size(view.size_bytes));
+  constexpr std::string_view kRow = "{:>5}  {:<9}  {:<7}  {:<10}  {:>8}  {:>5}  {:>11}  {:>10}  {:>10}  {}\n";
+  fmt::print(kRow, "node", "state", "role", "zone", "replicas", "leads", "coordinates", "stored", "free", "url");
+  for (const ClusterView::Node& node : view.nodes) {
+    fmt::print(kRow, node.id.value, printable(condition_of(node)), printable(node.role),
+               node.zone.empty() ? "-" : printable(node.zone), node.replicas, node.leads, node.coordinates,
+               readable_size(node.size_bytes), node.reachable ? readable_size(node.free_bytes) : "-",
+               printable(node.url));
+  }
+  if (view.problems.empty()) fmt::print("\nAll is well.\n");
+  for (const Problem& problem : view.problems) {
+    fmt::print("\n{}: {}.\n  {}\n", printable(problem.severity), printable(problem.what), printable(problem.advice));
+  }
+}
+
+struct Arguments {
+  ClientOptions client;
+  bool json = false;
+};
+
+Result<> status(const Arguments& arguments) {
+  Client client = TH_TRY(Client::open(arguments.client));
+  const ClusterView view = TH_TRY(view_cluster(client, kPatience));
+  if (arguments.json) {
+    fmt::print("{}\n", view.json);
+  } else {
+    print(view);
+  }
+  if (view.leaderless == 0) return {};
+  return fail(Code::unavailable, "no_leader", "{} groups have no leader", view.leaderless);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("status", "Show the nodes, what is wrong and what to do about it");
+  const auto arguments = std::make_shared<Arguments>();
+  add_client_options(command, arguments->client);
+  command.add_flag("--json", arguments->json, "Print GET /v1/cluster as it is");
+  on_run(command, [arguments] { return status(*arguments); });
+}
+
+}  // namespace th

@@ -1,0 +1,49 @@
+"""Fixtures for tests on real processes. TALLYHOST_BUILD names the build folder; the default is build/."""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import Cluster
+
+StartCluster = Callable[..., Cluster]
+
+
+@contextlib.contextmanager
+def clusters_in(folder: Path) -> Iterator[StartCluster]:
+    """Stops the clusters afterwards, keeps their logs but not their data, and fails if a node crashed."""
+
+    def finish(cluster: Cluster) -> None:
+        crashes = {node: cluster.log(node)[-3000:] for node in cluster.close()}
+        for data in cluster.dir.glob("node-*/"):
+            shutil.rmtree(data, ignore_errors=True)
+        assert not crashes, f"nodes ended by themselves: {crashes}"
+
+    with contextlib.ExitStack() as stack:
+        started: list[Cluster] = []
+
+        def start(**options: Any) -> Cluster:
+            cluster = Cluster(folder / f"cluster-{len(started)}")
+            started.append(cluster)
+            stack.callback(finish, cluster)
+            return cluster.up(**{"nodes": 3, "partitions": 12, "cores": 1, **options})
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[StartCluster]:
+    """Starts clusters for this test alone: start_cluster(nodes=5, partitions=60, limits={...})."""
+    with clusters_in(tmp_path) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Three nodes that the tests of a module share, and must leave running."""
+    with clusters_in(tmp_path_factory.mktemp("shared")) as start:
+        yield start()
