@@ -1,2 +1,3 @@
 find_package(hwy REQUIRED)
 th_module(rows DEPS th_env hwy::hwy zstd absl::flat_hash_set TEST_DEPS th_fake)
+th_fuzzer(block th_rows)

@@ -1,0 +1,96 @@
+#pragma once
+
+// For benchmarks: one partition's share of a ledger of 4.56 M rows an hour over 1,200 partitions and 10 M accounts.
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "fake/random.h"
+#include "rows/row_batch.h"
+
+namespace th::rig {
+
+class LedgerPartition {
+ public:
+  static constexpr std::uint32_t kPartitions = 1200;
+  static constexpr std::int64_t kHourUs = 3'600'000'000;
+  static constexpr std::int64_t kStartUs = 1'767'225'600'000'000;
+  static constexpr ColumnId kAccount{2}, kTime{3}, kMerchant{4}, kAmount{5}, kKind{6}, kCountry{7}, kRisk{8};
+
+  static const Schema& schema() {
+    using enum ColumnType;
+    static const Schema kSchema{.columns = {{ColumnId(1), "txn_id", int64},
+                                            {kAccount, "account_id", int64},
+                                            {kTime, "ts", timestamp},
+                                            {kMerchant, "merchant_id", int64},
+                                            {kAmount, "amount", int64},
+                                            {kKind, "kind", string},
+                                            {kCountry, "country", string},
+                                            {kRisk, "risk_score", int32}},
+                                .partition_by = kAccount,
+                                .order_by = kTime,
+                                .primary_key = {kAccount, ColumnId(1)}};
+    return kSchema;
+  }
+
+  // It holds every 1,200th account by activity (Zipf 0.8), starting with this rank.
+  explicit LedgerPartition(std::uint32_t first_rank) : first_rank_(first_rank), random_(first_rank) {
+    double total = 0;
+    for (std::uint32_t rank = first_rank; rank <= kAccounts; rank += kPartitions)
+      activity_.push_back(total += std::pow(rank, -0.8));
+    mean_gap_us_ = kHourUs / (kRowsAnHour * total / kAllActivity);
+  }
+
+  // An account drawn by activity. Nothing if it is among the 100 busiest of the ledger.
+  std::optional<std::int64_t> ordinary_account(fake::Random& random) const {
+    const std::uint64_t rank = draw_rank(random);
+    return rank > 100 ? std::optional(id_of(rank)) : std::nullopt;
+  }
+
+  bool before(std::int64_t end_us) const { return now_us_ < end_us; }
+
+  Bytes next_batch(std::uint32_t most_rows, std::int64_t end_us) {
+    static constexpr std::array<std::string_view, 8> kKinds{"purchase", "purchase", "purchase",   "purchase",
+                                                            "refund",   "transfer", "withdrawal", "chargeback"};
+    RowBatchBuilder builder(schema());
+    while (builder.rows() < most_rows && before(end_us)) {
+      now_us_ += 1 + static_cast<std::int64_t>(-std::log(uniform(random_)) * mean_gap_us_);
+      last_id_ = std::max(last_id_ + 1,
+                          static_cast<std::int64_t>(static_cast<double>(now_us_ - kStartUs) * kRowsAnHour / kHourUs));
+      const auto late_us = static_cast<std::int64_t>(random_.chance(0.02) ? random_.below(kHourUs) : 0);
+      const double normal =
+          std::sqrt(-2 * std::log(uniform(random_))) * std::cos(2 * std::numbers::pi * uniform(random_));
+      const auto amount = static_cast<std::int64_t>(std::exp(8 + 1.2 * normal)) * (random_.chance(0.08) ? -1 : 1);
+      const auto merchant = static_cast<std::int64_t>(std::pow(200'000, uniform(random_))) * 7919 % 200'000;
+      const std::uint64_t country = random_.below(1 + random_.below(40));
+      const std::array code{static_cast<char>('A' + country / 8), static_cast<char>('A' + country % 8)};
+      builder.append(std::array<Value, 8>{last_id_, id_of(draw_rank(random_)), now_us_ - late_us, merchant, amount,
+                                          random_.pick(kKinds), std::string_view(code.data(), code.size()),
+                                          static_cast<std::int64_t>(random_.below(1000))});
+    }
+    return std::move(builder).finish();
+  }
+
+ private:
+  static constexpr std::uint32_t kAccounts = 10'000'000;
+  static constexpr double kRowsAnHour = 4'560'000;
+  static constexpr double kAllActivity = 121.16;  // The sum of rank^-0.8.
+
+  static double uniform(fake::Random& random) { return static_cast<double>((random.next() >> 11) + 1) * 0x1p-53; }
+  static std::int64_t id_of(std::uint64_t rank) { return static_cast<std::int64_t>(fake::Random(rank).next() >> 1); }
+
+  std::uint64_t draw_rank(fake::Random& random) const {
+    const auto drawn = std::ranges::lower_bound(activity_, uniform(random) * activity_.back());
+    return first_rank_ + static_cast<std::uint64_t>(drawn - activity_.begin()) * kPartitions;
+  }
+
+  std::uint32_t first_rank_;
+  fake::Random random_;
+  std::vector<double> activity_;  // Cumulative.
+  double mean_gap_us_ = 0;
+  std::int64_t now_us_ = kStartUs;
+  std::int64_t last_id_ = 0;
+};
+
+}  // namespace th::rig
