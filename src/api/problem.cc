@@ -53,10 +53,11 @@ Appearance appearance(Code code) {
 
 std::string_view public_code(Code code) { return appearance(code).code; }
 
-HttpResponse problem(const Error& error) {
-  const auto [status, code] = appearance(error.code);
+HttpResponse problem(const Error& error) { return problem(error, appearance(error.code).status); }
+
+HttpResponse problem(const Error& error, unsigned status) {
   HttpResponse response = json_response({{"status", status},
-                                         {"code", code},
+                                         {"code", public_code(error.code)},
                                          {"reason", error.reason},
                                          {"detail", error.detail},
                                          {"retryable", error.retryable()}},

@@ -10,5 +10,7 @@ std::string_view public_code(Code code);
 
 // An application/problem+json response.
 HttpResponse problem(const Error& error);
+// The same with a status of the caller's choice.
+HttpResponse problem(const Error& error, unsigned status);
 
 }  // namespace th

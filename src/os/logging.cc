@@ -6,8 +6,7 @@
 
 #include <array>
 #include <csignal>
-
-#include "os/json_text.h"
+#include <nlohmann/json.hpp>
 
 namespace th {
 namespace {
@@ -19,6 +18,11 @@ constexpr std::size_t kLongestMessageBytes = 4096;
 const std::shared_ptr<spdlog::details::thread_pool>& writer() {
   static const auto* const only = new auto(std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1));
   return *only;
+}
+
+// Bytes that are not UTF-8 become U+FFFD.
+std::string json_quoted(std::string_view text) {
+  return nlohmann::json(text).dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
 }
 
 void let_last_line_out() { poll(nullptr, 0, 5); }

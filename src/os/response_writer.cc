@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "os/json_text.h"
+#include "api/problem.h"
 #include "os/request_parser.h"
 
 namespace th {
@@ -50,22 +50,8 @@ Bytes response_head(const HttpResponse& response, bool keep_alive) {
 }
 
 HttpResponse transport_refusal(const Error& error) {
-  HttpResponse response{.status = 400, .headers = {{"Content-Type", "application/problem+json"}}};
-  std::string_view code = "bad_request";
-  if (error.code == Code::too_large) {
-    code = "too_large";
-    response.status = error.reason == "header_bytes" ? 431 : 413;
-  } else if (error.code == Code::deadline) {
-    code = "deadline";
-    response.status = 408;
-  } else if (error.code == Code::unavailable) {
-    code = "unavailable";
-    response.status = 503;
-    response.headers.emplace_back("Retry-After", "1");
-  }
-  response.body = fmt::format(R"({{"status":{},"code":"{}","reason":{},"detail":{},"retryable":{}}})", response.status,
-                              code, json_quoted(error.reason), json_quoted(error.detail), error.retryable());
-  return response;
+  if (error.reason == "header_bytes") return problem(error, 431);
+  return error.reason == "slow_client" ? problem(error, 408) : problem(error);
 }
 
 }  // namespace th
