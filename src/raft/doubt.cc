@@ -55,6 +55,12 @@ bool Doubt::confirmed_as_learner() const {
   });
 }
 
+Position Doubt::longest_log() const {
+  Position longest;
+  for (const auto& [member, answer] : answers_) longest = std::max(longest, answer.held);
+  return longest;
+}
+
 bool Doubt::resolved(std::span<const Member> lost) const {
   return (!voters().empty() && awaited(lost).empty()) || confirmed_as_learner();
 }

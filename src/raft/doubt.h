@@ -29,6 +29,7 @@ class Doubt {
 
   Term highest_term() const { return highest_term_; }
   Position highest_position() const { return highest_position_; }
+  Position longest_log() const;
 
  private:
   std::vector<Member> voters() const;

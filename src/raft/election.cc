@@ -7,9 +7,11 @@ namespace th::raft {
 
 void Raft::campaign() {
   constexpr std::uint32_t kTriesPerInquiry = 4;
+  constexpr std::uint32_t kTriesPerFloorReview = 16;
   if (!leader_.node && ++tries_ % kTriesPerInquiry == 0) inquire(log_.configuration());
-  if (doubt_) return ask_questions();
+  if (state_.in_doubt) return ask_questions();
   if (leader_.node) return;
+  if (tries_ % kTriesPerFloorReview == 0 && state_.floor > log_.last()) review_floor();
   if (members().has_voter(self_) && may_vote_for(log_.last())) seek_pre_votes();
 }
 
@@ -134,8 +136,23 @@ void Raft::on(Member from, Term term, const Answer& answer) {
   }
 }
 
+// A floor may name an entry that only one replica had, and has since lost: then no log would ever reach it. If no voter
+// holds an entry, it was never committed, or else a majority has lost it.
+void Raft::review_floor() {
+  ++nonce_;
+  doubt_.emplace(self_, nonce_, state_.term, describe(nonce_));
+  ask_questions();
+}
+
 void Raft::try_to_end_doubt() {
   if (!doubt_ || !doubt_->resolved(lost_)) return;
+  if (!state_.in_doubt) {
+    const Position longest = std::exchange(doubt_, std::nullopt)->longest_log();
+    if (longest >= state_.floor) return;
+    TH_PROBE("raft.floor_lowered");
+    state_.floor = longest;
+    return change_state();
+  }
   TH_PROBE("raft.doubt_ended");
   observe(doubt_->highest_term());
   state_.vote = self_;

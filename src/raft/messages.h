@@ -67,6 +67,7 @@ struct Answer {
   Configuration latest;
   bool leading = false;
   bool in_doubt = false;
+  Position held;  // The last entry, whatever the floor.
 };
 
 // From a replica that has long had no leader: "am I still a member?"

@@ -12,7 +12,8 @@ Raft::Raft(Member self, HardState state, Log log, LogIndex commit, std::uint64_t
       commit_(std::clamp(commit, log_.base().index, log_.last_index())),
       saving_(log_.last_index()),
       durable_(saving_),
-      pre_vote_serial_(static_cast<std::uint32_t>(nonce)) {
+      pre_vote_serial_(static_cast<std::uint32_t>(nonce)),
+      nonce_(nonce) {
   if (state_.in_doubt) doubt_.emplace(self_, nonce, state_.term, describe(nonce));
 }
 
@@ -62,6 +63,7 @@ void Raft::set_leader(Member leader) {
   last_leader_ = leader;
   tries_ = 0;
   has_yielded_ = false;
+  if (!state_.in_doubt) doubt_.reset();
 }
 
 void Raft::observe(Term term) {
@@ -115,7 +117,8 @@ Answer Raft::describe(std::uint64_t nonce) const {
           .settled = settled_configuration(),
           .latest = log_.configuration(),
           .leading = leading(),
-          .in_doubt = state_.in_doubt};
+          .in_doubt = state_.in_doubt,
+          .held = log_.last()};
 }
 
 SaveTicket Raft::begin_save() {

@@ -153,6 +153,7 @@ class Raft {
   void inquire(const Configuration& among);
   void ask_questions();
   void try_to_end_doubt();
+  void review_floor();
   void tell_if_removed(Member sender);
   void on(Member from, Term term, const PreVote& request);
   void on(Member from, Term term, const Question& question);
@@ -207,7 +208,8 @@ class Raft {
   std::uint32_t tries_ = 0;
   bool has_yielded_ = false;
   Pause pause_ = Pause::none;
-  std::optional<Doubt> doubt_;
+  std::uint64_t nonce_;
+  std::optional<Doubt> doubt_;  // Also without `in_doubt`, while the floor is being reviewed.
   std::vector<Member> lost_;
   LogIndex inquired_;  // The configuration whose members were last asked.
   std::optional<Configuration> removed_by_;

@@ -363,6 +363,23 @@ TEST_F(Cases, R11_AnOldDiskTakesNothingFromADeposedLeader) {
   EXPECT_TRUE(nodes.serves("one"));
 }
 
+TEST_F(Cases, R11_AFloorThatNoLogReachesIsLowered) {
+  ASSERT_TRUE(nodes.write("one"));
+  nodes.world.run_for(1s);
+  const auto copy = host(A).disk().copy();
+  net.isolate(A);
+  nodes[A].propose(kGroup, "only on A", [](const auto&) {});
+  nodes.world.run_for(10ms);
+  for (const NodeId node : {A, B, C}) host(node).power_loss();
+  net.heal();
+  for (const NodeId node : {A, B, C}) nodes.boot(node);
+  nodes.world.run_for(20ms);
+  ASSERT_TRUE(nodes[B].status(kGroup)->awaited.empty() && nodes[C].status(kGroup)->awaited.empty() && !nodes.leader());
+  nodes.roll_back(A, copy);
+  EXPECT_TRUE(nodes.serves("one"));
+  EXPECT_GT(probe_counts()["raft.floor_lowered"], 0);
+}
+
 TEST(CasesOfFive, R12_ALostVoteIsNotGivenTwice) {
   Nodes nodes;
   fake::Net& net = nodes.world.net();
@@ -385,6 +402,7 @@ TEST(CasesOfFive, R12_ALostVoteIsNotGivenTwice) {
   EXPECT_FALSE(nodes.world.run_until([&] { return nodes.leader() && nodes.leader() != D; }, 5s));
   for (const NodeId node : {A, B, E}) net.heal(C, node);
   EXPECT_TRUE(nodes.write("one"));
+  nodes.world.run_for(1s);
   EXPECT_EQ(nodes[B].status(kGroup)->awaited, std::vector{D});
 }
 

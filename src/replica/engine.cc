@@ -104,9 +104,7 @@ Replica* Replicas::Parts::receive_while_absent(Peer& from, const Item& item) {
     return nullptr;
   }
   const auto* question = std::get_if<raft::Question>(&item.body);
-  const bool seeking =
-      question || std::holds_alternative<raft::PreVote>(item.body) || std::holds_alternative<raft::Inquiry>(item.body);
-  if (seeking && buried.removed_by.index && !buried.removed_by.members.has(from.member)) {
+  if (std::holds_alternative<raft::Inquiry>(item.body) && buried.removed_by.index) {
     peers.post(from, {item.group, term, raft::Removed{buried.removed_by}}, true);
   }
   if (question) {
