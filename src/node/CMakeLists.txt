@@ -1,1 +1,2 @@
 th_module(node DEPS th_api)
+th_fuzzer(wire th_node th_fake)

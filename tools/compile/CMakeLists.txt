@@ -5,7 +5,8 @@ file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/include)
 file(CREATE_LINK ${TH_CONDA_PREFIX}/include/wabt ${CMAKE_CURRENT_BINARY_DIR}/include/wabt SYMBOLIC)
 
 set(embedded "")
-foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c ${PROJECT_SOURCE_DIR}/src/sandbox/native_abi.h)
+foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c runtime/switch.s
+                      ${PROJECT_SOURCE_DIR}/src/sandbox/native_abi.h)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   get_filename_component(name ${path} NAME)
   file(READ ${path} text)

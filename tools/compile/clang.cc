@@ -20,10 +20,16 @@ constexpr std::string_view kCommonFlags =
     "-O2 -march=x86-64-v3 -std=gnu11 -w -fPIC -fvisibility=hidden -ffreestanding -nostdlibinc -I. "
     "-fno-strict-aliasing -fwrapv -ffp-contract=off -fno-math-errno -fno-finite-loops -fno-delete-null-pointer-checks "
     "-fno-optimize-sibling-calls -fno-omit-frame-pointer -fno-asynchronous-unwind-tables -fstack-clash-protection";
-constexpr std::string_view kGuestFlags = "-finline-hint-functions -c guest.c";
+constexpr std::string_view kGuestFlags = "-finline-hint-functions -flto -Xclang -disable-llvm-passes -c guest.c";
+// A module has been optimised once already, so a few passes do nearly all that -O2 would, in half the time. Only the
+// linker can be given a list of passes, and it also generates code on several cores. Conditional moves stay as they
+// are, since guests use them for branches that rows make unpredictable.
 constexpr std::string_view kLinkFlags =
-    "-shared -nostdlib -fuse-ld=lld -Wl,-z,defs,--gc-sections,-z,nostart-stop-gc "
-    "guest.o memory.c -o guest.so";
+    "-shared -nostdlib -fuse-ld=lld guest.o memory.c switch.s -o guest.so "
+    "-Wl,-z,defs,--gc-sections,-z,nostart-stop-gc,--lto-partitions=4,--threads=1,-mllvm,-x86-cmov-converter=false "
+    "-Xlinker --lto-newpm-passes=function(lower-expect,sroa,simplifycfg),cgscc(inline),globaldce,"
+    "function(sroa,early-cse<memssa>,simplifycfg,instcombine<no-verify-fixpoint>,loop-mssa(loop-rotate,licm),"
+    "loop-vectorize,simplifycfg)";
 
 struct Toolchain {
   std::string clang = "clang-19";

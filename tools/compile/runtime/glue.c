@@ -2,20 +2,11 @@
 
 #pragma clang section text = ""
 
+// In switch.s.
 void th_start(struct ThControl* control);
 void th_resume(struct ThControl* control);
 void th_yield(struct ThControl* control);
 void th_leave(void);
-
-#define TH_SAVE "push %rbp; push %rbx; push %r12; push %r13; push %r14; push %r15\n"
-#define TH_RESTORE "pop %r15; pop %r14; pop %r13; pop %r12; pop %rbx; pop %rbp; ret\n"
-// clang-format off
-__asm__(".text\n"
-        "th_start:  " TH_SAVE "mov %rsp, (%rdi); lea -64(%rdi), %rsp; xor %ebp, %ebp; call th_main\n"
-        "th_resume: " TH_SAVE "mov %rsp, (%rdi); mov 8(%rdi), %rsp\n" TH_RESTORE
-        "th_yield:  " TH_SAVE "mov %rsp, 8(%rdi); mov (%rdi), %rsp\n"
-        "th_leave:  vzeroupper\n" TH_RESTORE);
-// clang-format on
 
 _Static_assert(sizeof(struct ThControl) <= TH_CONTROL_BELOW_MEMORY - TH_GLOBALS_BELOW_MEMORY, "");
 _Static_assert(sizeof(w2c_g) <= TH_GLOBALS_BELOW_MEMORY, "too many globals");
@@ -96,7 +87,7 @@ static inline u32 th_dispatch(w2c_g* instance, enum ThEntry entry, const u32* ar
   return 0;
 }
 
-__attribute__((used)) void th_main(struct ThControl* control) {
+void th_main(struct ThControl* control) {
   w2c_g* instance = (w2c_g*)((u8*)control + TH_CONTROL_BELOW_MEMORY - TH_GLOBALS_BELOW_MEMORY);
 #if TH_HAS_IMPORTS
   instance->w2c_tallyhost_instance = (struct w2c_tallyhost*)instance;
