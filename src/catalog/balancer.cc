@@ -54,6 +54,11 @@ std::size_t Balancer::new_peers(std::size_t group, const Holder& to, NodeId from
                                [&](NodeId member) { return member != from && !to.peers.contains(member); });
 }
 
+std::size_t Balancer::kept_peers(std::size_t group, const Holder& from) const {
+  return std::ranges::count_if(groups_[group],
+                               [&](NodeId member) { return member != from.id && from.peers.at(member) > 1; });
+}
+
 void Balancer::add(std::size_t group, Holder& to) {
   for (const NodeId member : groups_[group]) {
     ++to.peers[member];
@@ -124,14 +129,15 @@ void Balancer::even_counts() {
 bool Balancer::take_one(Holder& to, const std::vector<Holder*>& fullest_first) {
   Holder* best_from = nullptr;
   std::size_t best_group = 0;
-  std::pair<std::size_t, std::uint64_t> best_cost;
+  std::pair<std::size_t, std::uint64_t> best_cost;  // Peers gained and kept, then the miss of a fair size.
   for (Holder* from : fullest_first) {
     const std::size_t count = from->groups.size();
     if (count < to.groups.size() + 2 || (best_from != nullptr && count < best_from->groups.size())) break;
     const std::uint64_t fair_bytes =
         (std::max(from->size_bytes, to.size_bytes) - to.size_bytes) / (count - to.groups.size());
     for (const std::size_t group : from->groups) {
-      const std::pair cost(new_peers(group, to, from->id), distance(size_of(group), fair_bytes));
+      const std::pair cost(new_peers(group, to, from->id) + kept_peers(group, *from),
+                           distance(size_of(group), fair_bytes));
       if ((best_from == nullptr || cost < best_cost) && fits(group, to, from->id)) {
         std::tie(best_from, best_group, best_cost) = std::tuple(from, group, cost);
       }
@@ -156,7 +162,7 @@ bool Balancer::swap_for_size() {
 
   for (Holder* light : lightest_first) {
     const std::uint64_t gap = heavy.size_bytes - light->size_bytes;
-    std::uint64_t best_miss = gap * 2 / 5;  // A trade must be worth its two moves.
+    std::uint64_t best_miss = gap / 2 - gap / 100;  // A trade must be worth its two moves.
     std::optional<std::pair<std::size_t, std::size_t>> best;
     for (const std::size_t large : heavy.groups) {
       if (!fits(large, *light, heavy.id)) continue;

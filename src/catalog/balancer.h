@@ -33,6 +33,8 @@ class Balancer {
   // Whether `to` may join the group, in place of `from` if there is one.
   bool fits(std::size_t group, const Holder& to, NodeId from = {}) const;
   std::size_t new_peers(std::size_t group, const Holder& to, NodeId from = {}) const;
+  // How many of the group's members would still be peers of `from` if it left.
+  std::size_t kept_peers(std::size_t group, const Holder& from) const;
   void add(std::size_t group, Holder& to);
   void remove(std::size_t group, Holder& from);
   void move(std::size_t group, Holder& from, Holder& to);

@@ -1,0 +1,145 @@
+#include "catalog/commands.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "catalog/history.h"
+
+namespace th {
+namespace {
+
+Schema schema_with(std::vector<Column> extra = {}) {
+  Schema schema{.columns = {{ColumnId(1), "id"}}, .partition_by = ColumnId(1), .primary_key = {ColumnId(1)}};
+  schema.columns.insert(schema.columns.end(), extra.begin(), extra.end());
+  return schema;
+}
+
+class Commands : public testing::Test {
+ protected:
+  Commands() {
+    Catalog genesis{.cluster = ClusterId(1), .version = 1, .partitions = 1, .replicas = 3};
+    for (std::uint32_t id = 1; id <= 4; ++id) genesis.nodes[NodeId(id)].incarnation = Incarnation(10);
+    genesis.last_principal = PrincipalId(1);
+    genesis.principals["admin"] = {PrincipalId(1), {.admin = true}, {{sha256("first")}}};
+    run(FoundCatalog{genesis});
+  }
+
+  const Catalog& catalog() const { return *history_.catalog(); }
+  // The reason of the refusal, or "".
+  std::string run(const CatalogCommand& command) {
+    const Result<> outcome = history_.apply(encode(command)).value();
+    return outcome ? "" : outcome.error().reason;
+  }
+  std::string ask(const CatalogChange& change) { return run(RequestChange{++last_id_, catalog().version, change}); }
+  void finish(const std::string& name) { run(FinishTableJob{name, catalog().table_jobs.at(name)}); }
+
+  CatalogHistory history_;
+  std::uint64_t last_id_ = 0;
+};
+
+TEST_F(Commands, ATableIsVisibleOnlyOnceItsJobHasFinished) {
+  EXPECT_EQ(ask(DefineTable{"t", schema_with()}), "");
+  EXPECT_FALSE(catalog().tables.contains("t"));
+  EXPECT_EQ(ask(DefineTable{"t", schema_with()}), "");
+  EXPECT_EQ(ask(RemoveTable{"t"}), "table_busy");
+  finish("t");
+  EXPECT_EQ(catalog().tables.at("t").id, TableId(1));
+  EXPECT_EQ(ask(DefineTable{"t", schema_with()}), "");
+  EXPECT_TRUE(catalog().table_jobs.empty());
+}
+
+TEST_F(Commands, TableIdsAreNeverReusedAndALateFinishIsIgnored) {
+  ask(DefineTable{"t", schema_with()});
+  const FinishTableJob first{"t", catalog().table_jobs.at("t")};
+  finish("t");
+  EXPECT_EQ(ask(RemoveTable{"t"}), "");
+  run(first);
+  EXPECT_EQ(ask(DefineTable{"t", schema_with()}), "table_busy");
+  finish("t");
+  EXPECT_EQ(ask(RemoveTable{"t"}), "unknown_table");
+  ask(DefineTable{"t", schema_with()});
+  run(first);
+  EXPECT_FALSE(catalog().tables.contains("t"));
+  finish("t");
+  EXPECT_EQ(catalog().tables.at("t").id, TableId(2));
+}
+
+TEST_F(Commands, ATableTakesOnlyNewNullableColumns) {
+  ask(DefineTable{"t", schema_with()});
+  finish("t");
+  EXPECT_EQ(ask(DefineTable{"t", schema_with({{ColumnId(2), "note"}})}), "schema_differs");
+  EXPECT_EQ(ask(DefineTable{"t", schema_with({{.id = ColumnId(2), .name = "note", .nullable = true}})}), "");
+  EXPECT_EQ(catalog().tables.at("t").version, 1);
+  finish("t");
+  EXPECT_EQ(catalog().tables.at("t").version, 2);
+  EXPECT_EQ(ask(DefineTable{"t", schema_with()}), "schema_differs");
+  EXPECT_EQ(ask(DefineTable{"t", schema_with({{.id = ColumnId(2), .name = "memo", .nullable = true}})}),
+            "schema_differs");
+}
+
+TEST_F(Commands, AChangeAppliesAtMostOnceHoweverLateItsCopy) {
+  const RequestChange deploy{1000, catalog().version, ActivateService{"s"}};
+  const RequestChange refused{1001, catalog().version, RemoveService{"other"}};
+  EXPECT_EQ(run(deploy), "");
+  EXPECT_EQ(run(refused), "unknown_service");
+  ask(ActivateService{"other"});
+  EXPECT_EQ(run(deploy), "");
+  EXPECT_EQ(run(refused), "unknown_service");
+  for (int i = 0; i < 300; ++i) ask(ActivateService{"other"});
+  EXPECT_EQ(run(deploy), "catalog_busy");
+  EXPECT_EQ(catalog().services.at("s").versions.size(), 1);
+  EXPECT_EQ(catalog().services.at("other").versions.back().number, 301);
+}
+
+TEST_F(Commands, TheLastAdminTokenStays) {
+  EXPECT_EQ(ask(RevokeToken{"admin", sha256("first")}), "last_admin");
+  EXPECT_EQ(ask(PutPrincipal{"admin", {}}), "last_admin");
+  EXPECT_EQ(ask(PutPrincipal{"second", {.admin = true}}), "");
+  EXPECT_EQ(ask(RemovePrincipal{"admin"}), "last_admin");
+  EXPECT_EQ(ask(AddToken{"second", {sha256("first")}}), "token_in_use");
+  EXPECT_EQ(ask(AddToken{"second", {sha256("other")}}), "");
+  EXPECT_EQ(ask(RemovePrincipal{"admin"}), "");
+  EXPECT_EQ(ask(PutPrincipal{"admin", {}}), "");
+  EXPECT_EQ(catalog().principals.at("admin").id, PrincipalId(3));
+}
+
+TEST_F(Commands, ALateJoinCannotUndoALaterOne) {
+  const JoinNode first{{NodeId(1), Incarnation(11)}, {}, Incarnation(10)};
+  EXPECT_EQ(run(first), "");
+  EXPECT_EQ(run(JoinNode{{NodeId(1), Incarnation(12)}, {}, Incarnation(11)}), "");
+  EXPECT_EQ(run(first), "stale_join");
+  EXPECT_TRUE(catalog().names({NodeId(1), Incarnation(12)}));
+}
+
+TEST_F(Commands, DeclaringLostSparesTheRunningDisk) {
+  EXPECT_EQ(ask(DeclareLost{NodeId(1), Incarnation(10)}), "node_running");
+  EXPECT_EQ(ask(DeclareLost{NodeId(1), Incarnation(11)}), "");
+  EXPECT_EQ(catalog().lost, (std::vector<Member>{{NodeId(1), Incarnation(10)}}));
+  EXPECT_EQ(catalog().find(NodeId(1))->state, NodeState::active);
+  EXPECT_EQ(ask(DeclareLost{NodeId(2)}), "");
+  EXPECT_EQ(catalog().find(NodeId(2))->state, NodeState::dead);
+  EXPECT_EQ(ask(DeclareLost{NodeId(9)}), "unknown_node");
+}
+
+TEST_F(Commands, DrainingLeavesANodeForEveryReplica) {
+  EXPECT_EQ(ask(DrainNode{NodeId(4)}), "");
+  EXPECT_EQ(ask(DrainNode{NodeId(4)}), "");
+  EXPECT_EQ(ask(DrainNode{NodeId(3)}), "too_few_nodes");
+}
+
+TEST_F(Commands, ACopyCatchesUpByCommandsOrElseWhole) {
+  CatalogHistory copy;
+  for (const int changes : {0, 3, 100}) {
+    const std::uint64_t had = copy.catalog()->version;
+    for (int i = 0; i < changes; ++i) ask(ActivateService{"s"});
+    const CatalogUpdate update = history_.since(had);
+    EXPECT_EQ(update.whole.has_value(), changes != 3);
+    EXPECT_TRUE(copy.absorb(update));
+    EXPECT_TRUE(copy.absorb(update));
+    EXPECT_EQ(encode(*copy.catalog()), encode(catalog()));
+  }
+  EXPECT_FALSE(CatalogHistory().absorb(history_.since(catalog().version - 1)));
+}
+
+}  // namespace
+}  // namespace th

@@ -1,0 +1,183 @@
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+NodeState state_of(TestBed& bed, std::uint32_t id) { return bed.catalog().find(NodeId(id))->state; }
+
+// Writes to every partition, again and again, and counts the rounds that took longer than a call's deadline.
+class Writer {
+ public:
+  Writer(TestBed& bed, std::uint32_t node) : bed_(bed), node_(node) { write(); }
+
+  std::size_t rounds = 0;
+  std::size_t late = 0;
+
+ private:
+  void write() {
+    std::vector<Proposal> proposals;
+    for (PartitionId id; id.value < bed_.catalog(node_).partitions; id = id.next())
+      proposals.push_back({group_of(id), "w"});
+    bed_.cluster(node_).proposer().submit(std::move(proposals), 800ms,
+                                          [this](const std::vector<Result<Bytes>>& outcomes) {
+                                            ++rounds;
+                                            late += std::ranges::all_of(outcomes, &Result<Bytes>::has_value) ? 0 : 1;
+                                            bed_.world.after(100ms, [this] { write(); });
+                                          });
+  }
+
+  TestBed& bed_;
+  std::uint32_t node_;
+};
+
+TEST(Governing, GrowsAndShrinksWithoutALateWrite) {
+  TestBed bed;
+  bed.zones = 3;
+  ASSERT_TRUE(bed.start(6, 60));
+  ASSERT_TRUE(bed.write_everywhere(1, "x"));
+  Writer writer(bed, 6);
+  bed.boot(7, 12);
+  ASSERT_TRUE(bed.settle());
+  for (std::uint32_t id = 1; id <= 12; ++id) EXPECT_GE(bed.led_by(id), 5);
+
+  for (std::uint32_t id = 1; id <= 6; ++id) ASSERT_TRUE(bed.change(12, DrainNode{NodeId(id)}));
+  ASSERT_TRUE(bed.settle());
+  for (std::uint32_t id = 1; id <= 6; ++id) {
+    EXPECT_EQ(bed.catalog(12).find(NodeId(id))->state, NodeState::removed);
+    EXPECT_TRUE(bed.replicas(id).groups().empty());
+  }
+  EXPECT_EQ(bed.copies_of("x"), 180);
+  EXPECT_GT(writer.rounds, 100);
+  EXPECT_EQ(writer.late, 0);
+}
+
+TEST(Governing, ANodeThatStaysAwayIsReplacedAndGetsItsShareBack) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 30s;
+  ASSERT_TRUE(bed.start(5, 30));
+  ASSERT_TRUE(bed.write_everywhere(1, "x"));
+  const std::uint32_t victim = bed.leader_of(kCatalogGroup);
+  const Placement before = bed.catalog().placement;
+  bed.host(victim).crash();
+  bed.world.run_for(25s);
+  EXPECT_EQ(state_of(bed, victim), NodeState::absent);
+  EXPECT_EQ(bed.catalog().placement, before);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(state_of(bed, victim), NodeState::dead);
+  EXPECT_EQ(bed.copies_of("x"), 90);
+
+  bed.boot(victim);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_GE(bed.led_by(victim), 6);
+  EXPECT_TRUE(bed.eventually([&] { return bed.copies_of("x") == 90; })) << bed.copies_of("x");
+}
+
+TEST(Governing, AMoveSurvivesTheDeathOfItsDestination) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(4, 40));
+  bed.boot(5);
+  ASSERT_TRUE(bed.world.run_until([&] { return !bed.catalog().moving.empty(); }));
+  bed.host(5).power_loss();
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Governing, ADeadNodeCanBeDrained) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 20));
+  bed.host(4).power_loss();
+  ASSERT_TRUE(bed.change(1, DrainNode{NodeId(4)}));
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(state_of(bed, 4), NodeState::removed);
+  EXPECT_TRUE(bed.problems(1).empty());
+}
+
+TEST(Governing, ANewGatewayTakesOverTheResultGroups) {
+  TestBed bed;
+  bed.gateways = {5};
+  ASSERT_TRUE(bed.start(4, 8));
+  bed.boot(5);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.led_by(5), kResultGroups);
+}
+
+TEST(Leadership, ReturnsGraduallyAndOnlyToAWarmNode) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 300));
+  const std::size_t share = bed.led_by(2);
+  bed.host(2).crash();
+  bed.world.run_for(2s);
+  bed.boot(2);
+  bed.cluster(2).set_warm(false);
+  bed.world.run_for(20s);
+  EXPECT_EQ(bed.led_by(2), 0);
+  bed.cluster(2).set_warm(true);
+  ASSERT_TRUE(bed.eventually([&] { return bed.led_by(2) > 0; }));
+  EXPECT_LT(bed.led_by(2), share / 2);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.led_by(2), share);
+}
+
+TEST(Leadership, ANodeThatKeepsPausingWaitsLongerEachTime) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 12));
+  std::vector<Duration> waits;
+  for (int i = 0; i < 3; ++i) {
+    bed.host(2).pause();
+    bed.world.run_for(1s);
+    bed.host(2).resume();
+    const Duration resumed = bed.world.elapsed();
+    bed.world.run_for(500ms);
+    ASSERT_TRUE(bed.eventually([&] { return bed.led_by(2) > 0; }));
+    waits.push_back(bed.world.elapsed() - resumed);
+  }
+  EXPECT_GE(waits[0], 5s);
+  EXPECT_GE(waits[1], 10s);
+  EXPECT_GE(waits[2], 20s);
+}
+
+TEST(Leadership, ASlowNodeGivesItUpUntilItIsWellAgain) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 30));
+  const fake::Pace well = bed.host(4).pace;
+  bed.host(4).pace.slow_share = 1;
+  bed.host(4).pace.most_slow_task = 200ms;
+  ASSERT_TRUE(bed.eventually([&] { return bed.led_by(4) == 0; }, 20s));
+  bed.world.run_for(60s);
+  EXPECT_EQ(bed.led_by(4), 0);
+  EXPECT_EQ(bed.problems(1).front().what, "Much slower than the others, and so not leading: node 4");
+  bed.host(4).pace = well;
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Leadership, SteppingAsideLeavesNothingToElect) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 100));
+  bool aside = false;
+  bed.cluster(3).step_aside([&] { aside = true; });
+  ASSERT_TRUE(bed.world.run_until([&] { return aside; }, 500ms));
+  EXPECT_EQ(bed.led_by(3), 0);
+  EXPECT_FALSE(bed.cluster(3).ready());
+}
+
+TEST(Sweeps, CostEachNodeAboutOneExchangeASecond) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(100, 400));
+  std::map<NodeId, std::size_t> sent;
+  std::size_t total = 0;
+  bed.world.net().intercept([&](const fake::Packet& packet) {
+    if (packet.lane != Lane::consensus) {
+      ++sent[packet.from];
+      ++total;
+    }
+    return fake::Verdict::deliver;
+  });
+  const std::uint64_t version = bed.catalog().version;
+  bed.world.run_for(10s);
+  EXPECT_LE(total, 2 * 100 * 10);
+  for (const auto& [node, count] : sent) EXPECT_LE(count, 13 * 10) << node.value;
+  EXPECT_EQ(bed.catalog().version, version);
+}
+
+}  // namespace
+}  // namespace th::cluster
