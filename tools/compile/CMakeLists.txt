@@ -5,7 +5,7 @@ file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/include)
 file(CREATE_LINK ${TH_CONDA_PREFIX}/include/wabt ${CMAKE_CURRENT_BINARY_DIR}/include/wabt SYMBOLIC)
 
 set(embedded "")
-foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c runtime/switch.s
+foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c runtime/switch.s runtime/simd_fixes.h
                       ${PROJECT_SOURCE_DIR}/src/sandbox/native_abi.h)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   get_filename_component(name ${path} NAME)
@@ -24,7 +24,7 @@ target_link_libraries(tallyhost-compile PRIVATE ${TH_CONDA_PREFIX}/lib/libwabt.a
 target_compile_options(tallyhost-compile PRIVATE -fno-sanitize=all)
 target_link_options(tallyhost-compile PRIVATE -fno-sanitize=all)
 
-add_executable(compile_test compile_test.cc)
+add_executable(compile_test compile_test.cc instructions_test.cc)
 set_target_properties(compile_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
 target_include_directories(compile_test SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 target_compile_definitions(compile_test PRIVATE TH_COMPILE_TOOL="$<TARGET_FILE:tallyhost-compile>")

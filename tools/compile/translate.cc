@@ -38,7 +38,7 @@ constexpr std::array<Rewrite, 10> kRewrites{{
      "\n#pragma clang section text = \"th_guest\"\nwasm_rt_func_type_t wasm2c_g_get_func_type("},
 }};
 constexpr Rewrite kSimdRewrite{R"(#define SIMD_FORCE_READ(var) __asm__("" ::"x"(var));)",
-                               "#define SIMD_FORCE_READ(var)"};
+                               "#define SIMD_FORCE_READ(var)\n#include \"simd_fixes.h\""};
 
 Result<> rewrite(std::string& source, const Rewrite& change) {
   const std::size_t at = source.find(change.from);
