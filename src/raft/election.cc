@@ -166,18 +166,22 @@ void Raft::try_to_end_doubt() {
 
 void Raft::tell_if_removed(Member sender) {
   const Configuration& settled = settled_configuration();
-  if (settled.index && !settled.members.has(sender) && !members().has(sender)) send(sender, Removed{settled});
+  if (settled.index && !settled.members.has(sender) && !members().has(sender)) {
+    send(sender, Removed{settled, log_.position(commit_)});
+  }
 }
 
 void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
 
 void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
-  if (leader_.node || removed.by.index < log_.configuration().index) return;
-  if (!removed.by.members.has(self_)) {
-    if (removed.by.index > log_.configuration().index || !members().has(self_)) removed_by_ = removed.by;
-  } else if (removed.by.index > inquired_) {
-    inquire(removed.by);
+  if (leader_.node) return;
+  if (removed.by.members.has(self_)) {
+    if (removed.by.index > inquired_) inquire(removed.by);
+    return;
   }
+  const LogIndex own = log_.configuration().index;
+  const bool superseded = own > commit_ && removed.commit > log_.position(own);
+  if (removed.by.index >= own || superseded) removed_by_ = removed.by;
 }
 
 }  // namespace th::raft

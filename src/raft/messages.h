@@ -76,6 +76,7 @@ struct Inquiry {};
 // A committed configuration that leaves out the receiver, or else the sender, who thereby says whom to ask instead.
 struct Removed {
   Configuration by;
+  Position commit;  // The sender's, if it has a log.
 };
 
 using Body = std::variant<PreVote, PreVoteGranted, Vote, VoteGranted, NewerTerm, Append, Appended, Refused, TakeOver,

@@ -1,0 +1,274 @@
+#include "raft/raft.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace th::raft {
+namespace {
+
+constexpr Member member(std::uint32_t node) { return {NodeId(node), Incarnation(1)}; }
+constexpr Member A = member(1), B = member(2), C = member(3), D = member(4), E = member(5);
+
+// Cores joined by a perfect network and perfect disks, of which a test may switch off any part.
+class Group {
+ public:
+  explicit Group(const std::vector<Member>& voters) {
+    for (const Member voter : voters) add(voter).found(voters);
+    settle();
+  }
+
+  Raft& add(Member who) {
+    return cores_.try_emplace(who, who, HardState(), Log(), LogIndex(), ++nonces_).first->second;
+  }
+  Raft& operator[](Member who) { return cores_.at(who); }
+
+  // Replaces a core by one that starts from what `disk` had.
+  void boot(Member who, const Raft& disk, bool in_doubt) {
+    HardState state = disk.state();
+    state.in_doubt |= in_doubt;
+    cores_.insert_or_assign(who, Raft(who, state, disk.log(), LogIndex(), ++nonces_));
+  }
+
+  void elect(Member who) {
+    for (auto& [other, core] : cores_) core.lose_leader();
+    (*this)[who].campaign();
+    settle();
+  }
+
+  void only(std::vector<Member> reachable) { reachable_ = std::move(reachable); }
+
+  void settle() {
+    for (bool moved = true; std::exchange(moved, false);) {
+      for (auto& [who, core] : cores_) moved |= step(core);
+    }
+  }
+
+  void beat() {
+    for (int round = 0; round < 2; ++round) {
+      for (auto& [who, core] : cores_) core.tick();
+      settle();
+    }
+  }
+
+  Member slow_disk;
+  std::uint64_t append_bytes = UINT64_MAX;
+  std::function<bool(Member to, const Body&)> drops = [](Member, const Body&) { return false; };
+
+ private:
+  bool step(Raft& core) {
+    if (core.has_unsaved() && core.self() != slow_disk) core.on_saved(core.begin_save());
+    for (Follower& follower : core.followers()) {
+      if (!core.has_append_for(follower)) continue;
+      core.outbox().push_back({follower.member, core.term(), core.next_append(follower, append_bytes)});
+    }
+    const std::vector<Outgoing> messages = std::exchange(core.outbox(), {});
+    for (const Outgoing& message : messages) {
+      if (!reaches(core.self()) || !reaches(message.to) || drops(message.to, message.body)) continue;
+      (*this)[message.to].receive(core.self(), message.term, message.body);
+    }
+    return !messages.empty();
+  }
+
+  bool reaches(Member who) const { return reachable_.empty() || std::ranges::count(reachable_, who) != 0; }
+
+  std::map<Member, Raft> cores_;
+  std::vector<Member> reachable_;
+  std::uint64_t nonces_ = 0;
+};
+
+bool holds(Raft& core, std::string_view command) {
+  for (LogIndex index = core.log().last_index(); index > core.log().base().index; index = before(index)) {
+    if (*core.log().at(index).payload == command) return true;
+  }
+  return false;
+}
+
+TEST(Raft, APreVoteWithoutAMajorityRaisesNoTerm) {
+  Group group({A, B, C});
+  group.elect(A);
+  group[B].follow(A, group[A].term());
+  group[C].campaign();
+  group.settle();
+  EXPECT_TRUE(group[A].leading());
+  EXPECT_EQ(group[C].term(), group[A].term());
+}
+
+TEST(Raft, TwoCandidatesAtOnceDoNotSplitTheVote) {
+  Group group({A, B, C});
+  group.only({B, C});
+  group[C].campaign();
+  group[B].campaign();
+  group.settle();
+  EXPECT_TRUE(group[B].leading());
+}
+
+TEST(Raft, NoVoteOrAcknowledgementLeavesBeforeTheSync) {
+  Group group({A, B, C});
+  group.only({A, B});
+  group.slow_disk = B;
+  group.elect(A);
+  EXPECT_FALSE(group[A].leading());
+  group.slow_disk = {};
+  group.settle();
+  ASSERT_TRUE(group[A].leading());
+
+  for (const Member slow : {A, B}) {
+    group.slow_disk = slow;
+    const LogIndex index = group[A].propose("x");
+    group.beat();
+    EXPECT_EQ(group[B].log().last_index(), index);
+    EXPECT_LT(group[A].commit(), index);
+    group.slow_disk = {};
+    group.settle();
+    EXPECT_EQ(group[A].commit(), index);
+  }
+}
+
+TEST(Raft, AnEntryOfAnEarlierTermIsNotCommittedByCounting) {
+  Group group({A, B, C});
+  group.elect(A);
+  group.only({A});
+  const LogIndex old = group[A].propose("old");
+  group.settle();
+  group[A].resign();
+  group.only({A, B});
+  group.append_bytes = 1;
+  group.drops = [&](Member, const Body& body) {
+    const auto* append = std::get_if<Append>(&body);
+    return append && append->previous.index == old && group[B].log().last_index() == old;
+  };
+  group.elect(A);
+  ASSERT_EQ(group[A].follower(B)->match, old);
+  EXPECT_LT(group[A].commit(), old);
+  EXPECT_GT(group[A].read_index(), old);
+  EXPECT_FALSE(group[A].may_change_members());
+}
+
+TEST(Raft, ADeposedLeaderLosesItsUncommittedEntriesAndMembers) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group.only({A});
+  group[A].propose("lost");
+  group[A].change_members({{A, B, C}, {D}});
+  group.settle();
+  group.only({B, C});
+  group.elect(B);
+  group[B].propose("kept");
+  group.only({});
+  group.beat();
+  EXPECT_FALSE(holds(group[A], "lost"));
+  EXPECT_TRUE(holds(group[A], "kept"));
+  EXPECT_FALSE(group[A].members().has(D));
+}
+
+TEST(Raft, ALearnerCountsTowardsNothing) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group[A].change_members({{A, B, C}, {D}});
+  group.settle();
+  group.only({A, D});
+  const LogIndex index = group[A].propose("x");
+  group.beat();
+  EXPECT_TRUE(holds(group[D], "x"));
+  EXPECT_LT(group[A].commit(), index);
+  group.elect(D);
+  EXPECT_EQ(group[D].role(), Role::follower);
+}
+
+TEST(Raft, ASyncFromBeforeATruncationVouchesForNothing) {
+  Group group({A, B, C});
+  Raft& follower = group[C];
+  const Position first = follower.log().last();
+  follower.receive(A, Term(2), Append{.previous = first, .entries = {{Term(2), false, "x"}}});
+  const SaveTicket stale = follower.begin_save();
+  follower.receive(B, Term(3), Append{.previous = first, .entries = {{Term(3), false, "y"}}});
+  follower.on_saved(stale);
+  EXPECT_EQ(follower.durable(), first.index);
+  EXPECT_TRUE(follower.outbox().empty());
+}
+
+TEST(Raft, AFollowerBehindTheLogAsksForASnapshot) {
+  Group group({A, B, C});
+  group.only({A, B});
+  group.elect(A);
+  const LogIndex index = group[A].propose("x");
+  group.settle();
+  group[A].log().compact_through(index);
+  group.only({});
+  group.beat();
+  ASSERT_EQ(group[C].snapshot_needed(), index);
+  EXPECT_TRUE(group[C].install({group[A].term(), group[A].log().base(), group[A].log().configuration()}));
+  group.beat();
+  EXPECT_EQ(group[A].follower(C)->match, index);
+}
+
+TEST(Doubt, NeedsEveryVoterAndNoEarlierAnswer) {
+  Group group({A, B, C, D, E});
+  group.elect(A);
+  group.boot(B, group[B], true);
+  group.only({A, B, C, D});
+  group.elect(B);
+  EXPECT_EQ(group[B].awaited(), std::vector{E});
+  group[B].receive(E, Term(2), Answer{.nonce = 0});
+  EXPECT_TRUE(group[B].state().in_doubt);
+  group.only({});
+  group.elect(B);
+  EXPECT_FALSE(group[B].state().in_doubt);
+}
+
+TEST(Doubt, AsksVotersThatTheOldDiskNeverHeardOf) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  const Raft old = group[B];
+  group[A].change_members({{A, B, C, D}});
+  group.settle();
+  group.boot(B, old, true);
+  group.only({A, B, C});
+  group.elect(B);
+  EXPECT_EQ(group[B].awaited(), std::vector{D});
+}
+
+TEST(Doubt, LeavesAFloorThatBindsTheReplicaItself) {
+  Group group({A, B, C});
+  group.elect(A);
+  const Raft old = group[B];
+  group.only({A, B});
+  group[A].propose("x");
+  group.settle();
+  group.boot(B, old, true);
+  group.only({});
+  group.drops = [](Member, const Body& body) { return std::holds_alternative<Append>(body); };
+  group.elect(B);
+  ASSERT_EQ(group[B].state().floor, group[A].log().last());
+  EXPECT_EQ(group[A].follower(B)->match, LogIndex());
+
+  group.boot(B, group[B], false);
+  group.only({B, C});
+  for (int round = 0; round < 50; ++round) {
+    for (const Member candidate : {B, C}) {
+      group.elect(candidate);
+      ASSERT_FALSE(group[candidate].leading());
+    }
+  }
+}
+
+TEST(Log, EvictsOnlyWhatIsSynced) {
+  Log log;
+  for (std::uint64_t offset = 0; offset < 3; ++offset) {
+    log.append(Entry::of(Term(1), false, "four"));
+    log.set_place(log.last_index(), {1, offset});
+  }
+  log.evict(log.last_index(), {1, 2});
+  EXPECT_EQ(log.cached_bytes(), 4);
+  EXPECT_FALSE(log.cached_from(LogIndex(2)));
+  log.refill({Term(1), LogIndex(2)}, std::make_shared<const Bytes>("four"));
+  EXPECT_TRUE(log.cached_from(LogIndex(2)));
+  EXPECT_EQ(log.weight(LogIndex(), LogIndex(9)), 3 * (4 + Log::kEntryOverheadBytes));
+}
+
+}  // namespace
+}  // namespace th::raft
