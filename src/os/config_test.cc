@@ -51,6 +51,10 @@ TEST_F(Config, AFileSetsSettingsAndLimits) {
   EXPECT_EQ(config.limits.default_budget.cpu_ms, 250);
 }
 
+TEST_F(Config, ThePackagedExampleIsValid) {
+  EXPECT_EQ(read(read_local_file(TH_SOURCE_DIR "/packaging/node.toml").value()), "");
+}
+
 TEST_F(Config, ThePrintedLimitsReadBackAsTheyWere) {
   const Limits changed{.message_bytes = 100'000'001, .peer_silence = 1234us, .result_retention = 90min};
   ASSERT_EQ(read(limits_as_toml(changed)), "");
