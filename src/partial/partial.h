@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "base/result.h"
@@ -12,16 +13,24 @@
 // A cap gives Code::budget. A partial that is malformed, or laid out unlike its siblings, gives Code::failed.
 namespace th {
 
+class MergedTallies;
+class Tallies;
+
 // The rest of a host's top-K tallies, kept for later rounds. Immutable and safe from any thread.
 class KeptTallies {
  public:
+  explicit KeptTallies(std::shared_ptr<const Tallies> tallies) : tallies_(std::move(tallies)) {}
+
   Result<Bytes> answer(std::string_view question) const;
   std::uint64_t size_bytes() const;
+
+ private:
+  std::shared_ptr<const Tallies> tallies_;
 };
 
 struct Disclosure {
   Bytes reply;
-  std::shared_ptr<const KeptTallies> kept;  // Null if the reply says everything.
+  std::shared_ptr<const KeptTallies> kept;  // Null if no later round can need it.
 };
 
 // A host's merge of the partials that guests output for one call. Order and grouping never change the outcome.
@@ -29,6 +38,9 @@ class Partial {
  public:
   // Holds nothing, and merges with anything.
   Partial();
+  Partial(Partial&&) noexcept;
+  Partial& operator=(Partial&&) noexcept;
+  ~Partial();
 
   // `guest_output` is untrusted.
   Result<> add(Bytes guest_output, const abi::Budget& budget);
@@ -36,6 +48,13 @@ class Partial {
 
   // What to tell the coordinator, which expects about `sources` such replies.
   Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget) &&;
+
+ private:
+  Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);
+
+  // At most one is set. A lone output is used as it came.
+  std::shared_ptr<const Tallies> only_;
+  std::unique_ptr<MergedTallies> merged_;
 };
 
 // The coordinator's side: merges the replies that the gate accepted, and leads top-K rounds until the result is exact.
@@ -62,9 +81,16 @@ class Combiner {
 
   // Counts every byte that it is given against budget.call_bytes.
   explicit Combiner(const abi::Budget& budget);
+  Combiner(Combiner&&) noexcept;
+  Combiner& operator=(Combiner&&) noexcept;
+  ~Combiner();
 
   Result<Step> start(std::span<const std::string_view> replies);
   Result<Step> resume(std::span<const Bytes> answers);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 Result<Bytes> merge_slice(std::string_view question, std::span<const Bytes> answers, const abi::Budget& budget);

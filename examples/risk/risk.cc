@@ -1,0 +1,144 @@
+// Summaries and rankings over a ledger of card activity.
+
+#include <tallyhost/service.h>
+
+#include <deque>
+
+using namespace tallyhost;
+
+namespace activity {
+constexpr PartitionColumn<"activity.account_id", std::int64_t> account_id;
+constexpr Column<"activity.ts", Time> ts;
+constexpr Column<"activity.merchant_id", std::int64_t> merchant_id;
+constexpr Column<"activity.amount", std::int64_t> amount;
+constexpr Column<"activity.kind", std::string> kind;
+constexpr Column<"activity.country", std::string> country;
+constexpr Column<"activity.risk_score", std::int32_t> risk_score;
+}  // namespace activity
+
+// The arguments that every route takes.
+struct Selection {
+  Time from, to;
+  Keys<std::int64_t, 10'000> accounts;
+  std::optional<std::int64_t> min_amount, min_risk;
+  std::optional<std::string> country;
+  TH_FIELDS(from, to, accounts, min_amount, min_risk, country)
+};
+
+struct Ranking : Selection {
+  Int<1, 1000> k = 20;
+  TH_MORE_FIELDS(Selection, k)
+};
+
+struct RiskRoute {
+  static constexpr bool combine = true;
+
+  static Decision handle(const Request& /*request*/, const Selection& args) {
+    if (args.from > args.to) return bad_request("from must not be after to");
+    return scan(activity::ts.between(args.from, args.to), activity::amount >= args.min_amount,
+                activity::risk_score >= args.min_risk, activity::country == args.country)
+        .keys(args.accounts);
+  }
+};
+
+struct Summary : RiskRoute {
+  using Args = Selection;
+  struct Totals {
+    Count count;
+    Sum<> sum;
+    TH_FIELDS(count, sum)
+  };
+  struct Partial {
+    Min<> min;
+    Max<> max;
+    Tally<std::string, Totals> by_kind;
+    TH_FIELDS(min, max, by_kind)
+  };
+
+  static void partition(const Args& /*args*/, Rows<activity::kind, activity::amount> rows, Partial& out) {
+    for (auto [kinds, amounts] : rows.chunks()) {
+      out.min.add(amounts);
+      out.max.add(amounts);
+      out.by_kind.add(kinds, amounts);
+    }
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    std::int64_t count = 0;
+    Int128 sum = 0;
+    for (const auto& [kind, totals] : all.by_kind) {
+      count += totals.count.value();
+      sum += totals.sum.value();
+    }
+    return json({{"count", count}, {"sum", sum}, {"min", all.min}, {"max", all.max}, {"by_kind", all.by_kind}});
+  }
+};
+TH_ROUTE("POST /summary", Summary);
+
+struct TopAccounts : RiskRoute {
+  using Args = Ranking;
+  struct Partial {
+    LocalTop<activity::account_id, Sum<>> spend;
+    TH_FIELDS(spend)
+  };
+
+  static void partition(const Args& args, Rows<activity::account_id, activity::amount> rows, Partial& out) {
+    out.spend.keep(args.k);
+    for (auto [accounts, amounts] : rows.chunks()) out.spend.add(accounts, amounts);
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    return json({{"top", table(all.spend, "account_id", "sum")}});
+  }
+};
+TH_ROUTE("POST /top-accounts", TopAccounts);
+
+struct TopMerchants : RiskRoute {
+  using Args = Ranking;
+  struct Partial {
+    Top<std::int64_t, Sum<>> spend;
+    TH_FIELDS(spend)
+  };
+
+  static void partition(const Args& args, Rows<activity::merchant_id, activity::amount> rows, Partial& out) {
+    out.spend.keep(args.k);
+    for (auto [merchants, amounts] : rows.chunks()) out.spend.add(merchants, amounts);
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    return json({{"top", table(all.spend, "merchant_id", "sum")}});
+  }
+};
+TH_ROUTE("POST /top-merchants", TopMerchants);
+
+// The most rows that an account has in any window of `window_s` seconds.
+struct Velocity : RiskRoute {
+  struct Args : Ranking {
+    Int<1, INT64_MAX / 1'000'000> window_s;
+    TH_MORE_FIELDS(Ranking, window_s)
+  };
+  struct Partial {
+    LocalTop<activity::account_id, Max<>> peaks;
+    TH_FIELDS(peaks)
+  };
+
+  static void partition(const Args& args, Groups<activity::account_id, activity::ts> accounts, Partial& out) {
+    out.peaks.keep(args.k);
+    const std::chrono::seconds length(args.window_s);
+    std::deque<Time> window;
+    for (auto [account, rows] : accounts) {
+      Max<>& peak = out.peaks[account];
+      window.clear();
+      for (auto [ts] : rows) {
+        window.push_back(ts);
+        while (ts - window.front() >= length) window.pop_front();
+        peak.add(window.size());
+      }
+    }
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    return json({{"top", table(all.peaks, "account_id", "peak")}});
+  }
+};
+TH_ROUTE("POST /velocity", Velocity);

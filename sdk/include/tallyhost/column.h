@@ -1,0 +1,161 @@
+#pragma once
+
+// Columns and the filters made from them. Every column that a service uses is checked against its table at deploy.
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallyhost/values.h"
+
+namespace tallyhost {
+namespace detail {
+
+template <std::size_t N>
+struct ColumnName {
+  constexpr ColumnName(const char (&given)[N]) { std::copy_n(given, N, text); }  // NOLINT: from a string literal
+  constexpr std::string_view view() const { return {text, N - 1}; }
+  char text[N]{};  // NOLINT(modernize-avoid-c-arrays)
+};
+
+template <class T>
+struct NotNull : std::type_identity<T> {};
+template <class T>
+struct NotNull<std::optional<T>> : std::type_identity<T> {};
+
+template <class T>
+constexpr abi::ColumnType column_type() {
+  using enum abi::ColumnType;
+  if constexpr (std::is_same_v<T, std::int32_t>) return int32;
+  if constexpr (std::is_same_v<T, std::int64_t>) return int64;
+  if constexpr (std::is_same_v<T, double>) return float64;
+  if constexpr (std::is_same_v<T, bool>) return boolean;
+  if constexpr (std::is_same_v<T, std::string>) return string;
+  if constexpr (std::is_same_v<T, Time>) return timestamp;
+  return decimal;
+}
+
+// Links itself into a list of its kind while the module initialises, without touching the heap.
+template <class Entry>
+struct Registered {
+  explicit Registered(Entry given) : entry(given), index(count++), previous(last) { last = this; }
+
+  static const Entry& at(std::uint32_t index) {
+    for (const Registered* each = last; each != nullptr; each = each->previous) {
+      if (each->index == index) return each->entry;
+    }
+    fail("the runtime named a route or stage that this service does not have");
+  }
+
+  Entry entry;
+  std::uint32_t index;
+  const Registered* previous;
+  static inline std::uint32_t count = 0;
+  static inline const Registered* last = nullptr;
+};
+
+struct ColumnEntry {
+  std::string_view table;
+  std::string_view name;
+  abi::ColumnType type;
+  std::uint8_t scale;
+  bool nullable;
+
+  abi::ColumnUse use() const { return {std::string(name), type, scale, nullable}; }
+};
+
+template <class T, class Range>
+abi::Values to_values(const Range& range) {
+  if constexpr (std::is_same_v<T, std::string>) {
+    return std::vector<std::string>(range.begin(), range.end());
+  } else if constexpr (std::is_same_v<T, double>) {
+    return std::vector<double>(range.begin(), range.end());
+  } else {
+    std::vector<std::int64_t> values(range.size());
+    std::ranges::transform(range, values.begin(), [](const T& value) { return to_int(value); });
+    return values;
+  }
+}
+
+}  // namespace detail
+
+// Conditions that a row must all pass. One made from an absent optional passes every row.
+struct Filter {
+  std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
+
+  friend Filter operator&&(Filter left, const Filter& right) {
+    left.conditions.insert(left.conditions.end(), right.conditions.begin(), right.conditions.end());
+    return left;
+  }
+};
+
+// `Name` is "table.column". T is int32_t, int64_t, double, bool, std::string, Time or Decimal<scale>, inside a
+// std::optional if the column is nullable.
+template <detail::ColumnName Name, class T, bool IsPartition = false>
+struct Column {
+  using Type = T;
+  using Value = typename detail::NotNull<T>::type;
+  static_assert(Name.view().find('.') != std::string_view::npos, "name a column as \"table.column\"");
+  static_assert(detail::column_type<Value>() != abi::ColumnType::decimal || detail::AnyDecimal<Value>,
+                "a column is int32_t, int64_t, double, bool, std::string, Time or Decimal<scale>");
+
+  static constexpr std::string_view kTable = Name.view().substr(0, Name.view().find('.'));
+  static constexpr bool kPartition = IsPartition;
+
+  // An int32 column may be compared with any int64.
+  using Operand = std::conditional_t<std::is_same_v<Value, std::int32_t>, std::int64_t, Value>;
+  class Bound {
+   public:
+    template <class Given>
+    Bound(const Given& given) {  // NOLINT(google-explicit-constructor)
+      if constexpr (detail::Optional<Given>) {
+        if (given) values_ = Bound(*given).values_;
+      } else {
+        static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
+        values_.push_back(given);
+      }
+    }
+    Filter filter(abi::Compare compare) const { return values_.empty() ? Filter{} : make(compare, values_); }
+
+   private:
+    std::vector<Operand> values_;
+  };
+
+  Filter operator==(const Bound& value) const { return value.filter(abi::Compare::eq); }
+  Filter operator!=(const Bound& value) const { return value.filter(abi::Compare::ne); }
+  Filter operator<(const Bound& value) const { return value.filter(abi::Compare::lt); }
+  Filter operator<=(const Bound& value) const { return value.filter(abi::Compare::le); }
+  Filter operator>(const Bound& value) const { return value.filter(abi::Compare::gt); }
+  Filter operator>=(const Bound& value) const { return value.filter(abi::Compare::ge); }
+  // From `from` up to, but without, `to`.
+  Filter between(const Bound& from, const Bound& to) const { return *this >= from && *this < to; }
+  Filter in(const std::vector<Operand>& values) const { return make(abi::Compare::in, values); }
+  template <class List>
+  Filter in(const std::optional<List>& values) const {
+    return values ? in(*values) : Filter{};
+  }
+  Filter is_null() const { return make(abi::Compare::is_null, {}); }
+  Filter not_null() const { return make(abi::Compare::not_null, {}); }
+
+  // Using this puts the column in the manifest.
+  static const detail::ColumnEntry& entry() { return kRegistered.entry; }
+
+ private:
+  static constexpr std::uint8_t scale() {
+    if constexpr (detail::AnyDecimal<Value>) return Value::kScale;
+    return 0;
+  }
+  static Filter make(abi::Compare compare, const std::vector<Operand>& values) {
+    return {{{kTable, {std::string(entry().name), compare, detail::to_values<Operand>(values)}}}};
+  }
+
+  static inline const detail::Registered<detail::ColumnEntry> kRegistered{
+      {kTable, Name.view().substr(kTable.size() + 1), detail::column_type<Value>(), scale(), detail::Optional<T>}};
+};
+
+// The column by which its table is partitioned. A deploy fails if it is not.
+template <detail::ColumnName Name, class T>
+using PartitionColumn = Column<Name, T, true>;
+
+}  // namespace tallyhost

@@ -1,0 +1,291 @@
+#pragma once
+
+// Fills a route's Args from the path, the query and a JSON body, or says what is wrong with them.
+
+#include <bitset>
+#include <cstdlib>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "tallyhost/detail/json_reader.h"
+#include "tallyhost/fields.h"
+#include "tallyhost/json.h"
+#include "tallyhost/rfc3339.h"
+
+namespace tallyhost::detail {
+
+// What is wrong, if anything: `name` is the path to the value, and `fault` ends the sentence.
+struct Complaint {
+  std::string name;
+  std::string fault;
+
+  std::string sentence() const { return (name.empty() ? "the body" : name) + ' ' + fault; }
+  Complaint within(std::string_view outer) && {
+    return {std::string(outer) + (name.empty() || name[0] == '[' ? "" : ".") + name, std::move(fault)};
+  }
+};
+using Verdict = std::optional<Complaint>;
+
+inline Verdict must(const std::string& fault) { return Complaint{"", "must " + fault}; }
+inline Verdict malformed(const JsonReader& in) {
+  return Complaint{"", "is not valid JSON at byte " + std::to_string(in.position())};
+}
+
+template <class T>
+Verdict read_json(JsonReader& in, T& value);
+
+template <class T>
+Verdict read_integer(JsonReader& in, T& value, std::int64_t lowest, std::int64_t highest) {
+  const std::optional<std::int64_t> number = in.integer();
+  if (number && *number >= lowest && *number <= highest) [[likely]] {
+    value = static_cast<T>(*number);
+    return std::nullopt;
+  }
+  if (lowest == INT64_MIN && highest == INT64_MAX) return must("be a 64-bit integer");
+  return must("be an integer from " + std::to_string(lowest) + " to " + std::to_string(highest));
+}
+
+template <class T>
+Verdict read_decimal(JsonReader& in, T& value) {
+  const auto wrong = [] {
+    return must("be a number with no exponent, up to 18 digits and up to " + std::to_string(T::kScale) + " decimals");
+  };
+  std::string_view text = in.number().value_or("e");
+  if (text.find_first_of("eE") != std::string_view::npos) return wrong();
+  const std::size_t point = text.find('.');
+  if (point != std::string_view::npos) text = text.substr(0, text.find_last_not_of('0') + 1);
+  const int decimals = point == std::string_view::npos ? 0 : static_cast<int>(text.size() - point - 1);
+  if (decimals > T::kScale) return wrong();
+  std::int64_t units = 0;
+  for (const char digit : std::string(text).append(static_cast<std::size_t>(T::kScale - decimals), '0')) {
+    if (digit < '0') continue;
+    if (units >= power_of_ten(17)) return wrong();
+    units = units * 10 + (digit - '0');
+  }
+  value.units = text[0] == '-' ? -units : units;
+  return std::nullopt;
+}
+
+inline Verdict read_double(JsonReader& in, double& value) {
+  const std::optional<std::string_view> text = in.number();
+  if (text) value = std::strtod(std::string(*text).c_str(), nullptr);
+  return text && std::isfinite(value) ? std::nullopt : must("be a number");
+}
+
+template <class T>
+Verdict read_list(JsonReader& in, std::vector<T>& list, std::size_t most) {
+  list.clear();
+  if (!in.take('[')) return must("be an array");
+  if (in.take(']')) return std::nullopt;
+  do {
+    if (list.size() == most) return must("have at most " + std::to_string(most) + " elements");
+    T element{};
+    if (Verdict wrong = read_json(in, element)) [[unlikely]] {
+      return std::move(*wrong).within('[' + std::to_string(list.size()) + ']');
+    }
+    list.push_back(std::move(element));
+  } while (in.take(','));
+  return in.take(']') ? std::nullopt : malformed(in);
+}
+
+// Sets the members of one struct by name, each at most once.
+template <Record T>
+class RecordFiller {
+ public:
+  explicit RecordFiller(T& record) : record_(record) {}
+
+  static bool has(std::string_view name) { return std::ranges::find(kNames, name) != kNames.end(); }
+
+  // `read` takes the member and returns a Verdict.
+  template <class Read>
+  Verdict set(std::string_view name, Read read) {
+    if (!has(name)) return Complaint{std::string(name), "is not a known field. The fields are: " + all_names()};
+    Verdict wrong;
+    std::size_t index = 0;
+    each_field(record_, [&](std::string_view each, auto& member) {
+      if (each == name) {
+        wrong = given_[index] ? Complaint{"", "is given twice"} : read(member);
+        given_[index] = true;
+      }
+      ++index;
+    });
+    return wrong ? Verdict(std::move(*wrong).within(name)) : std::nullopt;
+  }
+
+  Verdict read_object(JsonReader& in) {
+    if (!in.take('{')) return must("be a JSON object");
+    if (in.take('}')) return std::nullopt;
+    do {
+      const std::optional<std::string> name = in.string();
+      if (!name || !in.take(':')) return malformed(in);
+      if (Verdict wrong = set(*name, [&](auto& member) { return read_json(in, member); })) return wrong;
+    } while (in.take(','));
+    return in.take('}') ? std::nullopt : malformed(in);
+  }
+
+  Verdict check_complete() const {
+    Verdict wrong;
+    std::size_t index = 0;
+    each_field(record_, [&]<class Member>(std::string_view name, const Member& member) {
+      bool settled = given_[index++] || Optional<Member> || AnyKeys<Member>;
+      if constexpr (AnyInt<Member>) settled = member.has_value();
+      if (!settled && !wrong) wrong = Complaint{std::string(name), "is required"};
+    });
+    return wrong;
+  }
+
+ private:
+  static constexpr auto kNames = T::th_names();
+
+  static std::string all_names() {
+    std::string all;
+    for (const std::string_view name : kNames) all.append(all.empty() ? "" : ", ").append(name);
+    return all.empty() ? "none" : all;
+  }
+
+  T& record_;
+  std::bitset<kNames.size()> given_;
+};
+
+inline Verdict accept_text(std::optional<std::string> text, std::string& value) {
+  if (!text) return must("be a string");
+  for (std::string_view rest = *text; !rest.empty(); rest.remove_prefix(utf8_length(rest))) {
+    if (utf8_length(rest) == 0) return must("be valid UTF-8");
+  }
+  value = *std::move(text);
+  return std::nullopt;
+}
+
+inline Verdict accept_text(const std::optional<std::string>& text, Time& value) {
+  const std::optional<Time> time = text ? parse_time(*text) : std::nullopt;
+  if (!time) return must("be an RFC 3339 time with an offset, such as \"2026-01-31T09:00:00Z\"");
+  value = *time;
+  return std::nullopt;
+}
+
+template <class T>
+Verdict read_composite(JsonReader& in, T& value) {
+  if constexpr (Optional<T>) {
+    value.reset();
+    return in.take("null") ? std::nullopt : read_json(in, value.emplace());
+  } else if constexpr (AnyKeys<T>) {
+    typename T::List list;
+    Verdict wrong = in.take("null") ? std::nullopt : read_list(in, list.emplace(), T::kMost);
+    value = T(std::move(list));
+    return wrong;
+  } else if constexpr (Vector<T>) {
+    return read_list(in, value, SIZE_MAX);
+  } else {
+    static_assert(Record<T>, "this type cannot be an argument: does it lack TH_FIELDS(...)?");
+    RecordFiller<T> filler(value);
+    Verdict wrong = filler.read_object(in);
+    return wrong ? wrong : filler.check_complete();
+  }
+}
+
+template <class T>
+Verdict read_json(JsonReader& in, T& value) {
+  if constexpr (std::is_same_v<T, bool>) {
+    value = in.take("true");
+    return value || in.take("false") ? std::nullopt : must("be true or false");
+  } else if constexpr (std::integral<T>) {
+    using Range = std::numeric_limits<T>;
+    return read_integer(in, value, Range::min(), std::min<std::uint64_t>(Range::max(), INT64_MAX));
+  } else if constexpr (AnyInt<T>) {
+    return read_integer(in, value, T::kLowest, T::kHighest);
+  } else if constexpr (AnyDecimal<T>) {
+    return read_decimal(in, value);
+  } else if constexpr (std::is_same_v<T, double>) {
+    return read_double(in, value);
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Time>) {
+    return accept_text(in.string(), value);
+  } else {
+    return read_composite(in, value);
+  }
+}
+
+// Removes and returns the text up to the next separator.
+inline std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view first = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), first.size() + 1));
+  return first;
+}
+
+inline std::optional<std::string> percent_decode(std::string_view text, bool plus_is_space) {
+  std::string out;
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    if (text[i] != '%') {
+      out += text[i] == '+' && plus_is_space ? ' ' : text[i];
+      continue;
+    }
+    const std::optional<std::uint32_t> byte = parse_hex(text.substr(i + 1), 2);
+    if (!byte) return std::nullopt;
+    out += static_cast<char>(*byte);
+    i += 2;
+  }
+  return out;
+}
+
+// A value in a path or query, still percent-encoded. Strings have no quotes, and commas separate a list.
+template <class T>
+Verdict read_parameter(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX) {
+  if constexpr (Optional<T>) {
+    return read_parameter(encoded, in_query, value.emplace(), most);
+  } else if constexpr (AnyKeys<T>) {
+    typename T::List list;
+    Verdict wrong = read_parameter(encoded, in_query, list, T::kMost);
+    value = T(std::move(list));
+    return wrong;
+  } else if constexpr (Vector<T>) {
+    for (value.clear(); !encoded.empty();) {
+      if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
+      typename T::value_type element{};
+      if (Verdict wrong = read_parameter(take_until(encoded, ','), in_query, element)) return wrong;
+      value.push_back(std::move(element));
+    }
+    return std::nullopt;
+  } else {
+    // A time has no use for a space, and its offset often arrives with a bare plus.
+    const std::optional<std::string> text = percent_decode(encoded, in_query && !std::is_same_v<T, Time>);
+    if (!text) return must("have two hex digits after each %");
+    if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Time>) {
+      return accept_text(text, value);
+    } else {
+      JsonReader in(*text);
+      Verdict wrong = read_json(in, value);
+      return wrong || in.at_end() ? wrong : must("be a single value");
+    }
+  }
+}
+
+// `pattern` is the route's path, whose {name} segments are arguments.
+template <class Args>
+Verdict read_arguments(const Request& request, std::string_view pattern, Args& args) {
+  RecordFiller<Args> filler(args);
+  const auto parameter = [&](std::string_view name, std::string_view encoded, bool in_query) {
+    return filler.set(name, [&](auto& member) { return read_parameter(encoded, in_query, member); });
+  };
+  for (std::string_view path = request.path; !pattern.empty();) {
+    const std::string_view expected = take_until(pattern, '/');
+    const std::string_view segment = take_until(path, '/');
+    if (!expected.starts_with('{')) continue;
+    if (Verdict wrong = parameter(expected.substr(1, expected.size() - 2), segment, false)) return wrong;
+  }
+  JsonReader body(request.body);
+  body.take("\xef\xbb\xbf");
+  const bool has_body = !body.at_end();
+  for (std::string_view query = request.query; !query.empty();) {
+    std::string_view pair = take_until(query, '&');
+    const std::string_view name = take_until(pair, '=');
+    if (name.empty() || (has_body && !filler.has(name))) continue;
+    if (Verdict wrong = parameter(name, pair, true)) return wrong;
+  }
+  if (has_body) {
+    if (Verdict wrong = filler.read_object(body)) return wrong;
+    if (!body.at_end()) return malformed(body);
+  }
+  return filler.check_complete();
+}
+
+}  // namespace tallyhost::detail

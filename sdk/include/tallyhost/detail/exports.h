@@ -1,0 +1,93 @@
+#pragma once
+
+// The module's exports (abi/messages.h), and what the C++ library needs so that it imports nothing from WASI.
+
+#include <cstdlib>
+#include <new>
+
+#include "tallyhost/abi/codec.h"
+#include "tallyhost/route.h"
+
+namespace tallyhost::detail {
+
+inline abi::Manifest manifest() {
+  abi::Manifest manifest;
+  for (std::uint32_t i = 0; i < Registered<RouteEntry>::count; ++i) {
+    const RouteEntry& route = Registered<RouteEntry>::at(i);
+    manifest.routes.push_back({std::string(route.method), std::string(route.path), route.budget});
+  }
+  for (std::uint32_t i = 0; i < Registered<StageEntry>::count; ++i) {
+    manifest.stages.push_back(Registered<StageEntry>::at(i).describe());
+  }
+  for (std::uint32_t i = 0; i < Registered<ColumnEntry>::count; ++i) {
+    const ColumnEntry& column = Registered<ColumnEntry>::at(i);
+    auto table = std::ranges::find(manifest.tables, column.table, &abi::TableUse::name);
+    if (table == manifest.tables.end()) table = manifest.tables.insert(table, {std::string(column.table), {}});
+    table->columns.push_back(column.use());
+  }
+  return manifest;
+}
+
+inline void output_decision(Decision decision) {
+  Plan* const plan = std::get_if<Plan>(&decision);
+  Output{}(abi::encode(plan != nullptr ? abi::Decision(std::move(*plan).finish())
+                                       : abi::Decision(std::get<Response>(std::move(decision)))));
+}
+
+template <class T>
+T decode_input(const char* data, std::uint32_t size) {
+  std::optional<T> value = abi::decode<T>({data, size});
+  if (!value) fail("this service was built with an SDK that the runtime does not match");
+  return *std::move(value);
+}
+
+// An abi::Reduction that points into the input.
+struct ReductionView {
+  std::string_view state;
+  std::string_view partial;
+};
+
+}  // namespace tallyhost::detail
+
+#ifdef __wasm__
+
+#define TH_EXPORT(name) extern "C" __attribute__((export_name(name), used)) inline
+
+TH_EXPORT("th_alloc") void* th_alloc(std::uint32_t size) { return ::operator new(size); }
+
+TH_EXPORT("th_manifest") void th_manifest() {
+  tallyhost::detail::Output{}(tallyhost::abi::encode(tallyhost::detail::manifest()));
+}
+
+TH_EXPORT("th_handle") void th_handle(std::uint32_t index, const char* data, std::uint32_t size) {
+  using namespace tallyhost::detail;
+  const RouteEntry& route = Registered<RouteEntry>::at(index);
+  output_decision(route.handle(decode_input<tallyhost::Request>(data, size), route.path));
+}
+
+TH_EXPORT("th_partition") void th_partition(std::uint32_t stage, const char* data, std::uint32_t size) {
+  using namespace tallyhost::detail;
+  Registered<StageEntry>::at(stage).partition({data, size});
+}
+
+TH_EXPORT("th_reduce") void th_reduce(std::uint32_t stage, const char* data, std::uint32_t size) {
+  using namespace tallyhost::detail;
+  const auto input = decode_input<ReductionView>(data, size);
+  output_decision(Registered<StageEntry>::at(stage).reduce(input.state, input.partial));
+}
+
+// Weak, so that each source file of a service may define them.
+// NOLINTBEGIN(misc-definitions-in-headers, bugprone-reserved-identifier, cert-dcl50-cpp)
+__attribute__((weak)) void* operator new(std::size_t size) {
+  void* const memory = std::malloc(size == 0 ? 1 : size);
+  if (memory == nullptr) tallyhost::fail("out of memory", tallyhost::abi::Failure::memory);
+  return memory;
+}
+__attribute__((weak)) void std::__libcpp_verbose_abort(const char* format, ...) { tallyhost::fail(format); }
+extern "C" __attribute__((weak)) void abort_message(const char* format, ...) { tallyhost::fail(format); }
+extern "C" __attribute__((weak)) void __assert_fail(const char* condition, const char* file, int line, const char*) {
+  tallyhost::fail(std::string(file) + ':' + std::to_string(line) + ": assertion failed: " + condition);
+}
+// NOLINTEND(misc-definitions-in-headers, bugprone-reserved-identifier, cert-dcl50-cpp)
+
+#endif

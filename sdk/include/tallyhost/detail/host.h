@@ -1,0 +1,42 @@
+#pragma once
+
+// The runtime's side of abi/messages.h. A native build, such as a unit test, defines these functions itself.
+
+#include <cstdint>
+#include <string_view>
+
+#include "tallyhost/abi/messages.h"
+
+#ifdef __wasm__
+#define TH_IMPORT(name) __attribute__((import_module("tallyhost"), import_name(name)))
+#else
+#define TH_IMPORT(name)
+#endif
+
+namespace tallyhost::host {
+
+TH_IMPORT("output") void output(const char* data, std::uint32_t size);
+TH_IMPORT("next_partition") std::uint32_t next_partition();
+TH_IMPORT("next_chunk") std::uint32_t next_chunk(std::uint32_t input, void* buffer, std::uint32_t size);
+TH_IMPORT("log") void log(const char* data, std::uint32_t size);
+[[noreturn]] TH_IMPORT("fail") void fail(std::uint32_t failure, const char* data, std::uint32_t size);
+
+}  // namespace tallyhost::host
+
+namespace tallyhost {
+
+// Ends the call without a result. The caller sees the message.
+[[noreturn]] inline void fail(std::string_view message, abi::Failure failure = abi::Failure::trap) {
+  host::fail(static_cast<std::uint32_t>(failure), message.data(), static_cast<std::uint32_t>(message.size()));
+}
+
+namespace detail {
+
+struct Output {
+  void operator()(std::string_view bytes) const {
+    host::output(bytes.data(), static_cast<std::uint32_t>(bytes.size()));
+  }
+};
+
+}  // namespace detail
+}  // namespace tallyhost

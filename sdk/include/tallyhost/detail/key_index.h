@@ -1,0 +1,240 @@
+#pragma once
+
+// Numbers distinct keys 0, 1, 2... in order of first appearance, so that values can live in plain arrays and no order
+// depends on a hash. Guests and the runtime both use these; the runtime, whose keys are untrusted, brings a seeded
+// hash.
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tallyhost::detail {
+
+// Only the high bits are well mixed.
+struct QuickHash {
+  static constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
+
+  std::uint64_t operator()(std::int64_t key) const {
+    const auto bits = static_cast<std::uint64_t>(key);
+    return (bits ^ (bits >> 29)) * kOdd;
+  }
+  std::uint64_t operator()(std::string_view key) const {
+    std::uint64_t hash = key.size() * kOdd;
+    for (; key.size() >= 8; key.remove_prefix(8)) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, key.data(), 8);
+      hash = (*this)(static_cast<std::int64_t>(std::rotl(hash, 23) ^ word));
+    }
+    std::uint64_t tail = 0;
+    for (const char byte : key) tail = tail << 8 | static_cast<std::uint8_t>(byte);
+    return (*this)(static_cast<std::int64_t>(std::rotl(hash, 23) ^ tail));
+  }
+};
+
+// A table of this many slots holds `keys`. Small tables stay sparse, as a collision costs more than their memory.
+inline std::size_t slots_for(std::size_t keys) { return std::bit_ceil(keys * (keys <= 16384 ? 4 : 2) + 1); }
+
+// Indexes by the key itself while the keys lie close together, and by open addressing otherwise.
+template <class Hash = QuickHash>
+class IntIndex {
+ public:
+  std::uint32_t size() const { return size_; }
+  std::int64_t key(std::size_t row) const { return keys_[row]; }
+
+  std::uint32_t insert(std::int64_t key) {
+    std::uint32_t row = 0;
+    insert_all(1, [key](std::size_t /*i*/) { return key; }, &row);
+    return row;
+  }
+
+  // Sets rows[i] to the row of key(i). The loops do not branch on whether a key is new, which no processor can predict.
+  template <class Key>
+  void insert_all(std::size_t count, Key key, std::uint32_t* rows) {
+    if (size_ + count > keys_.size()) [[unlikely]] {
+      keys_.resize(std::max<std::size_t>(size_ + count, keys_.size() * 2));
+    }
+    std::size_t done = 0;
+    while (true) {
+      if (direct_) {
+        done = insert_direct(done, count, key, rows);
+        if (done == count) return;
+      } else if (size_ + count - done <= room_) {
+        return insert_hashed(done, count, key, rows);
+      }
+      rebuild(done, count, key);
+    }
+  }
+
+  std::optional<std::uint32_t> find(std::int64_t key) const {
+    if (size_ == 0 || (direct_ && offset(key) >= slots_.size())) return std::nullopt;
+    const std::uint32_t entry = slots_[direct_ ? static_cast<std::size_t>(offset(key)) : probe(key)];
+    return entry == 0 ? std::nullopt : std::optional(entry - 1);
+  }
+
+  // Keeps the memory, unless it is far more than the last use needed.
+  void clear() {
+    if (!direct_ && slots_.size() > 16 * slots_for(size_ + 256)) {
+      slots_.clear();
+      room_ = 0;
+    } else if (direct_ && slots_.size() > 32 * std::size_t{size_}) {
+      for (std::size_t row = 0; row < size_; ++row) slots_[static_cast<std::size_t>(offset(keys_[row]))] = 0;
+    } else if (size_ != 0) {
+      std::memset(slots_.data(), 0, slots_.size() * sizeof slots_[0]);
+    }
+    size_ = 0;
+  }
+
+ private:
+  std::uint64_t offset(std::int64_t key) const { return static_cast<std::uint64_t>(key) - base_; }
+
+  // The slot that holds `key`, or the empty one where it belongs.
+  std::size_t probe(std::int64_t key) const {
+    auto slot = static_cast<std::size_t>(Hash{}(key) >> shift_);
+    while (slots_[slot] != 0 && keys_[slots_[slot] - 1] != key) slot = (slot + 1) & (slots_.size() - 1);
+    return slot;
+  }
+
+  // Stops at the first key outside the table and returns its position.
+  template <class Key>
+  std::size_t insert_direct(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
+    std::uint32_t* const slots = slots_.data();
+    std::int64_t* const keys = keys_.data();
+    const std::uint64_t base = base_;
+    const std::uint64_t span = slots_.size();
+    std::uint32_t size = size_;
+    for (; i < count; ++i) {
+      const std::int64_t wanted = key(i);
+      const std::uint64_t slot = static_cast<std::uint64_t>(wanted) - base;
+      if (slot >= span) [[unlikely]] {
+        break;
+      }
+      const std::uint32_t found = slots[slot];
+      const std::uint32_t entry = found == 0 ? size + 1 : found;
+      keys[size] = wanted;
+      size += found == 0 ? 1 : 0;
+      slots[slot] = entry;
+      rows[i] = entry - 1;
+    }
+    size_ = size;
+    return i;
+  }
+
+  template <class Key>
+  void insert_hashed(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
+    std::uint32_t* const slots = slots_.data();
+    std::int64_t* const keys = keys_.data();
+    const std::uint64_t shift = shift_;
+    const std::size_t mask = slots_.size() - 1;
+    std::uint32_t size = size_;
+    for (; i < count; ++i) {
+      const std::int64_t wanted = key(i);
+      keys[size] = wanted;  // So an empty slot matches too.
+      auto slot = static_cast<std::size_t>(Hash{}(wanted) >> shift);
+      std::uint32_t found = slots[slot];
+      std::uint32_t row = found == 0 ? size : found - 1;
+      while (keys[row] != wanted) [[unlikely]] {
+        slot = (slot + 1) & mask;
+        found = slots[slot];
+        row = found == 0 ? size : found - 1;
+      }
+      size += found == 0 ? 1 : 0;
+      slots[slot] = row + 1;
+      rows[i] = row;
+    }
+    size_ = size;
+  }
+
+  // Makes room for the keys from position `first` on.
+  template <class Key>
+  [[gnu::noinline]] void rebuild(std::size_t first, std::size_t count, Key key) {
+    std::int64_t lowest = INT64_MAX;
+    std::int64_t highest = INT64_MIN;
+    for (std::size_t i = 0; i < size_ + count - first; ++i) {
+      const std::int64_t each = i < size_ ? keys_[i] : key(first + i - size_);
+      lowest = std::min(lowest, each);
+      highest = std::max(highest, each);
+    }
+    lay_out(size_ + count - first, static_cast<std::uint64_t>(lowest),
+            static_cast<std::uint64_t>(highest) - static_cast<std::uint64_t>(lowest));
+  }
+
+  void lay_out(std::size_t keys, std::uint64_t lowest, std::uint64_t spread) {
+    const std::size_t hashed = slots_for(keys);
+    // A table that was hashed or too narrow becomes direct with a margin, so that rebuilds stay few.
+    direct_ = spread < 4 * std::uint64_t{hashed};
+    const auto margin = static_cast<std::size_t>(direct_ ? spread / 8 + 8 : 0);
+    base_ = lowest - margin;
+    shift_ = static_cast<std::uint8_t>(64 - std::countr_zero(hashed));
+    room_ = std::max(keys, hashed / (hashed <= 65536 ? 4 : 2));
+    slots_.assign(direct_ ? static_cast<std::size_t>(spread) + 1 + 2 * margin : hashed, 0);
+    for (std::uint32_t row = 0; row < size_; ++row) {
+      slots_[direct_ ? static_cast<std::size_t>(offset(keys_[row])) : probe(keys_[row])] = row + 1;
+    }
+  }
+
+  std::vector<std::uint32_t> slots_;  // A row plus one, or zero.
+  std::vector<std::int64_t> keys_;    // By row, then spare room.
+  std::uint64_t base_ = 0;            // Direct: the key of slot 0.
+  std::size_t room_ = 0;              // Hashed: the most keys that the slots take.
+  std::uint32_t size_ = 0;
+  std::uint8_t shift_ = 0;
+  bool direct_ = false;
+};
+
+template <class Hash = QuickHash>
+class BytesIndex {
+ public:
+  std::uint32_t size() const { return static_cast<std::uint32_t>(ends_.size()); }
+  std::string_view key(std::size_t row) const {
+    const std::uint32_t begin = row == 0 ? 0 : ends_[row - 1];
+    return {bytes_.data() + begin, ends_[row] - begin};
+  }
+  // All keys back to back, and where each ends.
+  std::string_view bytes() const { return bytes_; }
+  std::int64_t end(std::size_t row) const { return ends_[row]; }
+
+  std::uint32_t insert(std::string_view key) {
+    if (slots_.size() < 2 * (ends_.size() + 1)) grow();
+    std::uint32_t& entry = slots_[probe(key)];
+    if (entry == 0) {
+      bytes_.append(key);
+      ends_.push_back(static_cast<std::uint32_t>(bytes_.size()));
+      entry = size();
+    }
+    return entry - 1;
+  }
+
+  std::optional<std::uint32_t> find(std::string_view key) const {
+    const std::uint32_t entry = slots_.empty() ? 0 : slots_[probe(key)];
+    return entry == 0 ? std::nullopt : std::optional(entry - 1);
+  }
+
+  void clear() {
+    slots_.clear();
+    ends_.clear();
+    bytes_.clear();
+  }
+
+ private:
+  std::size_t probe(std::string_view wanted) const {
+    auto slot = static_cast<std::size_t>(std::uint64_t{Hash{}(wanted)} >> (64 - std::countr_zero(slots_.size())));
+    while (slots_[slot] != 0 && key(slots_[slot] - 1) != wanted) slot = (slot + 1) & (slots_.size() - 1);
+    return slot;
+  }
+
+  void grow() {
+    slots_.assign(slots_for(ends_.size() + 8), 0);
+    for (std::uint32_t row = 0; row < size(); ++row) slots_[probe(key(row))] = row + 1;
+  }
+
+  std::vector<std::uint32_t> slots_;  // A row plus one, or zero.
+  std::vector<std::uint32_t> ends_;
+  std::string bytes_;
+};
+
+}  // namespace tallyhost::detail

@@ -1,0 +1,131 @@
+#pragma once
+
+// Adapts a struct with Args, Partial, partition() and reduce() to the exports th_partition and th_reduce.
+
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/sortable.h"
+#include "tallyhost/plan.h"
+#include "tallyhost/rows.h"
+
+namespace tallyhost::detail {
+
+struct StageEntry {
+  abi::Stage (*describe)();
+  void (*partition)(std::string_view args);
+  Decision (*reduce)(std::string_view state, std::string_view partial);
+};
+
+template <class T>
+constexpr std::string_view type_name() {
+  constexpr std::string_view kSignature = __PRETTY_FUNCTION__;  // "... [T = name]"
+  constexpr std::string_view kName = kSignature.substr(kSignature.find("T = ") + 4);
+  constexpr std::string_view kAnonymous = "(anonymous namespace)::";
+  return kName.substr(0, kName.size() - 1).substr(kName.starts_with(kAnonymous) ? kAnonymous.size() : 0);
+}
+
+// A member of a Partial that is not a tally travels as a tally with the one key 0.
+template <class Member>
+void write_member_tally(Writer& out, std::string_view name, Member& member) {
+  if constexpr (requires { member.write(out, abi::TallyHeader{}); }) {
+    member.write(out, {name});
+  } else {
+    out.tally({name}, count_columns<Member>(), 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
+    write_columns(out, &member, 1);
+  }
+}
+
+template <class Partial>
+void write_partial(Partial& partial) {
+  Writer out(Partial::th_names().size(), Output{});
+  each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
+}
+
+template <class Partial>
+void end_partition(Partial& partial) {
+  each_field(partial, [](std::string_view /*name*/, auto& member) {
+    if constexpr (requires { member.end_partition(); }) member.end_partition();
+  });
+}
+
+template <class Partial>
+void read_partial(std::string_view bytes, Partial& partial) {
+  const auto tallies = abi::PartialReader::read(bytes);
+  if (!tallies) fail("the merged partial is malformed");
+  if (tallies->empty()) return;
+  auto tally = tallies->begin();
+  each_field(partial, [&](std::string_view name, auto& member) {
+    if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
+    if constexpr (requires { member.read(*tally); }) {
+      member.read(*tally);
+    } else if (tally->size() == 1) {
+      read_columns(*tally, &member);
+    }
+    ++tally;
+  });
+}
+
+// The types of the inputs of `void partition(const Args&, Inputs..., Partial&)`.
+template <class Args, class... Rest>
+auto inputs_of(void (*)(Args, Rest...)) {
+  static_assert(sizeof...(Rest) >= 2, "partition() takes the Args, one or more inputs such as Rows, and the Partial");
+  return []<std::size_t... I>(std::index_sequence<I...>) {
+    return std::type_identity<std::tuple<std::remove_cvref_t<std::tuple_element_t<I, std::tuple<Rest...>>>...>>{};
+  }(std::make_index_sequence<sizeof...(Rest) - 1>{});
+}
+
+template <class Stage, class Inputs = typename decltype(inputs_of(&Stage::partition))::type>
+struct StageAdapter;
+
+template <class Stage, class... Inputs>
+struct StageAdapter<Stage, std::tuple<Inputs...>> {
+  using Args = typename Stage::Args;
+  using Partial = typename Stage::Partial;
+
+  static abi::Stage describe() {
+    constexpr bool kCombine = requires { requires Stage::combine; };
+    return {std::string(type_name<Stage>()), {Inputs::Reader::describe(Inputs::kGrouped)...}, kCombine};
+  }
+
+  static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
+
+  static void partition(std::string_view encoded) {
+    if (host::next_partition() == 0) return;
+    const auto args = from_sortable<Args>(encoded);
+    // On the heap, which is larger than the stack, and never freed: the instance is wiped.
+    Partial& partial = *new Partial();
+    std::uint32_t input = 0;
+    std::tuple<typename Inputs::Reader...> readers{typename Inputs::Reader(input++)...};
+    do {
+      std::apply(
+          [&](auto&... reader) {
+            (reader.start_partition(), ...);
+            Stage::partition(args, Inputs(reader)..., partial);
+          },
+          readers);
+      end_partition(partial);
+    } while (host::next_partition() != 0);
+    write_partial(partial);
+  }
+
+  static Decision reduce(std::string_view state, std::string_view merged) {
+    const auto partial = std::make_unique<Partial>();
+    read_partial(merged, *partial);
+    return Stage::reduce(from_sortable<Args>(state), std::as_const(*partial));
+  }
+
+  static inline const Registered<StageEntry> kRegistered{{describe, partition, reduce}};
+};
+
+template <class Stage>
+StageCall call_stage(const typename Stage::Args& args) {
+  StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
+  put_sortable<typename Stage::Args>(call.args, args, false);
+  put_sortable<typename Stage::Args>(call.state, args, true);
+  return call;
+}
+
+}  // namespace tallyhost::detail

@@ -1,0 +1,255 @@
+#pragma once
+
+// Answers: JSON from numbers, strings, times, optionals, containers, structs with TH_FIELDS, measures and tallies.
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <initializer_list>
+#include <ranges>
+#include <string>
+#include <string_view>
+
+#include "tallyhost/fields.h"
+#include "tallyhost/rfc3339.h"
+#include "tallyhost/values.h"
+
+namespace tallyhost {
+
+using abi::Request;
+using abi::Response;
+
+class Json;
+
+namespace detail {
+
+template <class T>
+void write_json(std::string& out, const T& value);
+
+// The length of the well-formed UTF-8 sequence that starts `text`, or zero.
+inline std::size_t utf8_length(std::string_view text) {
+  const auto lead = static_cast<std::uint8_t>(text[0]);
+  if (lead < 0x80) return 1;
+  const auto length = static_cast<std::size_t>(std::countl_one(lead));
+  if (length < 2 || length > 4 || length > text.size()) return 0;
+  std::uint32_t point = lead & (0x7fU >> length);
+  for (std::size_t i = 1; i < length; ++i) {
+    if ((text[i] & 0xc0) != 0x80) return 0;
+    point = point << 6 | (text[i] & 0x3f);
+  }
+  constexpr std::array<std::uint32_t, 5> kLowest{0, 0, 0x80, 0x800, 0x10000};
+  return point < kLowest[length] || point > 0x10ffff || (point >= 0xd800 && point < 0xe000) ? 0 : length;
+}
+
+inline void write_string(std::string& out, std::string_view text) {
+  constexpr std::string_view kHex = "0123456789abcdef";
+  out += '"';
+  while (!text.empty()) {
+    const auto byte = static_cast<std::uint8_t>(text[0]);
+    const std::size_t length = utf8_length(text);
+    if (length == 0) {
+      out += "\\ufffd";
+    } else if (byte < 0x20) {
+      out.append("\\u00").append({kHex[byte >> 4], kHex[byte & 15]});
+    } else {
+      if (byte == '"' || byte == '\\') out += '\\';
+      out.append(text.substr(0, length));
+    }
+    text.remove_prefix(std::max<std::size_t>(length, 1));
+  }
+  out += '"';
+}
+
+inline void write_number(std::string& out, Int128 units, int scale = 0) {
+  constexpr std::int64_t kSplit = power_of_ten(18);
+  if (units < 0) out += '-';
+  Int128 rest = units < 0 ? -units : units;
+  std::string low_digits;
+  for (; rest > INT64_MAX; rest /= kSplit) {
+    std::string piece;
+    append_padded(piece, static_cast<std::int64_t>(rest % kSplit), 18);
+    low_digits.insert(0, piece);
+  }
+  const auto places = static_cast<std::size_t>(scale);
+  append_padded(out, static_cast<std::int64_t>(rest), low_digits.empty() ? places + 1 : 1);
+  out += low_digits;
+  if (scale != 0) out.insert(out.size() - places, 1, '.');
+}
+
+// The shortest digits that read back the same. JSON has no infinity or NaN, so they are null.
+inline void write_double(std::string& out, double value) {
+  std::array<char, 32> text{};
+  char* const end = std::to_chars(text.data(), text.data() + text.size(), value).ptr;
+  out += std::isfinite(value) ? std::string_view(text.data(), end) : "null";
+}
+
+// Starts an element after the opening bracket or a comma.
+inline void separate(std::string& out) {
+  if (out.back() != '{' && out.back() != '[') out += ',';
+}
+
+template <class T>
+void write_member(std::string& out, std::string_view name, const T& value) {
+  separate(out);
+  write_string(out, name);
+  write_json(out += ':', value);
+}
+
+template <class T>
+void write_element(std::string& out, const T& value) {
+  separate(out);
+  write_json(out, value);
+}
+
+// A string as itself, and anything else as its JSON.
+template <class T>
+std::string to_text(const T& value) {
+  if constexpr (Stringy<T>) {
+    return std::string(std::string_view(value));
+  } else if constexpr (AnyTime<T>) {
+    return format_time(value);
+  } else {
+    std::string out;
+    write_json(out, value);
+    return out;
+  }
+}
+
+template <class T>
+void write_composite(std::string& out, const T& value) {
+  if constexpr (Record<T>) {
+    out += '{';
+    each_field(value, [&](std::string_view name, const auto& member) { write_member(out, name, member); });
+    out += '}';
+  } else if constexpr (abi::shape::Map<T>) {
+    static_assert(!Tuple<typename T::key_type> && !Optional<typename T::key_type>,
+                  "such keys cannot name the members of a JSON object: use table(tally, \"name\", ...)");
+    out += '{';
+    for (const auto& [key, mapped] : value) write_member(out, to_text(key), mapped);
+    out += '}';
+  } else if constexpr (Tuple<T>) {
+    out += '[';
+    std::apply([&](const auto&... parts) { (write_element(out, parts), ...); }, value);
+    out += ']';
+  } else if constexpr (requires { value.value(); }) {
+    write_json(out, value.value());
+  } else {
+    static_assert(requires { value.begin(); }, "this type has no JSON form: does it lack TH_FIELDS(...)?");
+    out += '[';
+    for (const auto& element : value) write_element(out, element);
+    out += ']';
+  }
+}
+
+template <class T>
+void write_json(std::string& out, const T& value) {
+  if constexpr (std::is_same_v<T, Json>) {
+    out += value.text();
+  } else if constexpr (std::is_null_pointer_v<T> || std::is_same_v<T, std::nullopt_t>) {
+    out += "null";
+  } else if constexpr (std::is_same_v<T, bool>) {
+    out += value ? "true" : "false";
+  } else if constexpr (std::integral<T> || std::is_same_v<T, Int128>) {
+    write_number(out, value);
+  } else if constexpr (std::floating_point<T>) {
+    write_double(out, value);
+  } else if constexpr (AnyDecimal<T>) {
+    write_number(out, value.units, T::kScale);
+  } else if constexpr (Stringy<T> || AnyTime<T>) {
+    write_string(out, to_text(value));
+  } else if constexpr (Countable<T>) {
+    write_number(out, to_int(value));
+  } else if constexpr (Optional<T>) {
+    value ? write_json(out, *value) : write_json(out, nullptr);
+  } else {
+    write_composite(out, value);
+  }
+}
+
+}  // namespace detail
+
+// One JSON value, already as text.
+class Json {
+ public:
+  template <class T>
+  Json(const T& value) {  // NOLINT(google-explicit-constructor)
+    detail::write_json(text_, value);
+  }
+  static Json verbatim(std::string text) {
+    Json json;
+    json.text_ = std::move(text);
+    return json;
+  }
+  const std::string& text() const { return text_; }
+
+ private:
+  Json() = default;
+  std::string text_;
+};
+
+struct Member {
+  std::string_view name;
+  Json value;
+};
+
+inline Json object(std::initializer_list<Member> members) {
+  std::string out = "{";
+  for (const Member& member : members) detail::write_member(out, member.name, member.value);
+  return Json::verbatim(out + '}');
+}
+
+// A tally as an array of objects. Name each part of the key, then the value; a struct of measures names itself.
+template <class Entries, class... Names>
+Json table(const Entries& entries, const Names&... given) {
+  const std::array<std::string_view, sizeof...(Names)> names{given...};
+  std::string out = "[";
+  for (const auto& [key, value] : entries) {
+    using Key = std::remove_cvref_t<decltype(key)>;
+    using Value = std::remove_cvref_t<decltype(value)>;
+    constexpr std::size_t kParts = std::tuple_size_v<std::conditional_t<detail::Tuple<Key>, Key, std::tuple<Key>>>;
+    static_assert(sizeof...(Names) == kParts + 1 || (sizeof...(Names) == kParts && detail::Record<Value>),
+                  "table() takes a name for each part of the key, then one for the value unless it is a struct");
+    std::size_t used = 0;
+    const auto named = [&](const auto&... parts) { (detail::write_member(out, names[used++], parts), ...); };
+    detail::separate(out);
+    out += '{';
+    if constexpr (detail::Tuple<Key>) {
+      std::apply(named, key);
+    } else {
+      named(key);
+    }
+    if constexpr (sizeof...(Names) > kParts) {
+      named(value);
+    } else {
+      detail::each_field(value,
+                         [&](std::string_view name, const auto& part) { detail::write_member(out, name, part); });
+    }
+    out += '}';
+  }
+  return Json::verbatim(out + ']');
+}
+
+template <class T>
+Response json(const T& value) {
+  return {200, "application/json", Json(value).text()};
+}
+inline Response json(std::initializer_list<Member> members) { return json(object(members)); }
+
+// An error in the form of the runtime's own.
+inline Response problem(std::uint16_t status, std::string_view code, std::string_view reason, std::string_view detail) {
+  return {status, "application/problem+json",
+          object({{"status", status}, {"code", code}, {"reason", reason}, {"detail", detail}, {"retryable", false}})
+              .text()};
+}
+inline Response bad_request(std::string_view detail) { return problem(400, "bad_request", "bad_argument", detail); }
+inline Response forbidden(std::string_view detail) { return problem(403, "forbidden", "refused_by_service", detail); }
+inline Response not_found(std::string_view detail) { return problem(404, "not_found", "refused_by_service", detail); }
+
+// Writes one line to the log of the node that runs this code. Parts that are not strings appear as JSON.
+template <class... Parts>
+void log_line(const Parts&... parts) {
+  const std::string line = (std::string() + ... + detail::to_text(parts));
+  host::log(line.data(), static_cast<std::uint32_t>(line.size()));
+}
+
+}  // namespace tallyhost

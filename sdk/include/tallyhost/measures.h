@@ -1,0 +1,204 @@
+#pragma once
+
+// Measures: what a partition function adds to and the runtime merges. They stand alone in a Partial, in a std::array,
+// in a struct with TH_FIELDS, or under each key of a tally. A null adds nothing.
+//
+// Each measure is one column of abi/partial.h. It has kColumn, and cell() and set_cell() if that is dense, or
+// entries() and set_entry() if it is sparse.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "tallyhost/abi/partial.h"
+#include "tallyhost/fields.h"
+#include "tallyhost/slice.h"
+
+namespace tallyhost {
+namespace detail {
+
+template <class T>
+concept Measure = requires { T::kColumn; };
+template <class T>
+concept AnySlice = abi::shape::is<T, Slice>;
+
+// Adds one cell to a measure or to every measure of a struct.
+template <class Target, class Cell>
+[[gnu::always_inline]] inline void feed(Target& target, const Cell& cell) {
+  if constexpr (Optional<Cell>) {
+    if (cell) feed(target, *cell);
+  } else if constexpr (requires { target.add_one(cell); }) {
+    target.add_one(cell);
+  } else {
+    static_assert(Record<Target>, "this measure does not take a value of this type");
+    std::apply([&](auto&... members) { (feed(members, cell), ...); }, target.th_fields());
+  }
+}
+
+// Gives a measure add() and += for a value, an optional or a whole Slice.
+template <class Self>
+class Addable {
+ public:
+  template <class Given>
+  void add(const Given& given) {
+    Self& self = static_cast<Self&>(*this);
+    if constexpr (!AnySlice<Given>) {
+      feed(self, given);
+    } else if constexpr (requires { self.add_all(given); }) {
+      self.add_all(given);
+    } else {
+      for (std::size_t row = 0; row < given.size(); ++row) feed(self, given[row]);
+    }
+  }
+  template <class Given>
+  void operator+=(const Given& given) {
+    add(given);
+  }
+};
+
+// Whether a Given is a T without loss.
+template <class Given, class T>
+concept Fits = std::is_same_v<Given, T> || (std::integral<T> && (std::integral<Given> || AnyInt<Given>)) ||
+               (std::floating_point<T> && std::is_arithmetic_v<Given>);
+
+// Whether the values are so small that no sum of one chunk of them can overflow 64 bits.
+template <class T>
+bool cannot_overflow(const Slice<T>& values) {
+  constexpr std::uint64_t kBound = (std::uint64_t{1} << 62) / abi::kChunkRows;
+  std::uint64_t bits = 0;
+  for (std::size_t row = 0; row < values.size(); ++row)
+    bits |= static_cast<std::uint64_t>(to_int(values[row])) + kBound;
+  return bits < 2 * kBound;
+}
+
+}  // namespace detail
+
+// Counts the values that it is given. `++count` counts one.
+class Count : public detail::Addable<Count> {
+ public:
+  static constexpr abi::ColumnHeader kColumn{abi::Merge::sum};
+
+  std::int64_t value() const { return count_; }
+  void operator++() { ++count_; }
+  void operator++(int) { ++count_; }
+  // `count += 5` would count one value; a Sum adds five.
+  template <class Given>
+  void operator+=(const Given& given) = delete;
+
+  template <class Given>
+  void add_one(const Given& /*value*/) {
+    ++count_;
+  }
+  void merge(const Count& other) { count_ += other.count_; }
+  abi::Wide cell() const { return {count_}; }
+  void set_cell(abi::Wide cell) { count_ = cell.low; }
+
+ private:
+  std::int64_t count_ = 0;
+};
+
+// An exact sum of integers, decimals or durations, in 128 bits. float_sum.h has Sum<double>.
+template <class T = std::int64_t>
+class Sum : public detail::Addable<Sum<T>> {
+  static_assert(detail::Countable<T> && !detail::AnyTime<T>, "a Sum is of integers, decimals, durations or doubles");
+
+ public:
+  static constexpr abi::ColumnHeader kColumn{abi::Merge::sum};
+
+  auto value() const {
+    if constexpr (detail::AnyDecimal<T>) {
+      return Decimal<T::kScale, Int128>{sum_.value()};
+    } else {
+      return sum_.value();
+    }
+  }
+  // The sum as a T. One that does not fit ends the call with `budget`.
+  T narrow() const {
+    const T value = detail::from_int<T>(sum_.low);
+    if (sum_ != abi::Wide{detail::to_int(value)}) fail("a sum does not fit its type", abi::Failure::overflow);
+    return value;
+  }
+
+  template <detail::Fits<T> Given>
+  void add_one(const Given& value) {
+    sum_.add(detail::to_int(value));
+  }
+  // For a caller who knows that 64 bits are enough.
+  template <detail::Fits<T> Given>
+  void add_small(const Given& value) {
+    sum_.low += detail::to_int(value);
+  }
+  template <detail::Fits<T> Given>
+  void add_all(const Slice<Given>& values) {
+    if (!detail::cannot_overflow(values)) {
+      for (const Given value : values) add_one(value);
+      return;
+    }
+    std::int64_t total = 0;
+    for (std::size_t row = 0; row < values.size(); ++row) total += detail::to_int(values[row]);
+    sum_.add(total);
+  }
+  void merge(const Sum& other) { sum_.add(other.sum_); }
+  abi::Wide cell() const { return sum_; }
+  void set_cell(abi::Wide cell) { sum_ = cell; }
+
+ private:
+  abi::Wide sum_;
+};
+
+namespace detail {
+
+template <class T, abi::Merge Kind>
+class Extreme : public Addable<Extreme<T, Kind>> {
+  static_assert(Ordered<T>, "Min and Max are of numbers, decimals, times or durations");
+
+ public:
+  static constexpr abi::ColumnHeader kColumn{Kind};
+
+  // Empty if nothing was added.
+  std::optional<T> value() const { return seen_ ? std::optional(from_ordered<T>(best_)) : std::nullopt; }
+
+  template <Fits<T> Given>
+  void add_one(const Given& value) {
+    best_ = better(best_, ordered(value));
+    seen_ = true;
+  }
+  template <Fits<T> Given>
+  void add_all(const Slice<Given>& values) {
+    // After the first chunks a new extreme is rare, so a branch that is almost never taken beats a chain of selects.
+    std::int64_t best = best_;
+    for (std::size_t row = 0; row < values.size(); ++row) best = better(best, ordered(values[row]));
+    best_ = best;
+    seen_ = seen_ || values.size() != 0;
+  }
+  void merge(const Extreme& other) {
+    best_ = better(best_, other.best_);
+    seen_ = seen_ || other.seen_;
+  }
+  // Nothing is a value beyond 64 bits that loses to every other.
+  abi::Wide cell() const { return seen_ ? abi::Wide{best_} : abi::Wide{0, kLowest ? 1 : -1}; }
+  void set_cell(abi::Wide cell) {
+    seen_ = cell.carry == 0;
+    if (seen_) best_ = cell.low;
+  }
+
+ private:
+  static constexpr bool kLowest = Kind == abi::Merge::min;
+  static std::int64_t better(std::int64_t a, std::int64_t b) { return kLowest ? std::min(a, b) : std::max(a, b); }
+  template <class Given>
+  static std::int64_t ordered(const Given& value) {
+    return to_ordered(static_cast<std::conditional_t<std::floating_point<T>, double, Given>>(value));
+  }
+
+  std::int64_t best_ = kLowest ? INT64_MAX : INT64_MIN;
+  bool seen_ = false;
+};
+
+}  // namespace detail
+
+template <class T = std::int64_t>
+using Min = detail::Extreme<T, abi::Merge::min>;
+template <class T = std::int64_t>
+using Max = detail::Extreme<T, abi::Merge::max>;
+
+}  // namespace tallyhost

@@ -1,0 +1,62 @@
+#pragma once
+
+// TH_ROUTE("POST /top-merchants", TopMerchants) serves a struct that has:
+//   Args                                          a struct with TH_FIELDS, filled from the path, query and JSON body
+//   handle(const Request&, const Args&)           returns a Response, a Plan or a Decision
+// and, if it reads rows itself, is a stage:
+//   Partial                                       a struct of measures and tallies with TH_FIELDS
+//   partition(const Args&, Rows<...>, Partial&)   runs once for each partition
+//   reduce(const Args&, const Partial&)           returns a Response, or a Plan for another stage
+//   static constexpr bool combine = true          optional: partition() only adds to its Partial and keeps no state
+//   static constexpr Budget budget{...}           optional: caps above the cluster's defaults
+
+#include <string_view>
+
+#include "tallyhost/detail/arguments.h"
+#include "tallyhost/detail/stage.h"
+
+namespace tallyhost {
+
+using abi::Budget;
+
+inline Time accepted_at(const Request& request) { return detail::from_int<Time>(request.accepted_us); }
+
+namespace detail {
+
+struct RouteEntry {
+  std::string_view method;
+  std::string_view path;
+  Budget budget;
+  Decision (*handle)(const Request& request, std::string_view path);
+};
+
+template <class Route>
+Decision handle_route(const Request& request, std::string_view path) {
+  typename Route::Args args{};
+  if (const Verdict wrong = read_arguments(request, path, args)) return bad_request(wrong->sentence());
+  Decision decision = Route::handle(request, args);
+  if constexpr (requires { typename Route::Partial; }) {
+    Plan* const plan = std::get_if<Plan>(&decision);
+    if (plan != nullptr && !plan->has_stage()) return std::move(*plan).template run<Route>(args);
+  }
+  return decision;
+}
+
+template <class Route>
+constexpr RouteEntry route_entry(std::string_view pattern) {
+  const std::size_t space = pattern.find(' ');
+  RouteEntry entry{pattern.substr(0, space), pattern.substr(space + 1), {}, handle_route<Route>};
+  if constexpr (requires { Route::budget; }) entry.budget = Route::budget;
+  return entry;
+}
+
+}  // namespace detail
+}  // namespace tallyhost
+
+#define TH_JOIN_NOW(a, b) a##b
+#define TH_JOIN(a, b) TH_JOIN_NOW(a, b)
+
+#define TH_ROUTE(pattern, ...)                                                                             \
+  static_assert(std::string_view(pattern).find(" /") != std::string_view::npos, "write \"METHOD /path\""); \
+  static const ::tallyhost::detail::Registered<::tallyhost::detail::RouteEntry> TH_JOIN(                   \
+      th_route_, __COUNTER__)(::tallyhost::detail::route_entry<__VA_ARGS__>(pattern))

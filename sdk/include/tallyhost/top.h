@@ -1,0 +1,124 @@
+#pragma once
+
+// Exact top K. Keys rank by their first measure, highest first, and ties go to the smaller key.
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "tallyhost/float_sum.h"
+#include "tallyhost/tally.h"
+
+namespace tallyhost {
+namespace detail {
+
+template <class Value>
+abi::Wide score(const Value& value) {
+  const auto& measure = first_measure(value);
+  if constexpr (requires { measure.cell(); }) {
+    return measure.cell();
+  } else {
+    return {to_ordered(measure.value())};
+  }
+}
+
+template <class Key, class Value, abi::Ranking Kind>
+class Ranked : public Tally<Key, Value> {
+ public:
+  // How many keys the reducer gets. Every partition must give the same number. Without this call it gets them all.
+  void keep(std::int64_t count) {
+    if (count < 1) fail("keep() needs a count of at least 1");
+    keep_ = static_cast<std::uint32_t>(std::min<std::int64_t>(count, abi::kKeepAll));
+  }
+
+  void write(Writer& out, abi::TallyHeader header) const {
+    // The runtime ranks integers, and across partitions only their sums. Other tallies reach the reducer whole.
+    constexpr abi::ColumnHeader kFirst = std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
+    constexpr bool kNative = !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum);
+    header.ranking = kNative && keep_ != abi::kKeepAll ? Kind : abi::Ranking::none;
+    header.keep = keep_;
+    Tally<Key, Value>::write(out, header);
+  }
+
+  void read(const abi::TallyView& tally) {
+    Tally<Key, Value>::read(tally);
+    keep_ = tally.header.keep;
+    trim();
+  }
+
+ protected:
+  // Leaves the best keys, in order of rank.
+  void trim() {
+    std::vector<std::pair<abi::Wide, std::uint32_t>> order;
+    for (std::uint32_t row = 0; row < this->size(); ++row) order.emplace_back(score(this->values_[row]), row);
+    std::ranges::sort(order, [this](const auto& a, const auto& b) {
+      return a.first != b.first ? b.first < a.first : this->index_.key(a.second) < this->index_.key(b.second);
+    });
+    order.resize(std::min<std::size_t>(order.size(), keep_));
+    const auto index = this->index_;
+    std::vector<Value> values = std::exchange(this->values_, {});
+    this->clear();
+    for (const auto& [points, row] : order) append(index.key(row), std::move(values[row]));
+  }
+
+  template <class Encoded>
+  void append(const Encoded& key, Value&& value) {
+    if (this->index_.insert(key) != this->values_.size()) {
+      fail("a LocalTop met one key in two partitions: use Top unless the key is the partition column");
+    }
+    this->values_.push_back(std::move(value));
+  }
+
+  std::uint32_t keep_ = abi::kKeepAll;
+};
+
+}  // namespace detail
+
+// The top keys, where a key may have rows in many partitions. If the first measure is a Count or an integer or decimal
+// Sum, hosts disclose only as much as it takes to prove the ranking.
+template <class Key, class Value = Sum<>>
+using Top = detail::Ranked<Key, Value, abi::Ranking::spanning>;
+
+// The top values of the partition column. Each has all its rows in one partition, so losers are dropped at once.
+template <auto Column, class Value = Sum<>>
+class LocalTop : public detail::Ranked<typename decltype(Column)::Type, Value, abi::Ranking::local> {
+  static_assert(Column.kPartition, "LocalTop needs a PartitionColumn: use Top for any other key");
+  using Base = detail::Ranked<typename decltype(Column)::Type, Value, abi::Ranking::local>;
+
+ public:
+  // Moves the keys that can still win aside, and leaves the table empty for the next partition.
+  void end_partition() {
+    leaders_.keep(this->keep_);
+    const Value* const values = this->values_.data();
+    for (std::size_t row = 0, rows = this->size(); row < rows; ++row) {
+      if (detail::score(values[row]) < leaders_.bar) [[likely]] {
+        continue;
+      }
+      leaders_.admit(this->index_.key(row), std::move(this->values_[row]));
+    }
+    this->clear();
+  }
+
+  void write(detail::Writer& out, const abi::TallyHeader& header) {
+    leaders_.trim();
+    leaders_.write(out, header);
+  }
+
+ private:
+  struct Leaders : Base {
+    using Base::trim;
+
+    template <class Encoded>
+    void admit(const Encoded& key, Value&& value) {
+      this->append(key, std::move(value));
+      if (this->size() / 2 < this->keep_) return;
+      trim();
+      bar = detail::score(this->values_.back());
+    }
+
+    abi::Wide bar{0, INT64_MIN};  // Enough keys score at least this.
+  };
+  Leaders leaders_;
+};
+
+}  // namespace tallyhost

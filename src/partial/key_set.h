@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/hash/hash.h>
+
+#include "partial/tallies.h"
+#include "tallyhost/detail/key_index.h"
+
+namespace th {
+
+// The distinct keys of several tallies of one kind, numbered in order of first appearance.
+class KeySet {
+ public:
+  explicit KeySet(abi::KeyKind kind) : integer_(kind == abi::KeyKind::integer) {}
+
+  std::uint32_t size() const { return integer_ ? integers_.size() : strings_.size(); }
+  std::size_t key_bytes() const { return strings_.bytes().size(); }
+
+  // The number of each of the tally's keys.
+  TallyRows insert(const abi::TallyView& tally);
+  bool contains(const abi::TallyView& tally, std::size_t row) const {
+    return (integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row))).has_value();
+  }
+
+  // Starts a tally with all the keys.
+  void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const;
+  KeySet subset(std::span<const std::uint32_t> numbers) const;
+  // A partial with one tally, of these keys and no columns.
+  Bytes encode() const;
+
+ private:
+  abi::KeyKind kind() const { return integer_ ? abi::KeyKind::integer : abi::KeyKind::bytes; }
+
+  // Differs from process to process, so a guest cannot choose keys that collide.
+  struct SeededHash {
+    template <class Key>
+    std::uint64_t operator()(const Key& key) const {
+      return absl::Hash<Key>{}(key)*tallyhost::detail::QuickHash::kOdd;
+    }
+  };
+
+  bool integer_;
+  tallyhost::detail::IntIndex<SeededHash> integers_;
+  tallyhost::detail::BytesIndex<SeededHash> strings_;
+};
+
+}  // namespace th

@@ -1,0 +1,178 @@
+#include "partial/merged.h"
+
+#include <algorithm>
+
+namespace th {
+namespace {
+
+// Half of what a partial may hold, so that a merged one can always be read back.
+constexpr Int128 kLargest = Int128{1} << 109;
+
+Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
+  if (merge == abi::Merge::sum) return a + b;
+  return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
+}
+
+Int128 identity(abi::Merge merge) {
+  if (merge == abi::Merge::sum) return 0;
+  return merge == abi::Merge::min ? kLargest : -kLargest;
+}
+
+bool in_range(Int128 value) { return value >= -kLargest && value <= kLargest; }
+
+bool absorb_dense(abi::Merge merge, Int128* values, const abi::Ints& from, std::span<const std::uint32_t> rows) {
+  return from.visit([=](auto value) {
+    for (std::size_t i = 0; i < rows.size(); ++i) {
+      if (rows[i] == MergedTally::kSkip) continue;
+      const Int128 merged = combine(merge, values[rows[i]], value(i));
+      if (!in_range(merged)) return false;
+      values[rows[i]] = merged;
+    }
+    return true;
+  });
+}
+
+auto unlike(std::string_view what) {
+  return fail(Code::failed, "partials_differ", "the partials of one call differ in {}", what);
+}
+
+}  // namespace
+
+MergedTally::MergedTally(const abi::TallyView& like)
+    : name_(like.header.name),
+      key_kind_(like.header.key_kind),
+      ranking_(like.header.ranking),
+      keep_(like.header.keep),
+      keys_(key_kind_) {
+  for (const abi::ColumnView& column : like.columns) columns_.push_back({column.header});
+}
+
+Result<> MergedTally::add(const abi::TallyView& tally) {
+  TH_TRY(absorb(tally, TH_TRY(locate(tally))));
+  const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{keep_} + 4096;
+  return crowded ? drop_losers() : Result<>();
+}
+
+Result<TallyRows> MergedTally::locate(const abi::TallyView& tally) {
+  if (tally.header.name != name_ || tally.header.key_kind != key_kind_ ||
+      !std::ranges::equal(tally.columns, columns_, {}, &abi::ColumnView::header, &Column::header)) {
+    return unlike("the names, keys or measures of their tallies");
+  }
+  // A partition without rows need not have said how many keys to keep.
+  if (tally.size() == 0 && tally.header.ranking == abi::Ranking::none) return TallyRows{};
+  if (!std::exchange(ranking_known_, true))
+    std::tie(ranking_, keep_) = std::pair(tally.header.ranking, tally.header.keep);
+  if (tally.header.ranking != ranking_ || tally.header.keep != keep_) return unlike("how many keys they keep");
+  return keys_.insert(tally);
+}
+
+Result<> MergedTally::absorb(const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    Column& column = columns_[i];
+    if (!column.header.sparse) column.values.resize(keys_.size(), identity(column.header.merge));
+    const bool fits = column.header.sparse
+                          ? absorb_sparse(column, tally.columns[i], rows)
+                          : absorb_dense(column.header.merge, column.values.data(), tally.columns[i].values, rows);
+    if (!fits) return fail(Code::budget, "overflow", "a sum is beyond 2^109");
+  }
+  return {};
+}
+
+bool MergedTally::absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows) {
+  column.entries.resize(keys_.size());
+  std::vector<bool> met(keys_.size());
+  std::vector<Entry> merged;
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    // Only a faulty guest repeats a key, and merging each repeat would take quadratic time.
+    if (rows[i] == kSkip || met[rows[i]]) continue;
+    met[rows[i]] = true;
+    std::vector<Entry>& held = column.entries[rows[i]];
+    auto old = held.begin();
+    merged.clear();
+    for (auto [next, end] = from.ends.extent(i); next < end; ++next) {
+      Entry entry{from.values.wide(next).value(), from.indexes.narrow(next)};
+      while (old != held.end() && old->index < entry.index) merged.push_back(*old++);
+      if (old != held.end() && old->index == entry.index) {
+        entry.value = combine(column.header.merge, entry.value, (old++)->value);
+      }
+      if (!in_range(entry.value)) return false;
+      if (entry.value != 0 || column.header.merge != abi::Merge::sum) merged.push_back(entry);
+    }
+    merged.insert(merged.end(), old, held.end());
+    entries_ += merged.size() - held.size();
+    held = merged;
+  }
+  return true;
+}
+
+Result<> MergedTally::drop_losers() {
+  Bytes whole;
+  TallyWriter out(1, {&whole});
+  write(out);
+  retain(best_rows(TH_TRY(read_tallies(whole)).front(), keep_));
+  return {};
+}
+
+void MergedTally::retain(std::span<const std::uint32_t> rows) {
+  keys_ = keys_.subset(rows);
+  entries_ = 0;
+  for (Column& column : columns_) {
+    Column kept{column.header};
+    for (const std::uint32_t row : rows) {
+      if (column.header.sparse) {
+        entries_ += kept.entries.emplace_back(std::move(column.entries[row])).size();
+      } else {
+        kept.values.push_back(column.values[row]);
+      }
+    }
+    column = std::move(kept);
+  }
+}
+
+void MergedTally::count_into(Footprint& total) const {
+  const std::uint64_t keys = ranking_ == abi::Ranking::local ? std::min(keys_.size(), keep_) : keys_.size();
+  total.keys += keys;
+  total.bytes += keys * (Footprint::kKeyBytes + Footprint::kValueBytes * columns_.size()) + keys_.key_bytes() +
+                 entries_ * Footprint::kEntryBytes;
+}
+
+void MergedTally::write(TallyWriter& out) const {
+  keys_.write(out, header(), columns_.size());
+  for (const Column& column : columns_) {
+    if (!column.header.sparse) {
+      out.column(column.header.merge, keys_.size(), [&](std::size_t row) { return abi::Wide::of(column.values[row]); });
+      continue;
+    }
+    out.sparse_column(column.header.merge, keys_.size(), [&](std::size_t row, auto emit) {
+      for (const Entry& entry : column.entries[row]) emit(entry.index, abi::Wide::of(entry.value));
+    });
+  }
+}
+
+Result<> MergedTallies::add(std::span<const abi::TallyView> partial, const abi::Budget& budget) {
+  TH_TRY(Footprint::of(partial).check(budget));
+  TH_TRY(expect(partial));
+  for (std::size_t i = 0; i < partial.size(); ++i) TH_TRY(tallies_[i].add(partial[i]));
+  return check(budget);
+}
+
+Result<> MergedTallies::expect(std::span<const abi::TallyView> partial) {
+  if (tallies_.empty()) tallies_ = std::vector<MergedTally>(partial.begin(), partial.end());
+  if (!partial.empty() && partial.size() != tallies_.size()) return unlike("their number of tallies");
+  return {};
+}
+
+Result<> MergedTallies::check(const abi::Budget& budget) const {
+  Footprint total;
+  for (const MergedTally& tally : tallies_) tally.count_into(total);
+  return total.check(budget);
+}
+
+Result<std::shared_ptr<const Tallies>> MergedTallies::freeze() const {
+  Bytes bytes;
+  TallyWriter out(tallies_.size(), {&bytes});
+  for (const MergedTally& tally : tallies_) tally.write(out);
+  return Tallies::read(std::move(bytes));
+}
+
+}  // namespace th

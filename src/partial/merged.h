@@ -1,0 +1,74 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "partial/key_set.h"
+
+namespace th {
+
+// The running merge of tallies that are laid out alike.
+class MergedTally {
+ public:
+  static constexpr std::uint32_t kSkip = UINT32_MAX;
+
+  // Starts empty, with the layout of `like`.
+  explicit MergedTally(const abi::TallyView& like);
+
+  Result<> add(const abi::TallyView& tally);
+
+  // The two halves of add(). Between them, the row of a key that was already here may be changed to kSkip.
+  Result<TallyRows> locate(const abi::TallyView& tally);
+  Result<> absorb(const abi::TallyView& tally, std::span<const std::uint32_t> rows);
+
+  abi::TallyHeader header() const { return {name_, key_kind_, ranking_, keep_}; }
+  const KeySet& keys() const { return keys_; }
+  // The first column of a ranked tally.
+  std::span<const Int128> scores() const { return columns_[0].values; }
+  void count_into(Footprint& total) const;
+
+  void write(TallyWriter& out) const;
+  // Forgets all other keys, and numbers these anew.
+  void retain(std::span<const std::uint32_t> rows);
+
+ private:
+  struct Entry {
+    Int128 value;
+    std::int64_t index;
+  };
+  struct Column {
+    abi::ColumnHeader header;
+    std::vector<Int128> values;               // Dense.
+    std::vector<std::vector<Entry>> entries;  // Sparse.
+  };
+
+  bool absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows);
+  Result<> drop_losers();
+
+  std::string name_;
+  abi::KeyKind key_kind_;
+  abi::Ranking ranking_;
+  std::uint32_t keep_;
+  KeySet keys_;
+  std::vector<Column> columns_;
+  std::uint64_t entries_ = 0;
+  bool ranking_known_ = false;
+};
+
+// The running merge of whole partials. The first that has any tallies sets the layout.
+class MergedTallies {
+ public:
+  Result<> add(std::span<const abi::TallyView> partial, const abi::Budget& budget);
+
+  // The first step of add(), for a caller who merges tally by tally.
+  Result<> expect(std::span<const abi::TallyView> partial);
+  std::span<MergedTally> tallies() { return tallies_; }
+  Result<> check(const abi::Budget& budget) const;
+
+  Result<std::shared_ptr<const Tallies>> freeze() const;
+
+ private:
+  std::vector<MergedTally> tallies_;
+};
+
+}  // namespace th

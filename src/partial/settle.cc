@@ -1,0 +1,53 @@
+#include "partial/settle.h"
+
+#include "base/check.h"
+
+namespace th {
+namespace {
+
+Result<std::vector<Bytes>> answer(const Combiner::Round& round, std::span<const Disclosure> hosts, Settled& settled) {
+  ++settled.rounds;
+  std::vector<Bytes> answers;
+  for (const auto& [host, question] : round.questions) {
+    TH_CHECK(hosts[host].kept != nullptr);
+    settled.coordinator_bytes += question.size();
+    answers.push_back(TH_TRY(hosts[host].kept->answer(question)));
+  }
+  return answers;
+}
+
+Result<std::vector<Bytes>> answer(const Combiner::Shuffle& shuffle, std::span<const Disclosure> hosts,
+                                  const abi::Budget& budget, Settled& settled) {
+  settled.shuffled = true;
+  std::vector<Bytes> answers;
+  for (const Bytes& slice : shuffle.slices) {
+    std::vector<Bytes> parts;
+    for (const Disclosure& host : hosts) {
+      if (host.kept) settled.shuffle_bytes += parts.emplace_back(TH_TRY(host.kept->answer(slice))).size();
+    }
+    answers.push_back(TH_TRY(merge_slice(slice, parts, budget)));
+  }
+  return answers;
+}
+
+}  // namespace
+
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget) {
+  Settled settled;
+  std::vector<std::string_view> replies;
+  for (const Disclosure& host : hosts) settled.coordinator_bytes += replies.emplace_back(host.reply).size();
+  Combiner combiner(budget);
+  Combiner::Step step = TH_TRY(combiner.start(replies));
+  while (!std::holds_alternative<Combiner::Finished>(step)) {
+    const auto* round = std::get_if<Combiner::Round>(&step);
+    const std::vector<Bytes> answers =
+        TH_TRY(round != nullptr ? answer(*round, hosts, settled)
+                                : answer(std::get<Combiner::Shuffle>(step), hosts, budget, settled));
+    for (const Bytes& each : answers) settled.coordinator_bytes += each.size();
+    step = TH_TRY(combiner.resume(answers));
+  }
+  settled.partial = std::get<Combiner::Finished>(std::move(step)).partial;
+  return settled;
+}
+
+}  // namespace th

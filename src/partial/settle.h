@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+
+#include "partial/partial.h"
+
+namespace th {
+
+struct Settled {
+  Bytes partial;  // As abi::Reduction takes it.
+  std::uint32_t rounds = 0;
+  bool shuffled = false;
+  std::uint64_t coordinator_bytes = 0;  // Questions, replies and answers.
+  std::uint64_t shuffle_bytes = 0;      // Between hosts.
+};
+
+// Plays the coordinator for hosts that are all in this process: for `tallyhost test`, tests and benchmarks.
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget);
+
+}  // namespace th

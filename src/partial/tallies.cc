@@ -1,0 +1,136 @@
+#include "partial/tallies.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace th {
+namespace {
+
+bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b) {
+  if (tally.header.key_kind == abi::KeyKind::bytes) return tally.bytes_key(a) < tally.bytes_key(b);
+  return tally.keys.narrow(a) < tally.keys.narrow(b);
+}
+
+// One pass. Candidates gather until there are twice too many; the worse half then goes, and raises the bar.
+template <class Score>
+TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score score) {
+  using Value = decltype(score(0));
+  struct Candidate {
+    Value value;
+    std::uint32_t row;
+  };
+  const auto better = [&](const Candidate& a, const Candidate& b) {
+    return a.value != b.value ? a.value > b.value : key_less(tally, a.row, b.row);
+  };
+  const auto size = static_cast<std::uint32_t>(tally.size());
+  std::vector<Candidate> kept;
+  kept.reserve(std::min<std::size_t>(size, 2 * count));
+  std::uint32_t row = 0;
+  for (; row < size && kept.size() < 2 * count; ++row) kept.push_back({score(row), row});
+  while (kept.size() > count) {
+    std::ranges::nth_element(kept, kept.begin() + static_cast<std::ptrdiff_t>(count - 1), better);
+    kept.resize(count);
+    const Candidate bar = kept.back();
+    for (; row < size; ++row) {
+      if (score(row) < bar.value || !better({score(row), row}, bar)) [[likely]] {
+        continue;
+      }
+      if (kept.size() == 2 * count) break;
+      kept.push_back({score(row), row});
+    }
+  }
+  std::ranges::sort(kept, better);
+  TallyRows rows(kept.size());
+  std::ranges::transform(kept, rows.begin(), &Candidate::row);
+  return rows;
+}
+
+void write_keys(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
+  if (tally.header.key_kind == abi::KeyKind::integer) {
+    const auto key = [&](std::size_t i) { return tally.keys.narrow(rows[i]); };
+    return out.tally(tally.header, tally.columns.size(), rows.size(), key, {});
+  }
+  Bytes bytes;
+  std::vector<std::int64_t> ends;
+  for (const std::uint32_t row : rows) ends.push_back(std::ssize(bytes.append(tally.bytes_key(row))));
+  out.tally(tally.header, tally.columns.size(), rows.size(), [&](std::size_t i) { return ends[i]; }, bytes);
+}
+
+}  // namespace
+
+Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes) {
+  auto views = abi::PartialReader::read(bytes);
+  if (!views) return fail(Code::failed, "malformed_partial", "a function output a malformed partial");
+  return *std::move(views);
+}
+
+Result<std::shared_ptr<const Tallies>> Tallies::read(Bytes bytes) {
+  auto tallies = std::make_shared<Tallies>();
+  tallies->bytes_ = std::move(bytes);
+  tallies->views_ = TH_TRY(read_tallies(tallies->bytes_));
+  return tallies;
+}
+
+Footprint Footprint::of(std::span<const abi::TallyView> tallies) {
+  Footprint total;
+  for (const abi::TallyView& tally : tallies) {
+    total.keys += tally.size();
+    total.bytes += tally.size() * (kKeyBytes + kValueBytes * tally.columns.size()) + tally.key_bytes.size();
+    for (const abi::ColumnView& column : tally.columns) total.bytes += kEntryBytes * column.indexes.size();
+  }
+  return total;
+}
+
+Result<> Footprint::check(const abi::Budget& budget) const {
+  if (keys > budget.keys) {
+    return fail(Code::budget, "keys", "a partial has {} keys, and the cap is {}", keys, budget.keys);
+  }
+  if (bytes > budget.partial_bytes) {
+    return fail(Code::budget, "partial_bytes", "a partial takes {} bytes, and the cap is {}", bytes,
+                budget.partial_bytes);
+  }
+  return {};
+}
+
+std::uint64_t bytes_per_key(const abi::TallyView& tally) {
+  const auto bytes = [](const abi::Ints& ints) { return ints.size() * ints.width(); };
+  std::uint64_t total = bytes(tally.keys) + tally.key_bytes.size();
+  for (const abi::ColumnView& column : tally.columns) {
+    total += bytes(column.ends) + bytes(column.indexes) + bytes(column.values);
+  }
+  return total / std::max<std::size_t>(tally.size(), 1) + 1;
+}
+
+TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
+  if (count == 0) return {};
+  return tally.columns[0].values.visit([&](auto score) { return select_best(tally, count, score); });
+}
+
+TallyRows all_rows(const abi::TallyView& tally) {
+  TallyRows rows(tally.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  return rows;
+}
+
+TallyRows final_rows(const abi::TallyView& tally) {
+  TallyRows rows = tally.header.ranking == abi::Ranking::none ? all_rows(tally) : best_rows(tally, tally.header.keep);
+  std::ranges::sort(rows, [&](std::uint32_t a, std::uint32_t b) { return key_less(tally, a, b); });
+  return rows;
+}
+
+void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
+  write_keys(out, tally, rows);
+  for (const abi::ColumnView& column : tally.columns) {
+    if (!column.header.sparse) {
+      out.column(column.header.merge, rows.size(), [&](std::size_t i) { return column.values.wide(rows[i]); });
+      continue;
+    }
+    out.sparse_column(column.header.merge, rows.size(), [&](std::size_t i, auto emit) {
+      for (auto [entry, end] = column.ends.extent(rows[i]); entry < end; ++entry) {
+        emit(column.indexes.narrow(entry), column.values.wide(entry));
+      }
+    });
+  }
+}
+
+}  // namespace th
