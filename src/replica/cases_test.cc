@@ -455,6 +455,19 @@ TEST_F(Cases, G7_FormerVotersConfirmNoFence) {
   EXPECT_FALSE(nodes.fence(A).passed);
 }
 
+TEST_F(Cases, G9_ALeaderWhoseClockStandsPassesNoFence) {
+  nodes.world.run_for(1s);
+  host(A).freeze_clock();
+  net.isolate(A);
+  nodes.world.run_for(1s);
+  ASSERT_TRUE(nodes.write("one"));
+  bool passed = false;
+  nodes[A].fence({kGroup}, 1s, [&](const std::vector<Fenced>& outcomes) { passed = outcomes.front().passed; });
+  nodes.world.run_for(1s);
+  ASSERT_TRUE(nodes[A].leads(kGroup));
+  EXPECT_FALSE(passed);
+}
+
 TEST_F(Cases, AFenceWaitsForNoSyncAndAsksOnePeer) {
   for (const NodeId node : {A, B, C}) host(node).stall(Pool::log);
   nodes[A].propose(kGroup, Bytes(1_MiB, 'x'), [](const auto&) {});
