@@ -19,6 +19,7 @@ int run(int argc, char** argv) {
   th::add_drain_command(app);
   th::add_declare_lost_command(app);
   th::add_certs_command(app);
+  th::add_node_command(app);
 
   try {
     app.parse(argc, argv);
