@@ -5,6 +5,7 @@ namespace {
 
 // Connections that have not yet proved anything. Enough for every node of a large cluster to dial at once.
 constexpr std::size_t kMostStrangers = 2048;
+constexpr Duration kAnswerLife = 2s;
 
 }  // namespace
 
@@ -17,9 +18,24 @@ void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return refuse(parsed.error(), std::move(done));
   if (const auto endpoint = numeric_endpoint(*parsed)) return connect(endpoint, std::move(self), std::move(done));
-  resolver_.post([this, name = *parsed, self = std::move(self), done = std::move(done)]() mutable {
-    io_.main().post([this, endpoint = resolve(name), self = std::move(self), done = std::move(done)]() mutable {
-      connect(endpoint, std::move(self), std::move(done));
+  if (const auto known = resolved_.find(to_string(*parsed)); known != resolved_.end()) {
+    // Only the first dial waits for DNS. Later ones use the last answer, and fetch a new one if that is old.
+    if (io_.main().now() - known->second.at > kAnswerLife) {
+      known->second.at = io_.main().now();
+      look_up(*parsed, [](const Result<Endpoint>& /*endpoint*/) {});
+    }
+    return connect(known->second.endpoint, std::move(self), std::move(done));
+  }
+  look_up(*parsed, [this, self = std::move(self), done = std::move(done)](const Result<Endpoint>& endpoint) mutable {
+    connect(endpoint, std::move(self), std::move(done));
+  });
+}
+
+void Greeter::look_up(const Address& name, Done<Endpoint> done) {
+  resolver_.post([this, name, done = std::move(done)]() mutable {
+    io_.main().post([this, name, endpoint = resolve(name), done = std::move(done)]() mutable {
+      if (endpoint) resolved_[to_string(name)] = {*endpoint, io_.main().now()};
+      done(endpoint);
     });
   });
 }

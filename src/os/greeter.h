@@ -19,6 +19,12 @@ class Greeter {
   void accept(Descriptor socket, Hello self, Done<Greeted> done);
 
  private:
+  struct Resolved {
+    Endpoint endpoint;
+    Instant at;
+  };
+
+  void look_up(const Address& name, Done<Endpoint> done);
   void connect(const Result<Endpoint>& endpoint, Hello self, Done<Greeted> done);
   void greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done);
   void refuse(Error error, Done<Greeted> done);
@@ -30,6 +36,7 @@ class Greeter {
   std::map<EventLoop*, std::map<std::uint64_t, std::unique_ptr<Handshake>>> running_;
   std::uint64_t started_ = 0;
   std::size_t strangers_ = 0;
+  std::map<std::string, Resolved> resolved_;
   WorkerPool resolver_;
 };
 

@@ -65,7 +65,7 @@ bool Stream::receive() {
 void Stream::take(std::string_view received) {
   if (tls_) {
     const Result<bool> open = tls_->decrypt(received, input_);
-    flush();
+    if (output_.empty()) flush();  // Otherwise on_ready() sends it, and tells the owner when all has gone.
     if (!open) return end(open.error());
     offer_input();
     if (!*open && owner_ != nullptr) end(closed());
