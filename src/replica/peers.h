@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/limits.h"
 #include "replica/protocol.h"
 #include "replica/store.h"
 
