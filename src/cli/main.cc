@@ -14,7 +14,6 @@ int run(int argc, char** argv) {
   th::add_deploy_command(app);
   th::add_load_command(app);
   th::add_cluster_command(app);
-  th::add_node_command(app);
   th::add_status_command(app);
   th::add_drain_command(app);
   th::add_declare_lost_command(app);
