@@ -60,11 +60,7 @@ void Fences::choose_first_voters(const std::vector<GroupId>& led) {
 
 void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done) {
   refresh_quorums();
-#ifdef TH_LEASES
-  const std::uint64_t round = peers_.leased_round();
-#else
   const std::uint64_t round = peers_.round();
-#endif
   std::vector<Fenced> outcomes;
   outcomes.reserve(groups.size());
   for (const GroupId group : groups) {

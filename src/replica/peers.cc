@@ -168,9 +168,6 @@ void Peers::touch_led_groups(const Peer& peer) {
 }
 
 void Peers::on_reset(NodeId node) {
-#ifdef TH_LEASES
-  return;  // A broken connection does not end a lease.
-#endif
   for (auto found = peers_.lower_bound({node, {}}); found != peers_.end() && found->first.node == node; ++found) {
     if (watched(found->second) && !found->second.suspected) suspect(found->second);
   }
@@ -275,10 +272,6 @@ void Peers::end_turn() {
   for (Peer* peer : due_) send(*peer);
   due_.clear();
   ++round_;
-#ifdef TH_LEASES
-  round_times_.push_back(env_.loop.now());
-  leased_round();
-#endif
 }
 
 }  // namespace th::replica

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/limits.h"
 #include "replica/protocol.h"
 #include "replica/store.h"
 
@@ -65,17 +64,6 @@ class Peers {
   std::uint64_t round() const { return round_; }
   // Changes whenever confirms() or a suspicion may have.
   std::uint64_t version() const { return version_; }
-
-#ifdef TH_LEASES
-  // For comparison only. The oldest round whose echo still grants a lease: followers elect no one for suspect_after
-  // after they heard it, and a fifth of that is left for clocks that drift.
-  std::uint64_t leased_round() {
-    const Instant oldest = env_.loop.now() - env_.limits.suspect_after * 4 / 5;
-    while (!round_times_.empty() && round_times_.front() < oldest) round_times_.pop_front();
-    return round_ - round_times_.size();
-  }
-  std::deque<Instant> round_times_;
-#endif
 
   void post(Peer& to, const Item& item, bool urgent);
   void ask_for_echo(Peer& peer);
