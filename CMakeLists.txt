@@ -33,7 +33,4 @@ endforeach()
 
 # What `./dev build` leaves.
 add_custom_target(product)
-add_dependencies(product tallyhost tallyhost-compile)
-if(TARGET services)
-  add_dependencies(product services)
-endif()
+add_dependencies(product tallyhost services)

@@ -59,15 +59,16 @@ bundle_toolchain() {
 }
 
 assemble_bundle() {
+  local example
   mkdir -p "$bundle"
   find "$bundle" -mindepth 1 -maxdepth 1 ! -name toolchain -exec rm -rf {} +
   bundle_toolchain
   copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallybench}
-  project_files sdk examples docs README.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|_test\.cc' | xargs cp --parents -t "$bundle"
+  project_files sdk examples docs README.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|_(test|bench)\.cc' | xargs cp --parents -t "$bundle"
   mkdir -p "$bundle/sdk/include/boost" "$bundle/services"
   cp -r /usr/include/boost/pfr* "$bundle/sdk/include/boost/"
   copy_notices "$bundle" /usr/include/boost/pfr.hpp
-  cp build/services/*.wasm "$bundle/services/"
+  for example in examples/*/; do cp "build/services/$(basename "$example").wasm" "$bundle/services/"; done
 }
 
 make_bundle() {

@@ -27,7 +27,7 @@ run_demo() {
   "$tallyhost" cluster up --dir "$demo_dir" --nodes 3 --partitions 60 "$@"
 
   say "Loading a sample ledger"
-  demo_request PUT /v1/tables/activity --json @examples/risk/activity.json --write-out '\n'
+  demo_request PUT /v1/tables/activity --json @examples/risk/activity.json >/dev/null
   "$conda_env/bin/python" examples/risk/sample_ledger.py >build/sample-ledger.csv
   "$tallyhost" load --dir "$demo_dir" activity build/sample-ledger.csv
 

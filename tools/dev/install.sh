@@ -39,7 +39,7 @@ install_conda() {
   [[ ! -d $conda_env/conda-meta ]] || verb=install
   mapfile -t wanted <tools/packages/conda.txt
   say "Installing from conda-forge into $conda_env: ${*:2}"
-  "$1" "$verb" --yes --quiet --prefix "$conda_env" --override-channels --channel conda-forge "${wanted[@]}"
+  "$1" "$verb" --yes --prefix "$conda_env" --override-channels --channel conda-forge "${wanted[@]}"
 }
 
 install_missing() {

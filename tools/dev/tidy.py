@@ -12,10 +12,13 @@ from pathlib import Path
 FINDING_START = re.compile(r"^(?=\S+:\d+:\d+: (?:error|warning): )", re.MULTILINE)
 
 
-def guest_flags() -> list[str]:
+def guest_flags(build: Path) -> list[str]:
     """How services are compiled. They are not in CMake's database, as they are built for another target."""
     flags = shlex.split(Path("sdk/flags.txt").read_text(), comments=True)
-    return [flag for flag in flags if not flag.startswith(("-Wl,", "-mexec-model"))] + ["-Isdk/include"]
+    return [flag for flag in flags if not flag.startswith(("-Wl,", "-mexec-model"))] + [
+        "-Isdk/include",
+        f"-isystem{build}/sdk/include",
+    ]
 
 
 def command_for(file: Path, build: Path, built: set[Path]) -> list[str]:
@@ -24,7 +27,7 @@ def command_for(file: Path, build: Path, built: set[Path]) -> list[str]:
         return [*command, "-p", str(build)]
     if file.name.endswith("_fuzz.cc"):
         return [*command, "--", "-std=c++23", "-Isrc", "-Isdk/include"]
-    return [*command, "--", *guest_flags()]
+    return [*command, "--", *guest_flags(build)]
 
 
 def findings(command: list[str]) -> list[str]:
