@@ -62,7 +62,7 @@ void fit_connections(Limits& limits) {
   const std::uint64_t files = raise_file_limit();
   if (limits.http_connections <= files / 2) return;
   limits.http_connections = files / 2;
-  log::warn("this process may open only {} files, so it takes {} connections from clients", files, files / 2);
+  log::info("this process may open only {} files, so it takes {} connections from clients", files, files / 2);
 }
 
 [[noreturn]] void halt(const Error& cause) {
