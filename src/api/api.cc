@@ -58,9 +58,9 @@ struct Api::Parts {
   Access access;
 };
 
-Api::Api(Env& env, Bus& bus, Replicas& /*replicas*/, Cluster& cluster, Calls& calls, Deployer& deployer,
+Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
          ApiOptions options)
-    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, bus, cluster), CallMetrics(env.metrics)},
+    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics)},
                        Access(options.formation_token)}) {}
 
 Api::~Api() = default;

@@ -9,6 +9,9 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/calls/{id}/receipt", Need::any_token, get_receipt},
 
       {"POST", "/v1/tables/{name}/rows", Need::write, insert_rows, &Limits::body_bytes},
+      {"POST", "/v1/tables/{name}/deletions", Need::write, delete_rows, &Limits::body_bytes},
+      {"DELETE", "/v1/tables/{name}/rows", Need::write, delete_key},
+      {"GET", "/v1/tables/{name}/rows", Need::read, read_key},
       {"GET", "/v1/tables", Need::any_token, list_tables},
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},
       {"PUT", "/v1/tables/{name}", Need::admin, put_table},

@@ -7,6 +7,7 @@
 #include "call/calls.h"
 #include "deploy/deployer.h"
 #include "ingest/ingest.h"
+#include "ingest/key_reader.h"
 
 namespace th {
 
@@ -17,6 +18,7 @@ struct ApiParts {
   Calls& calls;
   Deployer& deployer;
   Ingest ingest;
+  KeyReader key_reader;
   CallMetrics call_metrics;
 };
 
@@ -37,7 +39,8 @@ std::span<const Endpoint> endpoints();
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
 
 Handler call_service, get_call, get_receipt;                                                 // call_endpoints.cc
-Handler list_tables, get_table, put_table, drop_table, insert_rows;                          // table_endpoints.cc
+Handler list_tables, get_table, put_table, drop_table;  // table_endpoints.cc
+Handler insert_rows, delete_rows, delete_key, read_key;  // row_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;          // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;          // access_endpoints.cc
 Handler get_health, get_ready, get_metrics, get_cluster, form_cluster, drain_node, lose_node;  // cluster_endpoints.cc

@@ -9,13 +9,6 @@ bool may_see(const Caller& caller, const std::string& table) {
   return caller.may(Need::read, table) || caller.may(Need::write, table);
 }
 
-HttpResponse render_outcome(const WriteOutcome& outcome) {
-  Json body{{"inserted", outcome.inserted}, {"duplicates", outcome.duplicates}};
-  if (outcome.replaced != 0) body["replaced"] = outcome.replaced;
-  if (outcome.skipped != 0) body["skipped"] = outcome.skipped;
-  return json_response(body);
-}
-
 }  // namespace
 
 Result<> list_tables(ApiParts& /*parts*/, Exchange& exchange) {
@@ -31,7 +24,7 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   const std::string& name = exchange.parameters[0];
   if (!may_see(exchange.caller, name)) return fail(Code::forbidden, "no_right", "this needs a right to the table");
   const auto table = exchange.caller.catalog->tables.find(name);
-  if (table == exchange.caller.catalog->tables.end()) return fail(Code::not_found, "unknown_table", "there is no table {}", name);
+  if (table == exchange.caller.catalog->tables.end()) return no_such_table(name);
   exchange.respond(json_response(Json::parse(schema_to_json(table->second.schema))));
   return {};
 }
@@ -44,18 +37,6 @@ Result<> put_table(ApiParts& parts, Exchange& exchange) {
 
 Result<> drop_table(ApiParts& parts, Exchange& exchange) {
   return change_catalog(parts, exchange, RemoveTable{exchange.parameters[0]});
-}
-
-Result<> insert_rows(ApiParts& parts, Exchange& exchange) {
-  WriteRequest write{.table = exchange.parameters[0],
-                     .content_type = std::string(exchange.request.header("content-type").value_or("")),
-                     .body = std::move(exchange.request.body),
-                     .principal = exchange.caller.principal->id};
-  write.options = TH_TRY(exchange.options());
-  write.idempotency_key = TH_TRY(exchange.idempotency_key());
-  write.deadline = TH_TRY(exchange.deadline(parts.env.limits));
-  parts.ingest.write(std::move(write), exchange.answer<WriteOutcome>(render_outcome));
-  return {};
 }
 
 }  // namespace th

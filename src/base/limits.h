@@ -70,6 +70,7 @@ struct Limits {
 
   // ---- Writes
   Duration write_deadline = 30s;
+  std::uint64_t write_bodies_bytes = 256_MiB;  // Being parsed or stored through one node. More is refused.
 
   // ---- User code
   std::uint64_t wasm_bytes = 16_MiB;

@@ -1,68 +1,142 @@
 #include "ingest/cells.h"
 
-#include <absl/time/time.h>
+#include <absl/strings/ascii.h>
 #include <simdjson.h>
 
+#include <algorithm>
 #include <charconv>
-#include <cmath>
+#include <nlohmann/json.hpp>
+#include <utility>
 
+#include "ingest/bad_input.h"
+#include "ingest/numbers.h"
 #include "ingest/schema_json.h"
+#include "ingest/timestamps.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
 namespace {
 
-template <class Number>
-bool parse_number(std::string_view text, Number& number) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end();
+std::int64_t power_of_ten(int exponent) {
+  std::int64_t power = 1;
+  for (int step = 0; step < exponent; ++step) power *= 10;
+  return power;
 }
 
-std::optional<std::int64_t> parse_decimal(const Column& column, std::string_view text) {
-  const std::size_t point = std::min(text.find('.'), text.size());
-  const std::string_view fraction = text.substr(std::min(point + 1, text.size()));
-  if (fraction.size() > column.scale || point == 0 || text == "-") return std::nullopt;
-  std::string digits = std::string(text.substr(0, point)).append(fraction).append(column.scale - fraction.size(), '0');
-  std::int64_t limit = 1;
-  for (int digit = 0; digit < column.precision; ++digit) limit *= 10;
-  std::int64_t value = 0;
-  if (!parse_number(digits, value) || value >= limit || value <= -limit) return std::nullopt;
+Result<Value> read_text(std::string_view text) {
+  if (text.size() > abi::kMaxStringBytes) return bad_value("is longer than {} bytes", abi::kMaxStringBytes);
+  const bool ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+  if (!ascii && !simdjson::validate_utf8(text)) return bad_value("is not UTF-8; save the file as UTF-8");
+  return text;
+}
+
+Result<Value> read_bool(std::string_view text) {
+  const std::string lower = absl::AsciiStrToLower({text.data(), std::min<std::size_t>(text.size(), 6)});
+  for (const std::string_view yes : {"true", "t", "yes", "y", "1"}) {
+    if (lower == yes) return std::int64_t{1};
+  }
+  for (const std::string_view no : {"false", "f", "no", "n", "0"}) {
+    if (lower == no) return std::int64_t{0};
+  }
+  return bad_value("is not true or false");
+}
+
+Result<Value> in_range(const Column& column, std::int64_t value) {
+  const std::int64_t limit = power_of_ten(column.precision);
+  if ((column.type == ColumnType::int32 && !std::in_range<std::int32_t>(value)) ||
+      (column.type == ColumnType::decimal && (value >= limit || value <= -limit))) {
+    return bad_value("is out of range for {}", spell_type(column));
+  }
   return value;
 }
 
-std::optional<Value> parse(const Column& column, std::string_view text) {
-  switch (column.type) {
-    case ColumnType::int32:
-      if (std::int32_t value = 0; parse_number(text, value)) return std::int64_t{value};
-      break;
-    case ColumnType::int64:
-      if (std::int64_t value = 0; parse_number(text, value)) return value;
-      break;
-    case ColumnType::float64:
-      if (double value = 0; parse_number(text, value) && std::isfinite(value)) return value;
-      break;
-    case ColumnType::boolean:
-      if (text == "true" || text == "false") return std::int64_t{text == "true" ? 1 : 0};
-      break;
-    case ColumnType::string:
-      if (text.size() <= abi::kMaxStringBytes && simdjson::validate_utf8(text)) return text;
-      break;
-    case ColumnType::timestamp:
-      if (absl::Time time; absl::ParseTime(absl::RFC3339_full, {text.data(), text.size()}, &time, nullptr)) {
-        return absl::ToUnixMicros(time);
-      }
-      break;
-    case ColumnType::decimal:
-      return parse_decimal(column, text);
+// Digits with at most a sign and a point, which no date is.
+bool is_count(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  return std::ranges::all_of(text, [](char c) { return c == '.' || (c >= '0' && c <= '9'); }) && !text.empty() &&
+         text.find('.') == text.rfind('.');
+}
+
+Result<Value> read_time(std::string_view text, const ReadOptions& options) {
+  if (!is_count(text)) return TH_TRY(parse_timestamp(text, options));
+  if (!options.epoch_exponent) {
+    return ambiguous("is a number, not a date; if it counts from 1970, set epoch=s, epoch=ms, epoch=us or epoch=ns");
   }
-  return std::nullopt;
+  const Numeral numeral = TH_TRY(parse_numeral(text, '.'));
+  const std::int64_t time_us = TH_TRY(to_scaled(numeral, *options.epoch_exponent, /*round_down=*/true));
+  if (!options.truncate_nanoseconds && !to_scaled(numeral, *options.epoch_exponent)) {
+    return bad_value("is finer than a microsecond; set nanoseconds=truncate to drop the rest");
+  }
+  return time_us;
+}
+
+std::unexpected<Error> point_in_doubt() {
+  return ambiguous("could have a decimal point or a point between thousands; set decimal_mark=point or decimal_mark=comma");
+}
+
+std::unexpected<Error> about(std::string_view text, Error error) {
+  error.detail = fmt::format("{} {}", quoted_text(text), error.detail);
+  return std::unexpected(std::move(error));
+}
+
+std::string format_decimal(std::int64_t unscaled, int scale) {
+  if (scale == 0) return std::to_string(unscaled);
+  const std::int64_t unit = power_of_ten(scale);
+  return fmt::format("{}{}.{:0{}}", unscaled < 0 ? "-" : "", std::abs(unscaled / unit), std::abs(unscaled % unit), scale);
 }
 
 }  // namespace
 
-Result<Value> parse_cell(const Column& column, std::string_view text) {
-  if (const auto value = parse(column, text)) return *value;
-  return fail(Code::bad_request, "bad_row", "'{}' is not a {}", text.substr(0, 60), spell_type(column));
+Result<Value> CellReader::read(const Column& column, std::string_view text, std::uint64_t line) {
+  Result<Value> value = convert(column, text, options_.decimal_mark, line);
+  if (!value) return about(text, std::move(value).error());
+  return value;
+}
+
+Result<Value> CellReader::read_number(const Column& column, std::string_view text) {
+  Result<Value> value = convert(column, text, '.', 0);
+  if (!value) return about(text, std::move(value).error());
+  return value;
+}
+
+Result<Value> CellReader::convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line) {
+  if (column.type == ColumnType::string) return read_text(text);
+  text = trimmed(text);
+  if (column.type == ColumnType::timestamp) return read_time(text, options_);
+  if (column.type == ColumnType::boolean) return read_bool(text);
+  if (column.type == ColumnType::int64 || column.type == ColumnType::int32) {
+    std::int64_t plain = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), plain);
+    if (error == std::errc() && end == text.end()) return in_range(column, plain);
+  }
+  return convert_number(column, text, decimal_mark, line);
+}
+
+Result<Value> CellReader::convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line) {
+  const Numeral numeral = TH_TRY(parse_numeral(text, decimal_mark));
+  saw_point_ = saw_point_ || numeral.decimal_mark == '.';
+  saw_comma_ = saw_comma_ || numeral.decimal_mark == ',';
+  if (numeral.doubtful && column.type != ColumnType::float64 && column.scale < 3) return point_in_doubt();
+  if (numeral.doubtful && first_doubt_) first_doubt_ = at_place(line, column.name, about(text, point_in_doubt().error()));
+  if (column.type == ColumnType::float64) return TH_TRY(to_double(numeral));
+  return in_range(column, TH_TRY(to_scaled(numeral, column.scale)));
+}
+
+Result<> CellReader::finish(bool expect_commas) const {
+  return saw_comma_ || (expect_commas && !saw_point_) ? first_doubt_ : Result<>();
+}
+
+std::string cell_to_json(const Column& column, const Value& value) {
+  using Json = nlohmann::json;
+  const auto integer = [&column](std::int64_t number) -> std::string {
+    if (column.type == ColumnType::boolean) return number != 0 ? "true" : "false";
+    if (column.type == ColumnType::timestamp) return '"' + format_timestamp(number) + '"';
+    return format_decimal(number, column.scale);
+  };
+  return std::visit(Overloaded{[](std::monostate) { return std::string("null"); }, integer,
+                               [](double number) { return Json(number).dump(); },
+                               [](std::string_view text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); }},
+                    value);
 }
 
 }  // namespace th

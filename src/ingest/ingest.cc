@@ -3,166 +3,150 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/codec.h"
-#include "base/hash.h"
+#include "base/check.h"
 #include "base/limits.h"
-#include "ingest/read_rows.h"
-#include "rows/row_batch.h"
+#include "base/metrics.h"
 
 namespace th {
 namespace {
 
+// A larger body would hold up the calls that share Pool::request.
 constexpr std::size_t kSmallBodyBytes = 64_KiB;
-constexpr std::size_t kNamedConflicts = 10;
+constexpr std::size_t kJobOverheadBytes = 16_KiB;
+constexpr Duration kRefreshPatience = 2s;
 
-Result<OnConflict> conflict_rule(const WriteRequest& request) {
-  const auto found = request.options.find("on_conflict");
-  if (found == request.options.end() || found->second == "reject") return OnConflict::reject;
-  if (found->second == "skip") return OnConflict::skip;
-  if (found->second == "replace") return OnConflict::replace;
-  return fail(Code::bad_request, "bad_option", "on_conflict must be reject, skip or replace");
-}
-
-Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome) {
-  if (!outcome) return std::unexpected(outcome.error());
-  return TH_TRY(decode<Result<WriteOutcome>>(*outcome));
+void count(Metrics& metrics, const Result<WriteOutcome>& outcome, Duration took) {
+  metrics.counter("writes_total", "Writes by how they ended", {{"outcome", outcome ? "stored" : outcome.error().retryable() ? "unavailable" : "refused"}}).Increment();
+  if (!outcome) return;
+  metrics.latency("write_seconds", "Time to a durable write").Observe(std::chrono::duration<double>(took).count());
+  metrics.counter("written_rows_total", "Rows that writes inserted or replaced").Increment(outcome->inserted + outcome->replaced);
 }
 
 }  // namespace
 
 struct Ingest::Job {
-  WriteRequest request;
+  Write write;
   Done<WriteOutcome> done;
+  Instant start;
   Instant deadline;
   std::size_t held_bytes = 0;
-  WriteId id;
   std::shared_ptr<const Catalog> catalog;
-  const TableInfo* table = nullptr;
   bool refreshed = false;
-  std::vector<std::vector<std::uint64_t>> lines;  // Of each proposal's rows.
-
-  Result<std::vector<Proposal>> split() {
-    const OnConflict rule = TH_TRY(conflict_rule(request));
-    const Schema& schema = table->schema;
-    if (request.idempotency_key) {
-      const Digest key = sha256(fmt::format("{} {} {}", request.principal, table->id, *request.idempotency_key));
-      std::memcpy(id.id.data(), key.data(), id.id.size());
-      id.keyed = true;
-      id.fingerprint = checksum(request.body, static_cast<std::uint64_t>(rule));
-    }
-    std::vector<std::uint32_t> slots(catalog->partitions);
-    std::vector<std::pair<PartitionId, RowBatchBuilder>> batches;
-    const auto key_index = static_cast<std::size_t>(schema.find(schema.partition_by) - schema.columns.data());
-    RowSink sink = [&](std::span<const Value> row, std::uint64_t line) {
-      const auto* number = std::get_if<std::int64_t>(&row[key_index]);
-      const PartitionId partition =
-          number != nullptr ? partition_for(*number, catalog->partitions)
-                            : partition_for(std::get<std::string_view>(row[key_index]), catalog->partitions);
-      std::uint32_t& slot = slots[partition.value];
-      if (slot == 0) {
-        batches.emplace_back(partition, schema);
-        lines.emplace_back();
-        slot = static_cast<std::uint32_t>(batches.size());
-      }
-      batches[slot - 1].second.append(row);
-      lines[slot - 1].push_back(line);
-    };
-    if (request.content_type.contains("csv")) {
-      TH_TRY(read_csv(schema, request.body, sink));
-    } else if (request.content_type.contains("json")) {
-      TH_TRY(read_json(schema, request.body, sink));
-    } else {
-      return fail(Code::unsupported_media_type, "content_type",
-                  "send text/csv, application/x-ndjson or application/json");
-    }
-    std::vector<Proposal> proposals;
-    for (auto& [partition, batch] : batches) {
-      proposals.push_back(
-          {group_of(partition), encode(PartitionCommand(WriteRows{id, table->id, rule, std::move(batch).finish()}))});
-    }
-    return proposals;
-  }
+  Result<std::vector<Proposal>> proposals;
+  Error conflict;
 };
 
-Ingest::Ingest(Env& env, Bus& /*bus*/, Cluster& cluster) : env_(env), cluster_(cluster) {}
+Ingest::Ingest(Env& env, Cluster& cluster) : env_(env), cluster_(cluster) {}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
-  if (held_bytes_ > 0 && held_bytes_ + request.body.size() > env_.limits.bodies_in_flight_bytes / 2) {
-    return done(fail(Code::unavailable, "overloaded", "this node already holds {} bytes of writes", held_bytes_));
-  }
-  const auto job = std::make_shared<Job>(std::move(request), std::move(done));
-  job->deadline =
-      env_.loop.now() + std::min(job->request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
-  job->held_bytes = job->request.body.size() + 4_KiB;
-  held_bytes_ += job->held_bytes;
+  const Instant now = env_.loop.now();
+  const Instant deadline = now + std::min(request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
+  const std::size_t size_bytes = request.body.size() + kJobOverheadBytes;
+  // Large bodies leave a quarter of the room to small ones.
+  const std::uint64_t room = env_.limits.write_bodies_bytes / 4 * (request.body.size() > kSmallBodyBytes ? 3 : 4);
+  WriteId id;
   const std::array random{env_.loop.random(), env_.loop.random()};
-  std::memcpy(job->id.id.data(), random.data(), job->id.id.size());
-  look_up(job);
+  std::memcpy(id.id.data(), random.data(), id.id.size());
+  Result<Write> write = Write::open(std::move(request), id);
+  if (write && held_bytes_ > 0 && held_bytes_ + size_bytes > room) {
+    write = fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", held_bytes_);
+  }
+  if (!write) {
+    count(env_.metrics, std::unexpected(write.error()), {});
+    return done(std::unexpected(std::move(write).error()));
+  }
+  held_bytes_ += size_bytes;
+  const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), now, deadline, size_bytes});
+  if (!job->write.ignores_unknown_columns()) return look_up(job);
+  // An old schema would leave out a new column without a word.
+  job->refreshed = true;
+  cluster_.refresh(deadline - now, [this, job](Result<> fresh) { fresh ? look_up(job) : finish(job, std::unexpected(fresh.error())); });
 }
 
 void Ingest::look_up(const JobPtr& job) {
   job->catalog = cluster_.catalog();
-  const auto found = job->catalog->tables.find(job->request.table);
-  if (found != job->catalog->tables.end()) {
-    job->table = &found->second;
-    if (job->request.body.size() <= kSmallBodyBytes) return parse(job, Pool::request);
-    large_.push_back(job);
-    return parse_next();
-  }
-  if (std::exchange(job->refreshed, true)) {
-    return finish(job, fail(Code::not_found, "no_table", "there is no table '{}'", job->request.table));
-  }
-  cluster_.refresh(job->deadline - env_.loop.now(), [this, job](Result<> fresh) {
-    fresh ? look_up(job) : finish(job, std::unexpected(std::move(fresh).error()));
+  const std::string& name = job->write.request().table;
+  job->catalog->tables.contains(name) ? parse(job) : doubt_catalog(job, no_such_table(name).error());
+}
+
+void Ingest::parse(const JobPtr& job) {
+  const auto split = [job] {
+    job->proposals = job->write.split(job->catalog->tables.at(job->write.request().table), job->catalog->partitions);
+  };
+  work_on(job, split, [this, job] {
+    if (!job->proposals) return doubt_catalog(job, job->proposals.error());
+    const auto too_large = [this](const Proposal& one) { return one.command.size() > env_.limits.body_bytes; };
+    if (std::ranges::any_of(*job->proposals, too_large)) {
+      return finish(job, fail(Code::too_large, "partition_bytes", "the rows for one partition take more than {} bytes when stored; send fewer at a time", env_.limits.body_bytes));
+    }
+    if (job->proposals->empty()) return finish(job, WriteOutcome{});
+    job->write.request().idempotency_key ? claim(job) : commit(job);
   });
 }
 
-void Ingest::parse_next() {
-  while (!large_.empty() && parsing_large_ < std::max(1U, env_.executor.width(Pool::storage) / 2)) {
-    ++parsing_large_;
-    parse(large_.front(), Pool::storage);
-    large_.pop_front();
-  }
+void Ingest::claim(const JobPtr& job) {
+  cluster_.proposer().submit({job->write.claim()}, job->deadline - env_.loop.now(), [this, job](auto outcomes) {
+    const Result<WriteOutcome> claimed = decode_outcome(outcomes.front());
+    claimed ? commit(job) : doubt_catalog(job, claimed.error());
+  });
 }
 
-void Ingest::parse(const JobPtr& job, Pool pool) {
-  offload(
-      env_, pool, [job] { return job->split(); },
-      [this, job, pool](Result<std::vector<Proposal>> proposals) {
-        if (pool == Pool::storage) --parsing_large_;
-        parse_next();
-        if (!proposals) return finish(job, std::unexpected(std::move(proposals).error()));
-        if (proposals->empty()) return finish(job, WriteOutcome{});
-        cluster_.proposer().submit(*std::move(proposals), job->deadline - env_.loop.now(),
-                                   [this, job](auto outcomes) { on_outcomes(job, std::move(outcomes)); });
-      });
-}
-
-void Ingest::on_outcomes(const JobPtr& job, std::vector<Result<Bytes>> outcomes) {
-  WriteOutcome total;
-  std::vector<std::uint64_t> lines;
-  for (std::size_t at = 0; at < outcomes.size(); ++at) {
-    auto outcome = decode_outcome(outcomes[at]);
-    if (!outcome) return finish(job, std::move(outcome));
-    total.inserted += outcome->inserted;
-    total.duplicates += outcome->duplicates;
-    total.replaced += outcome->replaced;
-    total.skipped += outcome->skipped;
-    total.conflicts += outcome->conflicts;
-    for (const std::uint32_t row : outcome->conflicting_rows) lines.push_back(job->lines[at].at(row));
-  }
-  if (total.conflicts == 0) return finish(job, total);
-  std::ranges::sort(lines);
-  lines.resize(std::min(lines.size(), kNamedConflicts));
-  finish(job, fail(Code::conflict, "row_conflict",
-                   "{} rows have the primary key of a row with other values (lines {}); their partitions stored "
-                   "nothing, and {} rows of other partitions were stored",
-                   total.conflicts, fmt::join(lines, ", "), total.inserted));
+void Ingest::commit(const JobPtr& job) {
+  cluster_.proposer().submit(*std::move(job->proposals), job->deadline - env_.loop.now(), [this, job](const auto& outcomes) {
+    const Result<WriteOutcome> total = job->write.total(outcomes);
+    if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
+    if (!total || total->conflicts == 0) return finish(job, total);
+    work_on(job, [job, total] { job->conflict = job->write.explain(*total); }, [this, job] { finish(job, std::unexpected(job->conflict)); });
+  });
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   held_bytes_ -= job->held_bytes;
+  count(env_.metrics, outcome, env_.loop.now() - job->start);
   job->done(std::move(outcome));
+}
+
+// Starts again if a fresh catalog has another table under the name. Nothing can have been stored in that one yet.
+void Ingest::doubt_catalog(const JobPtr& job, Error error) {
+  const std::string& name = job->write.request().table;
+  if (error.code == Code::not_found) error = no_such_table(name).error();
+  if ((error.code != Code::not_found && error.code != Code::bad_request) || std::exchange(job->refreshed, true)) {
+    return finish(job, std::unexpected(std::move(error)));
+  }
+  const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
+  cluster_.refresh(patience, [this, job, &name, error = std::move(error)](Result<> fresh) {
+    const auto version_in = [&name](const Catalog& catalog) {
+      const auto found = catalog.tables.find(name);
+      return found == catalog.tables.end() ? std::pair<TableId, std::uint64_t>() : std::pair(found->second.id, found->second.version);
+    };
+    if (version_in(*cluster_.catalog()) != version_in(*job->catalog)) {
+      TH_PROBE("ingest.stale_catalog");
+      return look_up(job);
+    }
+    const bool may_be_new = error.code == Code::not_found || error.reason == "unknown_column";
+    finish(job, std::unexpected(!fresh && may_be_new ? fresh.error() : error));
+  });
+}
+
+void Ingest::work_on(const JobPtr& job, Task work, Task then) {
+  if (job->write.request().body.size() <= kSmallBodyBytes) return offload(env_, Pool::request, std::move(work), std::move(then));
+  large_waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
+    offload(env_, Pool::storage, std::move(work), [this, then = std::move(then)]() mutable {
+      --large_running_;
+      start_large();
+      then();
+    });
+  });
+  start_large();
+}
+
+// Half of the pool stays free for flushes and compactions.
+void Ingest::start_large() {
+  while (!large_waiting_.empty() && large_running_ < std::max(1U, env_.executor.width(Pool::storage) / 2)) {
+    ++large_running_;
+    large_waiting_.front()();
+    large_waiting_.pop_front();
+  }
 }
 
 }  // namespace th

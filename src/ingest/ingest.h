@@ -1,29 +1,19 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
-#include <optional>
 
 #include "cluster/cluster.h"
-#include "partition/commands.h"
+#include "ingest/write.h"
 
 namespace th {
 
-struct WriteRequest {
-  std::string table;
-  std::string content_type;
-  std::map<std::string, std::string> options;  // The decoded query: on_conflict and the options of the format.
-  Bytes body;
-  PrincipalId principal;
-  std::optional<std::string> idempotency_key;
-  std::optional<Duration> deadline;
-};
-
-// Parses bodies of rows off the loop, and has each partition commit its share. Loop thread only.
+// Parses writes off the loop, and has each partition commit its share. Loop thread only.
+//
+// This node's catalog may be behind, so whatever an old schema could explain is tried once more on a fresh one.
 class Ingest {
  public:
-  Ingest(Env& env, Bus& bus, Cluster& cluster);
+  Ingest(Env& env, Cluster& cluster);
 
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
@@ -33,17 +23,26 @@ class Ingest {
   struct Job;
   using JobPtr = std::shared_ptr<Job>;
 
+  // The steps, in order.
   void look_up(const JobPtr& job);
-  void parse_next();
-  void parse(const JobPtr& job, Pool pool);
-  void on_outcomes(const JobPtr& job, std::vector<Result<Bytes>> outcomes);
+  void parse(const JobPtr& job);
+  void claim(const JobPtr& job);
+  void commit(const JobPtr& job);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
+
+  void doubt_catalog(const JobPtr& job, Error error);
+  void work_on(const JobPtr& job, Task work, Task then);
+  void start_large();
 
   Env& env_;
   Cluster& cluster_;
   std::uint64_t held_bytes_ = 0;
-  std::deque<JobPtr> large_;  // Waiting to be parsed.
-  unsigned parsing_large_ = 0;
+  std::deque<Task> large_waiting_;
+  unsigned large_running_ = 0;
 };
+
+inline std::unexpected<Error> no_such_table(std::string_view name) {
+  return fail(Code::not_found, "unknown_table", "there is no table {}", name);
+}
 
 }  // namespace th

@@ -1,81 +1,95 @@
-#include <csv.h>
-
-#include <algorithm>
-
+#include "ingest/bad_input.h"
 #include "ingest/cells.h"
+#include "ingest/csv_header.h"
+#include "ingest/csv_records.h"
 #include "ingest/read_rows.h"
 
 namespace th {
 namespace {
 
-struct CsvRows {
-  const Schema& schema;
-  RowSink& sink;
-  std::vector<std::size_t> columns;
-  std::vector<Value> row = std::vector<Value>(schema.columns.size());
-  std::vector<std::string> texts = std::vector<std::string>(schema.columns.size());
-  bool in_header = true;
-  std::size_t field = 0;
-  std::uint64_t line = 1;
-  Result<> status;
+class CsvRows {
+ public:
+  CsvRows(const Schema& schema, const ReadOptions& options, const CsvHeader& header)
+      : schema_(schema), options_(options), header_(header), cells_(options), row_(schema.columns.size()) {}
 
-  Result<> on_field(const char* data, std::size_t size) {
-    const std::string_view text(data, size);
-    if (in_header) {
-      ++field;
-      const Column* column = schema.find(text);
-      if (column == nullptr) return bad_row(line, text.substr(0, 60), "the table has no such column");
-      const auto index = static_cast<std::size_t>(column - schema.columns.data());
-      if (std::ranges::count(columns, index) != 0) return bad_row(line, text, "named twice");
-      columns.push_back(index);
-      return {};
+  Result<std::span<const Value>> read(const CsvRecords& records) {
+    const std::span<const CsvField> fields = records.fields();
+    if (fields.size() != header_.columns.size()) return wrong_width(records);
+    for (std::size_t at = 0; at < fields.size(); ++at) {
+      if (const std::optional<std::size_t> index = header_.columns[at]) {
+        Result<Value> value = read_field(schema_.columns[*index], fields[at], records.line());
+        if (!value) return at_place(records.line(), column_name(at), std::unexpected(std::move(value).error()));
+        row_[*index] = *value;
+      } else if (!options_.ignore_unknown_columns && !trimmed(fields[at].text).empty()) {
+        return at_place(records.line(), column_name(at),
+                        bad_value("{} has no name in the header; set unknown_columns=ignore to leave it out", quoted_text(fields[at].text)));
+      }
     }
-    if (field == columns.size()) return bad_row(line, std::to_string(field + 1), "more fields than the header has");
-    const std::size_t index = columns[field++];
-    const Column& column = schema.columns[index];
-    row[index] = {};
-    if (data == nullptr && (column.nullable || column.type != ColumnType::string)) return {};
-    auto value = parse_cell(column, texts[index].assign(text));
-    if (!value) return bad_row(line, column.name, value.error().detail);
-    row[index] = *value;
-    line += static_cast<std::uint64_t>(std::ranges::count(text, '\n'));
-    return {};
+    return row_;
   }
 
-  Result<> on_end() {
-    const std::size_t fields = std::exchange(field, 0);
-    if (fields == 0 || std::exchange(in_header, false)) return {};
-    if (fields < columns.size()) return bad_row(line, schema.columns[columns[fields]].name, "the row ends early");
-    for (std::size_t at = 0; at < row.size(); ++at) {
-      if (row[at].index() == 0 && !schema.columns[at].nullable)
-        return bad_row(line, schema.columns[at].name, "no value");
+  // Files with semicolons mostly come from where the decimal mark is a comma.
+  Result<> finish() const { return cells_.finish(/*expect_commas=*/header_.delimiter == ';'); }
+
+ private:
+  Result<Value> read_field(const Column& column, const CsvField& field, std::uint64_t line) {
+    const bool is_text = column.type == ColumnType::string;
+    const bool exact = is_text && (field.quoted || !(options_.trim_spaces || header_.padded));
+    const std::string_view text = exact ? field.text : trimmed(field.text);
+    if (!(is_text && field.quoted)) {
+      if (text.empty() || text == options_.null_text || (!is_text && usually_means_null(text))) {
+        if (column.nullable) return Value();
+        if (!is_text || !text.empty()) return bad_value("there is no value, and the column is not nullable");
+      } else if (column.nullable && !options_.null_text && usually_means_null(text)) {
+        return ambiguous("'{0}' could be text or no value; set null={0}, or null= to keep it as text", text);
+      }
     }
-    sink(row, line);
-    return {};
+    return cells_.read(column, text, line);
   }
+
+  std::string column_name(std::size_t field) const {
+    const auto index = field < header_.columns.size() ? header_.columns[field] : std::nullopt;
+    return index ? schema_.columns[*index].name : std::to_string(field + 1);
+  }
+
+  std::unexpected<Error> wrong_width(const CsvRecords& records) const {
+    const std::size_t found = records.fields().size();
+    const std::size_t expected = header_.columns.size();
+    return at_place(records.line(), column_name(std::min(found, expected)),
+                    bad_value("the header has {} fields but this row, which starts {}, has {}{}", expected, quoted_text(records.fields()[0].text), found,
+                              found > expected ? "; put quotes around values that hold the delimiter" : ""));
+  }
+
+  const Schema& schema_;
+  const ReadOptions& options_;
+  const CsvHeader& header_;
+  CellReader cells_;
+  std::vector<Value> row_;
 };
+
+// What stands above the header is left out, so none of it may be a row.
+Result<> check_title(CsvRows rows, std::string_view title, char delimiter) {
+  std::uint64_t line = 1;
+  for (std::size_t start = 0; start < title.size(); start = next_line_start(title, start)) {
+    CsvRecords records(title.substr(start), delimiter, line++);
+    if (records.next() && !records.blank() && rows.read(records)) {
+      return at_place(records.line(), "", bad_value("a row stands above the header; move the header to the top"));
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
-Result<> read_csv(const Schema& schema, std::string_view body, RowSink& sink) {
-  CsvRows rows{schema, sink};
-  csv_parser parser{};
-  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL | CSV_EMPTY_IS_NULL);
-  csv_set_space_func(&parser, [](unsigned char) { return 0; });
-  const auto on_field = [](void* data, std::size_t size, void* state) {
-    auto& self = *static_cast<CsvRows*>(state);
-    if (self.status) self.status = self.on_field(static_cast<const char*>(data), size);
-  };
-  const auto on_end = [](int ending, void* state) {
-    auto& self = *static_cast<CsvRows*>(state);
-    if (self.status) self.status = self.on_end();
-    if (ending == '\n') ++self.line;
-  };
-  const bool whole = csv_parse(&parser, body.data(), body.size(), on_field, on_end, &rows) == body.size() &&
-                     csv_fini(&parser, on_field, on_end, &rows) == 0;
-  csv_free(&parser);
-  if (rows.status && !whole) return bad_row(rows.line, std::to_string(rows.field + 1), "a quote is out of place");
-  return rows.status;
+Result<> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+  const CsvHeader header = TH_TRY(find_header(schema, options, text));
+  CsvRows rows(schema, options, header);
+  if (header.start > 0) TH_TRY(check_title(rows, text.substr(0, header.start), header.delimiter));
+  CsvRecords records(text.substr(header.end), header.delimiter, header.next_line + options.skipped_lines);
+  while (TH_TRY(records.next())) {
+    if (!records.blank()) sink(TH_TRY(rows.read(records)), records.line());
+  }
+  return rows.finish();
 }
 
 }  // namespace th

@@ -1,78 +1,82 @@
-#include <simdjson.h>
-
 #include <algorithm>
 
+#include "ingest/bad_input.h"
 #include "ingest/cells.h"
+#include "ingest/column_names.h"
+#include "ingest/csv_records.h"
+#include "ingest/json_fields.h"
+#include "ingest/json_records.h"
 #include "ingest/read_rows.h"
+#include "ingest/schema_json.h"
 
 namespace th {
 namespace {
 
-namespace json = simdjson::ondemand;
+class JsonRows {
+ public:
+  JsonRows(const Schema& schema, const ReadOptions& options)
+      : schema_(schema), options_(options), names_(schema), cells_(options), row_(schema.columns.size()), named_(schema.columns.size()) {}
 
-void read_object(json::object object, const Schema& schema, std::uint64_t line, std::vector<Value>& row,
-                 Result<>& status) {
-  std::ranges::fill(row, Value());
-  for (json::field field : object) {
-    const std::string_view name = field.unescaped_key();
-    const Column* column = schema.find(name);
-    if (column == nullptr) {
-      status = bad_row(line, name.substr(0, 60), "the table has no such column");
-      return;
+  Result<std::span<const Value>> read(std::string_view object, std::uint64_t line) {
+    std::ranges::fill(row_, Value());
+    std::ranges::fill(named_, 0);
+    std::size_t position = 0;
+    for (const JsonField& field : TH_TRY(parser_.parse(object, line))) {
+      const auto field_line = [&] { return line + count_line_ends(object.substr(0, field.offset)); };
+      const std::optional<std::size_t> index = find(field.name, position++);
+      if (!index && options_.ignore_unknown_columns) continue;
+      if (!index) return unknown_column(field_line(), field.name);
+      const Column& column = schema_.columns[*index];
+      if (std::exchange(named_[*index], 1) != 0) return at_place(field_line(), column.name, bad_value("the row names it twice"));
+      Result<Value> value = read_field(column, field, line);
+      if (!value) return at_place(field_line(), column.name, std::unexpected(std::move(value).error()));
+      row_[*index] = *value;
     }
-    json::value value = field.value();
-    std::string_view text = value.raw_json_token();
-    text = text.substr(0, text.find_first_of(" \t\r\n"));
-    if (text == "null") continue;
-    if (value.type() == json::json_type::string) text = value.get_string();
-    auto cell = parse_cell(*column, text);
-    if (!cell) {
-      status = bad_row(line, name, cell.error().detail);
-      return;
+    for (std::size_t at = 0; at < row_.size(); ++at) {
+      if (std::holds_alternative<std::monostate>(row_[at]) && !schema_.columns[at].nullable) {
+        return at_place(line, schema_.columns[at].name, bad_value("there is no value, and the column is not nullable"));
+      }
     }
-    row[static_cast<std::size_t>(column - schema.columns.data())] = *cell;
+    return row_;
   }
-  for (std::size_t at = 0; at < row.size(); ++at) {
-    if (row[at].index() == 0 && !schema.columns[at].nullable)
-      status = bad_row(line, schema.columns[at].name, "no value");
+
+  Result<> finish() const { return cells_.finish(/*expect_commas=*/false); }
+
+ private:
+  // Rows nearly always repeat the names of the row before, in order.
+  std::optional<std::size_t> find(std::string_view name, std::size_t position) {
+    if (position >= kMaxColumns) return names_.find(name);
+    if (position == usual_.size()) usual_.emplace_back(name, names_.find(name));
+    if (usual_[position].first != name) usual_[position] = {std::string(name), names_.find(name)};
+    return usual_[position].second;
   }
-}
+
+  Result<Value> read_field(const Column& column, const JsonField& field, std::uint64_t line) {
+    using enum JsonField::Kind;
+    if (field.kind == null || (field.kind == string && field.text == options_.null_text)) return Value();
+    if (field.kind == string) return cells_.read(column, field.text, line);
+    if (field.kind == nested) return bad_value("an object or array cannot be stored as {}", spell_type(column));
+    if (column.type == ColumnType::string) return bad_value("{} is not a string; put it in quotes", quoted_text(field.text));
+    return cells_.read_number(column, field.text);
+  }
+
+  const Schema& schema_;
+  const ReadOptions& options_;
+  ColumnNames names_;
+  CellReader cells_;
+  JsonFields parser_;
+  std::vector<Value> row_;
+  std::vector<std::uint8_t> named_;
+  std::vector<std::pair<std::string, std::optional<std::size_t>>> usual_;
+};
 
 }  // namespace
 
-Result<> read_json(const Schema& schema, Bytes& body, RowSink& sink) {
-  body.reserve(body.size() + simdjson::SIMDJSON_PADDING);
-  json::parser parser;
-  std::vector<Value> row(schema.columns.size());
-  Result<> status;
-  std::uint64_t line = 1;
-  const char* counted = body.data();
-  const auto take = [&](json::object object, const char* start) {
-    line += static_cast<std::uint64_t>(std::count(std::exchange(counted, start), start, '\n'));
-    read_object(object, schema, line, row, status);
-    if (status) sink(row, line);
-  };
-  try {
-    for (std::size_t at = 0; status && (at = body.find_first_not_of(" \t\r\n", at)) != Bytes::npos;) {
-      const std::size_t end = body[at] == '[' ? body.size() : std::min(body.find('\n', at), body.size());
-      json::document document = parser.iterate(&body[at], end - at, body.capacity() - at);
-      if (body[at] == '[') {
-        for (json::value element : document.get_array()) {
-          const char* start = element.raw_json_token().data();
-          take(element.get_object(), start);
-          if (!status) return status;
-        }
-      } else {
-        take(document.get_object(), &body[at]);
-      }
-      if (status && document.current_location().error() == simdjson::SUCCESS)
-        return bad_row(line, "1", "text follows the JSON");
-      at = end;
-    }
-  } catch (const simdjson::simdjson_error& error) {
-    return bad_row(line, "1", error.what());
-  }
-  return status;
+Result<> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+  JsonRecords records(text, 1 + options.skipped_lines);
+  JsonRows rows(schema, options);
+  while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())), records.line());
+  return rows.finish();
 }
 
 }  // namespace th

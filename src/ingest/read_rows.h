@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "ingest/read_options.h"
 #include "rows/schema.h"
 
 namespace th {
@@ -9,13 +10,15 @@ namespace th {
 // Takes one value for each column of the schema. Strings last until it returns.
 using RowSink = Fn<void(std::span<const Value> row, std::uint64_t line)>;
 
-// Both stop at the first bad row, with an error that names its line and column.
-Result<> read_csv(const Schema& schema, std::string_view body, RowSink& sink);
-// An array of objects, or one object a line. Grows the capacity of `body`.
-Result<> read_json(const Schema& schema, Bytes& body, RowSink& sink);
+// Stops at the first bad row, with an error that names its line and column. After an error, rows that the sink already
+// took may have been misread.
+Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body, RowSink& sink);
 
-inline std::unexpected<Error> bad_row(std::uint64_t line, std::string_view column, std::string_view cause) {
-  return fail(Code::bad_request, "bad_row", "line {}, column {}: {}", line, column, cause);
-}
+// Drops a byte-order mark. Refuses what is empty or plainly not UTF-8 text, saying what it is.
+Result<std::string_view> text_of(std::string_view body);
+
+// The two formats, from text.
+Result<> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
+Result<> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
 
 }  // namespace th

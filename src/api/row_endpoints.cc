@@ -1,0 +1,61 @@
+#include "api/endpoints.h"
+#include "api/json.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint32_t kMostRowsRead = 100'000;
+constexpr Duration kReadTimeout = 5s;
+
+HttpResponse render_inserted(const WriteOutcome& outcome) {
+  Json body{{"inserted", outcome.inserted}, {"duplicates", outcome.duplicates}};
+  if (outcome.replaced != 0) body["replaced"] = outcome.replaced;
+  if (outcome.skipped != 0) body["skipped"] = outcome.skipped;
+  return json_response(body);
+}
+
+HttpResponse render_deleted(const WriteOutcome& outcome) { return json_response({{"deleted", outcome.deleted}}); }
+
+HttpResponse render_rows(const KeyRows& rows) {
+  return {200, {{"Content-Type", "application/json"}},
+          fmt::format("{{\"partition\":{},\"node\":{},\"epoch\":{},\"index\":{},\"more\":{},\"rows\":{}}}\n", rows.partition,
+                      rows.leader.leader, rows.leader.term, rows.index, rows.more, rows.json)};
+}
+
+Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
+  if (exchange.request.header("content-encoding").value_or("identity") != "identity") {
+    return fail(Code::unsupported_media_type, "content_encoding", "send the rows uncompressed, or use `tallyhost load`");
+  }
+  WriteRequest request{.table = exchange.parameters[0],
+                       .content_type = std::string(exchange.request.header("content-type").value_or("")),
+                       .body = std::move(exchange.request.body),
+                       .principal = exchange.caller.principal->id,
+                       .kind = kind};
+  request.options = TH_TRY(exchange.options());
+  request.idempotency_key = TH_TRY(exchange.idempotency_key());
+  request.deadline = TH_TRY(exchange.deadline(parts.env.limits));
+  parts.ingest.write(std::move(request), exchange.answer<WriteOutcome>(kind == WriteKind::insert ? render_inserted : render_deleted));
+  return {};
+}
+
+}  // namespace
+
+Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }
+
+Result<> delete_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::delete_rows); }
+
+Result<> delete_key(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::delete_key); }
+
+Result<> read_key(ApiParts& parts, Exchange& exchange) {
+  auto options = TH_TRY(exchange.options());
+  options.try_emplace("limit", "1000");
+  const std::uint32_t limit = TH_TRY(parse_count(options["limit"], "limit"));
+  if (!options.contains("key") || options.size() != 2 || limit > kMostRowsRead) {
+    return fail(Code::bad_request, "bad_option", "give ?key= with one value of the partition column, and perhaps a limit up to {}", kMostRowsRead);
+  }
+  const Duration timeout = TH_TRY(exchange.deadline(parts.env.limits)).value_or(kReadTimeout);
+  parts.key_reader.read(exchange.parameters[0], options["key"], limit, timeout, exchange.answer<KeyRows>(render_rows));
+  return {};
+}
+
+}  // namespace th

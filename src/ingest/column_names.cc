@@ -1,0 +1,40 @@
+#include "ingest/column_names.h"
+
+#include <absl/strings/ascii.h>
+
+#include "ingest/bad_input.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMaxLooseBytes = 1024;
+
+std::string loosely(std::string_view name) {
+  std::string loose;
+  for (const char c : name.substr(0, kMaxLooseBytes)) {
+    if (!std::string_view(" \t-_").contains(c)) loose += absl::ascii_tolower(static_cast<unsigned char>(c));
+  }
+  return loose;
+}
+
+}  // namespace
+
+ColumnNames::ColumnNames(const Schema& schema) : schema_(schema) {
+  for (std::size_t at = 0; at < schema.columns.size(); ++at) {
+    const auto [entry, added] = loose_.emplace(loosely(schema.columns[at].name), at);
+    if (!added || entry->first.empty()) entry->second.reset();
+  }
+}
+
+std::optional<std::size_t> ColumnNames::find(std::string_view name) const {
+  if (const Column* exact = schema_.find(name)) return static_cast<std::size_t>(exact - schema_.columns.data());
+  const auto found = loose_.find(loosely(name));
+  return found == loose_.end() ? std::nullopt : found->second;
+}
+
+std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name) {
+  return at_place(line, quoted_text(name),
+                  fail(Code::bad_request, "unknown_column", "the table has no such column; set unknown_columns=ignore to leave it out"));
+}
+
+}  // namespace th

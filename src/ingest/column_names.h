@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "rows/schema.h"
+
+namespace th {
+
+// Finds columns by the names in a file: exactly, or else regardless of case, spaces, hyphens and underscores if that
+// leaves only one.
+class ColumnNames {
+ public:
+  explicit ColumnNames(const Schema& schema);
+  // A position in the schema.
+  std::optional<std::size_t> find(std::string_view name) const;
+
+ private:
+  const Schema& schema_;
+  std::map<std::string, std::optional<std::size_t>> loose_;
+};
+
+// Has the reason "unknown_column".
+std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name);
+
+}  // namespace th

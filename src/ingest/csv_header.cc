@@ -1,0 +1,85 @@
+#include "ingest/csv_header.h"
+
+#include <algorithm>
+
+#include "ingest/bad_input.h"
+#include "ingest/column_names.h"
+#include "ingest/csv_records.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMaxHeaderBytes = 1_MiB;
+
+struct Candidate {
+  CsvHeader header;
+  std::uint64_t line = 1;
+  std::size_t matches = 0;
+  std::vector<std::string_view> missing;
+  Result<> fault;
+};
+
+Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOptions& options, CsvRecords& records) {
+  Candidate found{.line = records.line()};
+  std::vector<bool> named(schema.columns.size());
+  for (const CsvField& field : records.fields()) {
+    const std::optional<std::size_t> column = found.header.columns.emplace_back(names.find(field.text));
+    if (column && named[*column]) {
+      found.fault = at_place(found.line, schema.columns[*column].name, bad_value("the header names it twice"));
+    } else if (column) {
+      named[*column] = true;
+      ++found.matches;
+    } else if (found.fault && !options.ignore_unknown_columns && !trimmed(field.text).empty()) {
+      found.fault = unknown_column(found.line, field.text);
+    }
+  }
+  for (std::size_t at = 0; at < named.size(); ++at) {
+    if (!named[at] && !schema.columns[at].nullable) found.missing.push_back(schema.columns[at].name);
+  }
+  const auto rest = records.fields().subspan(1);
+  found.header.padded = !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) { return field.text.starts_with(' '); });
+  found.header.next_line = records.next_line();
+  return found;
+}
+
+std::unexpected<Error> no_header(const Schema& schema, const Candidate& best) {
+  if (best.matches == 0) {
+    return at_place(1, schema.columns[0].name,
+                    fail(Code::bad_request, "no_header", "no header names the table's columns; the first line must, with commas, semicolons, tabs or | between them"));
+  }
+  return at_place(best.line, best.missing[0],
+                  fail(Code::bad_request, "missing_column", "the header lacks {}, which every row needs", fmt::join(best.missing, ", ")));
+}
+
+}  // namespace
+
+std::size_t next_line_start(std::string_view text, std::size_t offset) {
+  const auto* end = std::ranges::find_if(text.substr(offset), [](char c) { return c == '\n' || c == '\r'; });
+  const auto at = static_cast<std::size_t>(end - text.data());
+  return std::min(text.size(), at + (text.substr(at).starts_with("\r\n") ? 2 : 1));
+}
+
+Result<CsvHeader> find_header(const Schema& schema, const ReadOptions& options, std::string_view text) {
+  const ColumnNames names(schema);
+  const std::string_view delimiters = options.delimiter != 0 ? std::string_view(&options.delimiter, 1) : kDelimiters;
+  Candidate best;
+  std::size_t start = 0;
+  for (std::uint64_t line = 1; line <= kMaxHeaderLine && start < text.size(); ++line, start = next_line_start(text, start)) {
+    for (const char delimiter : delimiters) {
+      CsvRecords records(text.substr(start, kMaxHeaderBytes), delimiter, line);
+      if (!records.next() || records.offset() == kMaxHeaderBytes) continue;
+      Candidate found = try_line(schema, names, options, records);
+      if (found.matches <= best.matches && !found.missing.empty()) continue;
+      best = std::move(found);
+      best.header.delimiter = delimiter;
+      best.header.start = start;
+      best.header.end = start + records.offset();
+      if (!best.missing.empty()) continue;
+      TH_TRY(best.fault);
+      return best.header;
+    }
+  }
+  return no_header(schema, best);
+}
+
+}  // namespace th

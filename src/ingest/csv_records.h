@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace th {
+
+struct CsvField {
+  std::string_view text;
+  bool quoted = false;
+};
+
+// Splits delimited text into records, by RFC 4180 but for these: LF and CR also end lines, spaces may surround a quoted
+// field, and a quote inside an unquoted field is text.
+class CsvRecords {
+ public:
+  CsvRecords(std::string_view text, char delimiter, std::uint64_t first_line = 1)
+      : text_(text), delimiter_(delimiter), next_line_(first_line) {}
+
+  // False at the end. A quote that never closes is an error with the reason "unfinished".
+  Result<bool> next();
+
+  // Of the last record. Fields last until the next one is read.
+  std::span<const CsvField> fields() const { return fields_; }
+  bool blank() const;
+  std::uint64_t line() const { return line_; }
+
+  // Where the next record starts.
+  std::size_t offset() const { return at_; }
+  std::uint64_t next_line() const { return next_line_; }
+
+ private:
+  void read_plain();
+  Result<> read_quoted(std::size_t quote);
+  std::size_t after_spaces(std::size_t at) const;
+  bool ends_field(char c) const { return c == delimiter_ || c == '\n' || c == '\r'; }
+
+  std::string_view text_;
+  char delimiter_;
+  std::size_t at_ = 0;
+  std::uint64_t line_ = 0;
+  std::uint64_t next_line_;
+  std::vector<CsvField> fields_;
+  std::deque<std::string> unescaped_;
+};
+
+// As databases export a null.
+inline bool usually_means_null(std::string_view text) { return text == "NULL" || text == "null" || text == "\\N"; }
+
+// CRLF counts once.
+std::uint64_t count_line_ends(std::string_view text);
+
+}  // namespace th

@@ -1,0 +1,73 @@
+#include "ingest/cutter.h"
+
+#include "ingest/csv_header.h"
+#include "ingest/csv_records.h"
+#include "ingest/json_records.h"
+#include "ingest/read_rows.h"
+
+namespace th {
+namespace {
+
+// No row is this long, so the reader can say what is wrong with it.
+constexpr std::size_t kMaxUncutBytes = 16_MiB;
+
+}  // namespace
+
+Result<> Cutter::read_start() {
+  pending_ = Bytes(TH_TRY(text_of(pending_)));
+  if (format_ == Format::csv) {
+    const CsvHeader header = TH_TRY(find_header(schema_, options_, pending_));
+    delimiter_ = header.delimiter;
+    opening_bytes_ = header.end;
+  } else if (const std::size_t first = pending_.find_first_not_of(" \t\r\n"); pending_[first] == '[') {
+    opening_bytes_ = first + 1;
+  }
+  return {};
+}
+
+Result<std::optional<Piece>> Cutter::add(std::string_view bytes) {
+  pending_.append(bytes);
+  if (!std::exchange(started_, true)) TH_TRY(read_start());
+  const Cut cut = format_ == Format::csv ? cut_csv() : cut_json();
+  if (cut.size == 0 && pending_.size() < kMaxUncutBytes) return std::nullopt;
+  if (cut.size == 0) return finish();
+
+  Piece piece{std::move(pending_), skipped_lines_};
+  skipped_lines_ += count_line_ends(std::string_view(piece.body).substr(opening_bytes_, cut.next - opening_bytes_));
+  pending_ = piece.body.substr(0, opening_bytes_) + piece.body.substr(cut.next);
+  piece.body.resize(cut.size);
+  if (format_ == Format::json && opening_bytes_ > 0) piece.body += ']';
+  return piece;
+}
+
+Piece Cutter::finish() { return {std::exchange(pending_, pending_.substr(0, opening_bytes_)), skipped_lines_}; }
+
+// Cuts only where a row starts: before a line end, a piece could join a CR of the header to an LF.
+Cutter::Cut Cutter::cut_csv() const {
+  const std::string_view rows = std::string_view(pending_).substr(opening_bytes_);
+  const auto starts_row = [rows](std::size_t at) { return at < rows.size() && rows[at] != '\n'; };
+  std::size_t size = 0;
+  if (rows.contains('"')) {
+    for (CsvRecords records(rows, delimiter_); records.next().value_or(false);) {
+      if (starts_row(records.offset())) size = records.offset();
+    }
+  } else {
+    size = rows.find_last_of("\r\n") + 1;
+    while (size > 0 && !starts_row(size)) size = rows.substr(0, size - 1).find_last_of("\r\n") + 1;
+  }
+  return size == 0 ? Cut{} : Cut{opening_bytes_ + size, opening_bytes_ + size};
+}
+
+// The last whole object stays behind, so that what is left is never empty or a bare comma.
+Cutter::Cut Cutter::cut_json() const {
+  Cut cut;
+  std::size_t last_end = 0;
+  for (JsonRecords records(pending_); records.next().value_or(false);) {
+    const auto start = static_cast<std::size_t>(records.object().data() - pending_.data());
+    cut = {last_end, start};
+    last_end = start + records.object().size();
+  }
+  return cut;
+}
+
+}  // namespace th

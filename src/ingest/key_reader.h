@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster.h"
+#include "ingest/write.h"
+
+namespace th {
+
+struct KeyRows {
+  PartitionId partition;
+  LeaderHint leader;  // Who read them, or if there is no `json`, whom to ask instead.
+  LogIndex index;
+  std::string json;   // An array of objects, in the table's order.
+  bool more = false;  // The limit left rows out.
+};
+
+struct ReadKey {
+  static constexpr MessageKind kKind{600, Lane::bulk};
+  using Reply = KeyRows;
+  TableInfo table;
+  PartitionKey key;
+  std::uint32_t limit = 0;
+};
+
+// Reads the rows of one partition key, for debugging. The partition's leader reads them behind a fence, so they hold
+// every write that was acknowledged before. Loop thread only.
+class KeyReader {
+ public:
+  KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
+
+  void read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done);
+
+ private:
+  void ask(ReadKey request, Instant deadline, Done<KeyRows> done);
+  void serve(ReadKey request, Done<KeyRows> done);
+
+  Env& env_;
+  Bus& bus_;
+  Replicas& replicas_;
+  Cluster& cluster_;
+  unsigned serving_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+
+namespace th {
+
+// A number as it was written: digits * 10^exponent, exactly.
+struct Numeral {
+  bool negative = false;
+  std::string digits;
+  int exponent = 0;
+  bool scientific = false;
+  char decimal_mark = 0;  // The mark that the spelling shows to be the decimal one, if any.
+  bool doubtful = false;  // Like 1.234: read with a decimal point, which might instead separate thousands.
+};
+
+// Takes signs (+, -, U+2212, a trailing minus, brackets), separators of thousands, either decimal mark and exponents.
+// Without a `decimal_mark`, 1,234 is refused.
+Result<Numeral> parse_numeral(std::string_view text, char decimal_mark);
+
+// The numeral times 10^scale. Refuses to drop digits unless told to round down.
+Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_down = false);
+Result<double> to_double(const Numeral& numeral);
+
+}  // namespace th

@@ -1,0 +1,89 @@
+#include "ingest/read_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "ingest/bad_input.h"
+#include "ingest/timestamps.h"
+
+namespace th {
+namespace {
+
+constexpr std::array<ReadOptionName, 9> kNames{{
+    {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
+    {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
+    {"date_order", "dmy|mdy", "Settles 03/04/2026"},
+    {"timezone", "UTC|+05:30|Europe/Paris", "The zone of times without an offset"},
+    {"epoch", "s|ms|us|ns", "What numbers in timestamp columns count since 1970"},
+    {"nanoseconds", "reject|truncate", "For times finer than a microsecond"},
+    {"null", "TEXT", "Unquoted text that stands for no value, such as NA"},
+    {"spaces", "keep|trim", "Around unquoted text"},
+    {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
+}};
+
+template <class Target, class Choice>
+bool choose(Target& target, std::string_view value, std::initializer_list<std::pair<std::string_view, Choice>> choices) {
+  const auto* found = std::ranges::find(choices, value, &std::pair<std::string_view, Choice>::first);
+  if (found != choices.end()) target = found->second;
+  return found != choices.end();
+}
+
+std::optional<absl::TimeZone> find_zone(const std::string& name) {
+  if (const auto offset_s = parse_offset(name)) return absl::FixedTimeZone(*offset_s);
+  // Abseil would open any path, and remembers every name that it is asked for.
+  const auto plain = [](char c) { return absl::ascii_isalnum(static_cast<unsigned char>(c)) || std::string_view("/_+-").contains(c); };
+  if (!std::ranges::all_of(name, plain) || !name.contains('/') || name.starts_with('/') || name.contains("//")) return std::nullopt;
+  std::error_code ignored;
+  absl::TimeZone zone;
+  if (!std::filesystem::is_regular_file("/usr/share/zoneinfo/" + name, ignored) || !absl::LoadTimeZone(name, &zone)) return std::nullopt;
+  return zone;
+}
+
+bool set(ReadOptions& options, const std::string& name, const std::string& value) {
+  if (name == "delimiter") {
+    return choose<char, char>(options.delimiter, value, {{"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"pipe", '|'}, {",", ','}, {";", ';'}, {"\t", '\t'}, {"|", '|'}});
+  }
+  if (name == "decimal_mark") return choose<char, char>(options.decimal_mark, value, {{"point", '.'}, {"comma", ','}, {".", '.'}, {",", ','}});
+  if (name == "date_order") {
+    return choose<DateOrder, DateOrder>(options.date_order, value, {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}});
+  }
+  if (name == "timezone") return (options.timezone = find_zone(value)).has_value();
+  if (name == "epoch") return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
+  if (name == "nanoseconds") return choose<bool, bool>(options.truncate_nanoseconds, value, {{"reject", false}, {"truncate", true}});
+  if (name == "spaces") return choose<bool, bool>(options.trim_spaces, value, {{"keep", false}, {"trim", true}});
+  if (name == "unknown_columns") return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
+  if (name == "null") options.null_text = value;
+  return name == "null" || (name == "skipped_lines" && absl::SimpleAtoi(value, &options.skipped_lines));
+}
+
+}  // namespace
+
+std::span<const ReadOptionName> read_option_names() { return kNames; }
+
+Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options) {
+  ReadOptions parsed;
+  for (const auto& [name, value] : options) {
+    if (set(parsed, name, value)) continue;
+    const auto* known = std::ranges::find(kNames, std::string_view(name), &ReadOptionName::name);
+    if (known == kNames.end()) return fail(Code::bad_request, "bad_option", "there is no option {}", quoted_text(name));
+    return fail(Code::bad_request, "bad_option", "{} cannot be {}; it takes {}", name, quoted_text(value), known->values);
+  }
+  return parsed;
+}
+
+Result<Format> format_of(std::string_view content_type) {
+  std::string type(trimmed(content_type.substr(0, content_type.find(';'))));
+  absl::AsciiStrToLower(&type);
+  if (type == "text/csv" || type == "application/csv" || type == "text/tab-separated-values") return Format::csv;
+  for (const char* name : {"json", "x-ndjson", "ndjson", "jsonl", "x-jsonlines"}) {
+    if (type == std::string("application/") + name) return Format::json;
+  }
+  return fail(Code::unsupported_media_type, "content_type",
+              "Content-Type is {}; rows must be text/csv, application/x-ndjson or application/json", quoted_text(type));
+}
+
+}  // namespace th

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+
+namespace th {
+
+enum class Format : std::uint8_t { csv, json };
+enum class DateOrder : std::uint8_t { unknown, day_first, month_first };
+
+// Settles what a file cannot say for itself. With the defaults, whatever could mean two things is refused.
+struct ReadOptions {
+  char delimiter = 0;     // Zero finds it from the header.
+  char decimal_mark = 0;  // Zero takes either, where only one reading is possible.
+  DateOrder date_order = DateOrder::unknown;
+  std::optional<absl::TimeZone> timezone;  // Of times without an offset.
+  std::optional<int> epoch_exponent;       // A number in a timestamp column counts 10^this microseconds.
+  bool truncate_nanoseconds = false;
+  std::optional<std::string> null_text;
+  bool trim_spaces = false;
+  bool ignore_unknown_columns = false;
+  std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
+};
+
+// An option as the query of a write and the flags of `load` both name it.
+struct ReadOptionName {
+  const char* name;
+  const char* values;
+  const char* help;
+};
+std::span<const ReadOptionName> read_option_names();
+
+// An unknown name or value is Code::bad_request.
+Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options);
+
+Result<Format> format_of(std::string_view content_type);
+
+}  // namespace th

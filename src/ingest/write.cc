@@ -1,0 +1,201 @@
+#include "ingest/write.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/codec.h"
+#include "base/contains.h"
+#include "base/hash.h"
+#include "ingest/cells.h"
+#include "rows/row_batch.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kNamedConflicts = 10;
+
+Result<OnConflict> parse_on_conflict(std::string_view rule) {
+  if (rule == "reject") return OnConflict::reject;
+  if (rule == "skip") return OnConflict::skip;
+  if (rule == "replace") return OnConflict::replace;
+  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip or replace");
+}
+
+std::size_t position_of(const Schema& schema, ColumnId column) {
+  return static_cast<std::size_t>(schema.find(column) - schema.columns.data());
+}
+
+PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
+  const auto* number = std::get_if<std::int64_t>(&key);
+  return number != nullptr ? partition_for(*number, partitions) : partition_for(std::get<std::string_view>(key), partitions);
+}
+
+abi::Values no_keys(const Schema& schema) {
+  if (schema.find(schema.partition_by)->type == ColumnType::string) return std::vector<std::string>();
+  return std::vector<std::int64_t>();
+}
+
+std::string name_row(const Schema& schema, std::span<const Value> row, std::uint64_t line) {
+  std::vector<std::string> parts;
+  for (const ColumnId id : schema.primary_key) {
+    const std::size_t at = position_of(schema, id);
+    parts.push_back(fmt::format("{}={}", schema.columns[at].name, cell_to_json(schema.columns[at], row[at])));
+  }
+  return fmt::format("line {} ({})", line, fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+Result<Write> Write::open(WriteRequest request, WriteId unkeyed) {
+  Write write;
+  write.id_ = unkeyed;
+  if (request.kind == WriteKind::delete_key) {
+    if (!request.options.contains("key") || request.options.size() != 1 || !request.body.empty()) {
+      return fail(Code::bad_request, "bad_option", "give ?key= with one value of the partition column, and nothing else");
+    }
+  } else {
+    auto options = request.options;
+    if (request.kind == WriteKind::insert) {
+      if (const auto rule = options.extract("on_conflict")) write.on_conflict_ = TH_TRY(parse_on_conflict(rule.mapped()));
+    }
+    write.options_ = TH_TRY(parse_read_options(options));
+    write.format_ = TH_TRY(format_of(request.content_type));
+  }
+  write.request_ = std::move(request);
+  return write;
+}
+
+void Write::derive_id() {
+  if (!request_.idempotency_key) return;
+  const Digest key = sha256(fmt::format("{} {} {}", request_.principal, table_->id, *request_.idempotency_key));
+  std::memcpy(id_.id.data(), key.data(), id_.id.size());
+  id_.keyed = true;
+  id_.fingerprint = checksum(request_.body, checksum(encode(request_.options), std::to_underlying(request_.kind)));
+}
+
+Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions) {
+  table_ = &table;
+  partitions_ = partitions;
+  targets_.clear();
+  derive_id();
+  return request_.kind == WriteKind::delete_key ? split_key() : split_rows();
+}
+
+Result<> Write::read(RowSink sink) const {
+  if (request_.kind == WriteKind::insert) return read_rows(table_->schema, format_, options_, request_.body, sink);
+  Schema keys_only = table_->schema;
+  for (Column& column : keys_only.columns) column.nullable = !contains(keys_only.primary_key, column.id);
+  std::vector<Value> key;
+  RowSink keep_key = [&](std::span<const Value> row, std::uint64_t line) {
+    key.clear();
+    for (const Column& column : keys_only.columns) key.push_back(column.nullable ? Value() : row[key.size()]);
+    sink(key, line);
+  };
+  return read_rows(keys_only, format_, options_, request_.body, keep_key);
+}
+
+Result<std::vector<Proposal>> Write::split_rows() {
+  const Schema& schema = table_->schema;
+  const std::size_t key = position_of(schema, schema.partition_by);
+  std::vector<RowBatchBuilder> batches;
+  std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
+  TH_TRY(read([&](std::span<const Value> row, std::uint64_t /*line*/) {
+    const PartitionId partition = partition_of_key(row[key], partitions_);
+    std::uint32_t& number = batch_numbers[partition.value];
+    if (number == 0) {
+      targets_.push_back(partition);
+      batches.emplace_back(schema);
+      number = static_cast<std::uint32_t>(batches.size());
+    }
+    batches[number - 1].append(row);
+  }));
+  std::vector<Proposal> proposals;
+  proposals.reserve(batches.size());
+  for (std::size_t at = 0; at < batches.size(); ++at) {
+    Bytes rows = std::move(batches[at]).finish();
+    const PartitionCommand command = request_.kind == WriteKind::insert
+                                         ? PartitionCommand(WriteRows{id_, table_->id, on_conflict_, std::move(rows)})
+                                         : DeleteRows{id_, table_->id, no_keys(schema), std::move(rows)};
+    proposals.push_back({group_of(targets_[at]), encode(command)});
+  }
+  return proposals;
+}
+
+Result<std::vector<Proposal>> Write::split_key() {
+  PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
+  targets_.push_back(key.partition);
+  return std::vector<Proposal>{{group_of(key.partition), encode(PartitionCommand(DeleteRows{id_, table_->id, std::move(key.values)}))}};
+}
+
+Proposal Write::claim() const {
+  WriteId id = id_;
+  id.id[0] ^= 1U;  // The partition may also get rows, under id_.
+  std::int64_t spread = 0;
+  std::memcpy(&spread, id.id.data(), sizeof spread);
+  return {group_of(partition_for(spread, partitions_)), encode(PartitionCommand(WriteRows{id, table_->id}))};
+}
+
+Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
+  WriteOutcome total;
+  std::optional<Error> first_error;
+  std::vector<PartitionId> failed;
+  conflicts_.clear();
+  for (std::size_t at = 0; at < outcomes.size(); ++at) {
+    Result<WriteOutcome> outcome = decode_outcome(outcomes[at]);
+    if (!outcome && !outcome.error().retryable()) return outcome;
+    if (!outcome) {
+      if (!first_error) first_error = std::move(outcome).error();
+      failed.push_back(targets_[at]);
+      continue;
+    }
+    total.inserted += outcome->inserted;
+    total.duplicates += outcome->duplicates;
+    total.replaced += outcome->replaced;
+    total.skipped += outcome->skipped;
+    total.deleted += outcome->deleted;
+    total.conflicts += outcome->conflicts;
+    if (outcome->conflicts > 0) conflicts_[targets_[at]] = std::move(outcome->conflicting_rows);
+  }
+  if (!first_error) return total;
+  std::ranges::sort(failed);
+  return fail(first_error->code, first_error->reason, "{} of {} partitions did not confirm their rows ({}{}): {}; send the request again",
+              failed.size(), outcomes.size(), fmt::join(std::span(failed).first(std::min(failed.size(), kNamedConflicts)), ", "),
+              failed.size() > kNamedConflicts ? ", ..." : "", first_error->detail);
+}
+
+Error Write::explain(const WriteOutcome& total) const {
+  const Schema& schema = table_->schema;
+  const std::size_t key = position_of(schema, schema.partition_by);
+  std::vector<std::uint32_t> seen(partitions_);
+  std::uint64_t unstored = 0;
+  std::vector<std::string> named;
+  const Result<> again = read([&](std::span<const Value> row, std::uint64_t line) {
+    const auto conflict = conflicts_.find(partition_of_key(row[key], partitions_));
+    if (conflict == conflicts_.end()) return;
+    ++unstored;
+    if (contains(conflict->second, seen[conflict->first.value]++) && named.size() < kNamedConflicts) named.push_back(name_row(schema, row, line));
+  });
+  if (!again) return again.error();
+  return {Code::conflict, "row_conflict",
+          fmt::format("{} {} the primary key of a row with other values: {}{}. Not stored: all {} sent to the same partitions. "
+                      "In other partitions, stored: {}, already there: {}. Set on_conflict=skip to keep the old values, or on_conflict=replace",
+                      total.conflicts, total.conflicts == 1 ? "row has" : "rows have", fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
+                      unstored, total.inserted, total.duplicates)};
+}
+
+Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome) {
+  if (!outcome) return std::unexpected(outcome.error());
+  return TH_TRY(decode<Result<WriteOutcome>>(*outcome));
+}
+
+Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view text, std::uint32_t partitions) {
+  const Column& column = *schema.find(schema.partition_by);
+  const ReadOptions options;
+  const Result<Value> key = CellReader(options).read(column, text);
+  if (!key) return fail(Code::bad_request, "bad_key", "the key is a value of {}, and {}", column.name, key.error().detail);
+  PartitionKey parsed{partition_of_key(*key, partitions), std::vector{std::string(text)}};
+  if (const auto* number = std::get_if<std::int64_t>(&*key)) parsed.values = std::vector{*number};
+  return parsed;
+}
+
+}  // namespace th

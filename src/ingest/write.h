@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "cluster/proposer.h"
+#include "ingest/read_rows.h"
+#include "partition/commands.h"
+
+namespace th {
+
+enum class WriteKind : std::uint8_t {
+  insert,
+  delete_rows,  // The body's rows need only their primary key.
+  delete_key,   // Every row of the partition key in the option `key`.
+};
+
+struct WriteRequest {
+  std::string table;
+  std::string content_type;
+  std::map<std::string, std::string> options;  // The decoded query: on_conflict and the options of the format.
+  Bytes body;
+  PrincipalId principal;
+  std::optional<std::string> idempotency_key;
+  std::optional<Duration> deadline;
+  WriteKind kind = WriteKind::insert;
+};
+
+// One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.
+class Write {
+ public:
+  // Checks the options. `unkeyed` is random, and names the write if it has no Idempotency-Key.
+  static Result<Write> open(WriteRequest request, WriteId unkeyed);
+
+  const WriteRequest& request() const { return request_; }
+  bool ignores_unknown_columns() const { return options_.ignore_unknown_columns; }
+
+  // Reads the body: one command for each partition that it touches. The table outlives the later calls.
+  Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions);
+  // A keyed write commits this first, in a partition that depends on the key alone. So another request with the same
+  // key is refused whole, whichever partitions it touches.
+  Proposal claim() const;
+
+  // Adds up the outcomes of split()'s commands.
+  Result<WriteOutcome> total(const std::vector<Result<Bytes>>& outcomes);
+  // For a total with conflicts. Reads the body again, to name the rows.
+  Error explain(const WriteOutcome& total) const;
+
+ private:
+  Write() = default;
+  void derive_id();
+  Result<> read(RowSink sink) const;
+  Result<std::vector<Proposal>> split_rows();
+  Result<std::vector<Proposal>> split_key();
+
+  WriteRequest request_;
+  WriteId id_;
+  Format format_ = Format::csv;
+  ReadOptions options_;
+  OnConflict on_conflict_ = OnConflict::reject;
+
+  const TableInfo* table_ = nullptr;
+  std::uint32_t partitions_ = 0;
+  std::vector<PartitionId> targets_;
+  std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
+};
+
+Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome);
+
+// One value of a table's partition column.
+struct PartitionKey {
+  PartitionId partition;
+  abi::Values values;
+};
+Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view text, std::uint32_t partitions);
+
+}  // namespace th
