@@ -14,6 +14,7 @@ Json describe(const std::vector<NodeId>& nodes) {
 Json describe(std::uint32_t id, const GroupReport& group) {
   return {{"id", id},
           {"leader", group.hint.leader ? Json(group.hint.leader.value) : Json()},
+          {"preferred", group.preferred.value},
           {"epoch", group.hint.term.value},
           {"replicas", describe(group.replicas)},
           {"lagging", describe(group.lagging)},
@@ -74,7 +75,8 @@ Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
 }
 
 Result<> get_ready(ApiParts& parts, Exchange& exchange) {
-  if (!parts.cluster.ready()) return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
+  if (!parts.cluster.ready())
+    return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
   exchange.respond(plain_text("ready\n"));
   return {};
 }
@@ -97,7 +99,8 @@ Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> form_cluster(ApiParts& parts, Exchange& exchange) {
-  const Json body = TH_TRY(parse_object(exchange.request.body, {"nodes", "partitions", "replicas", "admin_token_sha256"}));
+  const Json body =
+      TH_TRY(parse_object(exchange.request.body, {"nodes", "partitions", "replicas", "admin_token_sha256"}));
   Formation formation;
   formation.nodes = TH_TRY(count_field(body, "nodes"));
   formation.partitions = TH_TRY(count_field(body, "partitions"));

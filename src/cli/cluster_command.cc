@@ -15,6 +15,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kUpPatience = 180s;
 constexpr Duration kReadyPatience = 15s;  // Once every group has a leader, stragglers do not hold `up` back for long.
+constexpr Duration kBalancePatience = 2s;
 constexpr Duration kRequestPatience = 5s;
 constexpr Duration kInitPatience = 60s;
 constexpr Duration kPollGap = 20ms;
@@ -61,7 +62,8 @@ Result<> await_service(const LocalCluster& cluster) {
     const bool ready = view.nodes.size() >= nodes.size() && std::ranges::all_of(view.nodes, [](const auto& node) {
                          return node.ready || node.state == "removed";
                        });
-    if (ready || Clock::now() > *led_at + kReadyPatience) return {};
+    const auto waited = Clock::now() - *led_at;
+    if (waited > kReadyPatience || (ready && (view.displaced == 0 || waited > kBalancePatience))) return {};
     return fail(Code::unavailable, "not_ready", "some nodes are still catching up");
   });
 }

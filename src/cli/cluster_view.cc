@@ -13,6 +13,7 @@ ClusterView parse(const Json& json) {
   ClusterView view{.partitions = json.at("partitions").size(), .replicas = json.at("replicas")};
   std::map<std::uint32_t, ClusterView::Node> tallies;
   const auto leader_of = [&](const Json& group) -> std::uint32_t {
+    view.displaced += group.at("leader") == group.at("preferred") ? 0 : 1;
     if (!group.at("leader").is_null()) return group.at("leader");
     ++view.leaderless;
     return 0;

@@ -140,8 +140,10 @@ void Governor::commit(const CatalogCommand& command) {
 void Governor::end_round() {
   in_round_ = false;
   Duration gap = context_.env.limits.sweep_interval;
-  if (!context_.catalog->moving.empty()) gap = std::min(gap, kMovingGap);
-  timer_.start(woken_ ? kLeastGap : gap, [this] { start_round(); });
+  if (woken_) gap = kLeastGap;
+  // Every round of moves is a new catalog for every node to store, so they come no faster than this.
+  if (!context_.catalog->moving.empty()) gap = std::min(context_.env.limits.sweep_interval, kMovingGap);
+  timer_.start(gap, [this] { start_round(); });
 }
 
 }  // namespace th::cluster

@@ -118,6 +118,19 @@ TEST(Leadership, ReturnsGraduallyAndOnlyToAWarmNode) {
   EXPECT_EQ(bed.led_by(2), share);
 }
 
+TEST(Leadership, IsBalancedAtOnceWhenAllNodesStartTogether) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 300));
+  const std::size_t share = bed.led_by(2);
+  for (std::uint32_t id = 1; id <= 3; ++id) bed.host(id).crash();
+  bed.boot(1);
+  bed.boot(3);
+  bed.world.run_for(1s);
+  bed.boot(2);
+  bed.world.run_for(1s);
+  EXPECT_EQ(bed.led_by(2), share);
+}
+
 TEST(Leadership, ANodeThatKeepsPausingWaitsLongerEachTime) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, 12));

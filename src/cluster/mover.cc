@@ -21,7 +21,7 @@ Mover::Mover(Context context) : context_(context) {
 
 bool Mover::in_place(GroupId group) const {
   const std::optional<GroupStatus> status = context_.replicas.status(group);
-  return status && status->caught_up && status->members.learners.empty() &&
+  return status && status->members_committed && status->members.learners.empty() &&
          std::ranges::is_permutation(status->members.voters, context_.catalog->voters(group));
 }
 

@@ -120,6 +120,7 @@ struct Leaders {
 struct Reclaim {
   static constexpr MessageKind kKind{222, Lane::calls};
   std::vector<GroupId> groups;
+  bool newly_started = false;  // Then only a leader that is as new hands over.
 };
 
 // ---- Proposals

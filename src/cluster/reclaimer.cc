@@ -15,7 +15,7 @@ constexpr Duration kForgivenAfter = 2min;
 }  // namespace
 
 Reclaimer::Reclaimer(Context context)
-    : context_(context), next_at_(context.env.loop.now() + context.env.limits.steady_after) {
+    : context_(context), started_at_(context.env.loop.now()), next_at_(started_at_ + context.env.limits.steady_after) {
   context.catalog.on_change([this] {
     away_.clear();
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
@@ -24,6 +24,7 @@ Reclaimer::Reclaimer(Context context)
   });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
   context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) {
+    if (reclaim.newly_started && !newly_started()) return;
     for (const GroupId group : reclaim.groups) {
       if (prefers(group, from) && context_.replicas.leads(group)) context_.replicas.transfer(group, from);
     }
@@ -33,6 +34,10 @@ Reclaimer::Reclaimer(Context context)
 bool Reclaimer::prefers(GroupId group, NodeId node) const {
   const Placement& placement = context_.catalog->placement;
   return group.value < placement.size() && placement[group.value].front() == node;
+}
+
+bool Reclaimer::newly_started() const {
+  return context_.env.loop.now() < started_at_ + context_.env.limits.steady_after;
 }
 
 void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
@@ -61,15 +66,16 @@ void Reclaimer::tick(bool willing) {
   const Instant now = context_.env.loop.now();
   willing_ = willing;
   if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
+  if (willing && newly_started()) return reclaim(away_.size());
   if (now < next_at_ || away_.empty()) return;
   next_at_ = now + kGap;
-  reclaim();
+  reclaim(kGroupsAtOnce);
 }
 
-void Reclaimer::reclaim() {
+void Reclaimer::reclaim(std::size_t most) {
   std::map<NodeId, Reclaim> requests;
   auto next = away_.upper_bound(cursor_);
-  for (std::size_t seen = 0, asked = 0; seen < away_.size() && asked < kGroupsAtOnce; ++seen) {
+  for (std::size_t seen = 0, asked = 0; seen < away_.size() && asked < most; ++seen) {
     if (next == away_.end()) next = away_.begin();
     cursor_ = *next++;
     const std::optional<GroupStatus> status = context_.replicas.status(cursor_);
@@ -78,7 +84,10 @@ void Reclaimer::reclaim() {
     requests[status->hint.leader].groups.push_back(cursor_);
     ++asked;
   }
-  for (const auto& [leader, request] : requests) context_.bus.send(leader, request);
+  for (auto& [leader, request] : requests) {
+    request.newly_started = newly_started();
+    context_.bus.send(leader, request);
+  }
 }
 
 }  // namespace th::cluster

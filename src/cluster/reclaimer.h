@@ -7,7 +7,7 @@
 namespace th::cluster {
 
 // Asks for the leaderships that the placement gives to this node, a few at a time, once it has been steady for a
-// while. Each time it loses them again, the wait doubles. Loop thread only.
+// while. Each time it loses them again, the wait doubles. Nodes that started together do not wait. Loop thread only.
 class Reclaimer {
  public:
   explicit Reclaimer(Context context);
@@ -18,7 +18,8 @@ class Reclaimer {
   bool prefers(GroupId group, NodeId node) const;
   void on_leader_change(GroupId group, LeaderHint hint);
   void stumble();
-  void reclaim();
+  bool newly_started() const;
+  void reclaim(std::size_t most);
 
   Context context_;
   std::set<GroupId> away_;  // Preferred here and led elsewhere.
@@ -26,6 +27,7 @@ class Reclaimer {
   bool willing_ = true;
   int patience_ = 1;  // In units of Limits::steady_after.
   std::optional<Instant> stumbled_at_;
+  const Instant started_at_;
   Instant next_at_;
 };
 

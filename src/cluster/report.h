@@ -13,6 +13,7 @@ struct GroupReport {
   std::vector<NodeId> awaited;  // Voters that a replica in doubt has not heard from.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
+  NodeId preferred;  // Who should lead.
 };
 
 struct NodeReport {

@@ -107,6 +107,9 @@ ClusterReport Reporter::assemble(const Replies<Inspect>& inspections) const {
       merged.awaited = std::move(awaited);
     }
   }
+  for (std::size_t group = 0; group < report.groups.size(); ++group) {
+    report.groups[group].preferred = context_.catalog->placement[group].front();
+  }
   return report;
 }
 

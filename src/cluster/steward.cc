@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kBulletinSlack = 2s;  // A sweep can take this long.
 constexpr Duration kDeclarationLasts = 1min;
-constexpr Duration kHandoverPatience = 3s;
+constexpr Duration kHandoverStall = 500ms;
 constexpr Duration kHandoverPoll = 10ms;
 // One pause is a failure, for elections to deal with. Only lag that goes on makes a node slow.
 constexpr Duration kLongestSample = 250ms;
@@ -104,20 +104,27 @@ void Steward::update_lost() {
 void Steward::step_aside(Task done) {
   leaving_ = true;
   update_willing();
-  await_handover(context_.env.loop.now() + kHandoverPatience, std::move(done));
+  await_handover(SIZE_MAX, {}, std::move(done));
 }
 
-void Steward::await_handover(Instant deadline, Task done) {
-  context_.env.loop.start_timer(kHandoverPoll, [this, deadline, done = std::move(done)]() mutable {
-    const bool can_hand_over = std::ranges::any_of(context_.replicas.groups(), [&](GroupId group) {
-      if (!context_.replicas.leads(group)) return false;
-      const std::optional<GroupStatus> status = context_.replicas.status(group);
-      return status && std::ranges::any_of(status->members.voters, [&](const Member& voter) {
-               return voter.node != context_.env.self && !contains(status->lagging, voter.node);
-             });
-    });
-    if (!can_hand_over || context_.env.loop.now() >= deadline) return done();
-    await_handover(deadline, std::move(done));
+std::size_t Steward::leaderships_to_hand_over() const {
+  return std::ranges::count_if(context_.replicas.groups(), [&](GroupId group) {
+    if (!context_.replicas.leads(group)) return false;
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    return status && std::ranges::any_of(status->members.voters, [&](const Member& voter) {
+             return voter.node != context_.env.self && !contains(status->lagging, voter.node);
+           });
+  });
+}
+
+// Gives up once the count stops falling, as when the other nodes are leaving too.
+void Steward::await_handover(std::size_t fewest, Instant deadline, Task done) {
+  context_.env.loop.start_timer(kHandoverPoll, [this, fewest, deadline, done = std::move(done)]() mutable {
+    const std::size_t left = leaderships_to_hand_over();
+    const Instant now = context_.env.loop.now();
+    if (left < fewest) deadline = now + kHandoverStall;
+    if (left == 0 || now >= deadline) return done();
+    await_handover(std::min(left, fewest), deadline, std::move(done));
   });
 }
 

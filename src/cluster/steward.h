@@ -26,7 +26,8 @@ class Steward {
   void probe_log();
   void update_willing();
   void update_lost();
-  void await_handover(Instant deadline, Task done);
+  std::size_t leaderships_to_hand_over() const;
+  void await_handover(std::size_t fewest, Instant deadline, Task done);
 
   Context context_;
   Mover mover_;

@@ -17,8 +17,9 @@ struct GroupStatus {
   bool caught_up = false;  // Follows or is a live leader, and has applied about all that is committed.
   Membership members;
   LogIndex applied;
-  std::vector<NodeId> lagging;  // On a leader: members that are silent or far behind.
-  std::vector<NodeId> awaited;  // In doubt: voters whose answer is missing.
+  std::vector<NodeId> lagging;     // On a leader: members that are silent or far behind.
+  std::vector<NodeId> awaited;     // In doubt: voters whose answer is missing.
+  bool members_committed = false;  // On a leader.
 };
 
 // The outcome of a fence for one group.

@@ -164,25 +164,47 @@ class TestBed {
     Cluster* cluster;
   };
 
+  std::string describe(GroupId group) {
+    const auto names = [](const std::vector<Member>& members) {
+      std::string text;
+      for (const Member& one : members) text += fmt::format(" {}/{:x}", one.node, one.incarnation.value % 256);
+      return text;
+    };
+    std::string text;
+    for (const std::uint32_t id : running()) {
+      const std::optional<GroupStatus> status = replicas(id).status(group);
+      if (!status) continue;
+      text += fmt::format("\ngroup {} on{}: term {}, leader {}, voters{}, learners{}, awaits {} voters", group,
+                          names({replicas(id).self()}), status->hint.term, status->hint.leader,
+                          names(status->members.voters), names(status->members.learners), status->awaited.size());
+    }
+    return text;
+  }
+
   std::string unsettled() {
-    const Catalog& latest = catalog();
+    if (leader_of(kCatalogGroup) == 0) return "the catalog has no leader" + describe(kCatalogGroup);
+    const Catalog& latest = catalog(leader_of(kCatalogGroup));
     for (const std::uint32_t id : running()) {
       const NodeInfo* node = latest.find(NodeId(id));
       if (node != nullptr && node->state == NodeState::removed) continue;
-      if (!cluster(id).ready()) return fmt::format("node {} is not ready", id);
       if (catalog(id).version != latest.version) return fmt::format("node {} has another catalog", id);
     }
-    if (!latest.moving.empty()) return fmt::format("group {} is moving", latest.moving.begin()->first);
+    if (!latest.moving.empty()) return "a group is moving" + describe(latest.moving.begin()->first);
     const std::vector<std::uint32_t> up = running();
     for (GroupId group; group.value < latest.placement.size(); group = group.next()) {
       const std::uint32_t leader = latest.placement[group.value].front().value;
       if (!contains(up, leader) || !replicas(leader).leads(group)) {
-        return fmt::format("group {} is not led by node {}", group, leader);
+        return fmt::format("a group is not led by node {}{}", leader, describe(group));
       }
       const GroupStatus status = replicas(leader).status(group).value();
       if (!std::ranges::is_permutation(status.members.voters, latest.voters(group)) || !status.lagging.empty()) {
-        return fmt::format("group {} lacks a member", group);
+        return "a group lacks a member" + describe(group);
       }
+    }
+    for (const std::uint32_t id : up) {
+      const NodeInfo* node = latest.find(NodeId(id));
+      if (node != nullptr && node->state == NodeState::removed) continue;
+      if (!cluster(id).ready()) return fmt::format("node {} is not ready", id);
     }
     return "";
   }
@@ -191,3 +213,7 @@ class TestBed {
 };
 
 }  // namespace th::cluster
+
+namespace th {
+inline void PrintTo(const Problem& problem, std::ostream* out) { *out << problem.what; }  // NOLINT: GoogleTest's name.
+}  // namespace th
