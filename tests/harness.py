@@ -10,6 +10,7 @@ import random
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -87,13 +88,22 @@ class Response:
         return self.status in (503, 504)
 
 
-def send(url: str, method: str, path: str, body: Any = None, headers: Mapping[str, str] | None = None) -> Response:
+def connect(url: str, ca: str | None = None) -> http.client.HTTPConnection:
+    scheme, address = url.split("://")
+    if scheme == "http":
+        return http.client.HTTPConnection(address, timeout=PATIENCE_S)
+    return http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=ssl.create_default_context(cafile=ca))
+
+
+def send(
+    url: str, method: str, path: str, body: Any = None, headers: Mapping[str, str] | None = None, ca: str | None = None
+) -> Response:
     """One request on a new connection. A body other than bytes or text is sent as JSON."""
     headers = dict(headers or {})
     if body is not None and not isinstance(body, bytes | str):
         body = json.dumps(body)
         headers.setdefault("Content-Type", "application/json")
-    with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=PATIENCE_S)) as connection:
+    with contextlib.closing(connect(url, ca)) as connection:
         connection.request(method, path, body.encode() if isinstance(body, str) else body, headers)
         answer = connection.getresponse()
         return Response(answer.status, {name.lower(): value for name, value in answer.getheaders()}, answer.read())
@@ -220,7 +230,7 @@ class Cluster:
         """Sends one request, under the admin's token unless given another. An empty token sends none."""
         token = self.token if token is None else token
         authorization = {"Authorization": f"Bearer {token}"} if token else {}
-        return send(self.url(node), method, path, body, {**authorization, **(headers or {})})
+        return send(self.url(node), method, path, body, {**authorization, **(headers or {})}, self._file().get("ca"))
 
     def retrying(self, method: str, path: str, body: Any = None, **options: Any) -> Response:
         """Sends the request again after a broken connection, 503 or 504."""

@@ -45,7 +45,7 @@ Result<> await_service(const LocalCluster& cluster) {
   const auto deadline = Clock::now() + kUpPatience;
   const std::vector<ClusterFile::Node>& nodes = cluster.file().nodes;
   for (const auto& node : nodes) {
-    Client one = TH_TRY(Client::open({.url = node.url, .token = cluster.file().token}));
+    Client one = TH_TRY(Client::open({.url = node.url, .token = cluster.file().token, .ca = cluster.file().ca}));
     TH_TRY(keep_trying(cluster, deadline, [&] { return perform(one, {"GET", "/healthz"}, kRequestPatience); }));
   }
   Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
@@ -152,6 +152,7 @@ void add_up(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   command.add_option("--zones", request.zones, "Spread the nodes over this many zones")->check(CLI::Range(1, 1000));
   command.add_option("--cores", request.cores, "Size each node's threads for this many cores")
       ->check(CLI::Range(1, 1024));
+  command.add_flag("--tls,!--no-tls", request.tls, "Use TLS, with certificates made in DIR/tls; it is remembered");
   command.add_option("--set", request.limits, "A limit of every node, as name=value; it is remembered");
   on_run(command, [arguments] { return up(arguments->dir, arguments->request); });
 }

@@ -9,10 +9,12 @@
 #include "base/contains.h"
 #include "cli/formation.h"
 #include "cli/node_process.h"
+#include "os/certificates.h"
 #include "os/limit_table.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
 #include "os/threads.h"
+#include "os/tls.h"
 
 namespace th {
 
@@ -24,6 +26,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings.json";
+constexpr const char* kTlsFolder = "tls";
 constexpr std::uint32_t kDefaultNodes = 3;
 constexpr std::size_t kSeeds = 3;
 constexpr std::uint32_t kHighestPort = 65535;
@@ -125,7 +128,18 @@ Result<> LocalCluster::revise(const LocalRequest& request) {
     settings_.limits.push_back(limit);
   }
   TH_TRY(check_settings(settings_.limits));
+  TH_TRY(set_tls(request.tls.value_or(!file_.ca.empty())));
   return add_nodes(request.nodes.value_or(data_nodes) - data_nodes, request.gateways.value_or(gateways) - gateways);
+}
+
+// Each `up` renews the certificate, so a local cluster's never runs out.
+Result<> LocalCluster::set_tls(bool tls) {
+  if (tls == file_.ca.empty() && std::ranges::any_of(file_.nodes, is_running)) {
+    return fail(Code::conflict, "settings", "the cluster is running {} TLS; bring it down first",
+                tls ? "without" : "with");
+  }
+  file_.ca = tls ? dir_ / kTlsFolder / kAuthorityFile : "";
+  return tls ? make_certificates(dir_ / kTlsFolder, {"127.0.0.1", "localhost"}) : Result<>();
 }
 
 Result<> LocalCluster::add_nodes(std::uint32_t data_nodes, std::uint32_t gateways) {
@@ -137,7 +151,9 @@ Result<> LocalCluster::add_nodes(std::uint32_t data_nodes, std::uint32_t gateway
   if (settings_.base_port + 2 * file_.nodes.size() - 1 > kHighestPort) {
     return fail(Code::bad_request, "port", "{} nodes need two ports each; lower --base-port", file_.nodes.size());
   }
-  for (auto& node : file_.nodes) node.url = fmt::format("http://127.0.0.1:{}", http_port(node.id));
+  for (auto& node : file_.nodes) {
+    node.url = fmt::format("{}://127.0.0.1:{}", file_.ca.empty() ? "http" : "https", http_port(node.id));
+  }
   return {};
 }
 
@@ -175,6 +191,7 @@ std::vector<std::string> LocalCluster::node_arguments(const ClusterFile::Node& n
   add("--peer-listen", peer_address(node.id));
   add("--listen", fmt::format("127.0.0.1:{}", http_port(node.id)));
   add("--secret-file", secret_file());
+  if (!file_.ca.empty()) add("--tls-dir", dir_ / kTlsFolder);
   add("--cores", std::to_string(settings_.cores != 0 ? settings_.cores : share));
   // When every address has changed, the catalog's record of them is no help.
   const std::size_t seeds = readdressed_ && formed() ? file_.nodes.size() : std::min(kSeeds, file_.nodes.size());

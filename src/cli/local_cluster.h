@@ -22,6 +22,7 @@ struct LocalSettings {
 // What is absent stays as it was, or takes its default in a new cluster.
 struct LocalRequest {
   std::optional<std::uint32_t> nodes, gateways, partitions, replicas, base_port, zones, cores;
+  std::optional<bool> tls;
   std::vector<std::string> limits;
 };
 
@@ -50,6 +51,7 @@ class LocalCluster {
   Result<> load();
   Result<> create(const LocalRequest& request);
   Result<> revise(const LocalRequest& request);
+  Result<> set_tls(bool tls);
   Result<> add_nodes(std::uint32_t data_nodes, std::uint32_t gateways);
   Result<> save() const;
 
