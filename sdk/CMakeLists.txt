@@ -10,10 +10,14 @@ endforeach()
 find_program(TH_GUEST_COMPILER clang++-19 REQUIRED)
 add_custom_target(services ALL)
 
-# Builds one source file into build/services/<name>.wasm, as the target <name>_wasm.
+# Builds one source file into build/services/<name>.wasm, as the target <name>_wasm. A third argument names another
+# folder.
 function(th_service name source)
   set(sdk ${CMAKE_BINARY_DIR}/sdk)
   set(wasm ${CMAKE_BINARY_DIR}/services/${name}.wasm)
+  if(ARGC GREATER 2)
+    set(wasm ${ARGV2}/${name}.wasm)
+  endif()
   cmake_path(ABSOLUTE_PATH source)
   add_custom_command(
     OUTPUT ${wasm}

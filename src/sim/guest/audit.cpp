@@ -1,0 +1,65 @@
+// The service that simulated clients call. Its answers show which writes they counted (see sim/ledger.h).
+// With AUDIT_WIDE its partial has another layout, and each partition gets its own instance.
+
+#include <tallyhost/service.h>
+
+using namespace tallyhost;
+
+namespace marks {
+constexpr Column<"marks.mark", std::int64_t> mark;
+constexpr Column<"marks.bucket", std::int64_t> bucket;
+constexpr Column<"marks.amount", std::int64_t> amount;
+}  // namespace marks
+
+struct Audit {
+  static constexpr std::int64_t kMarksPerWord = 56;
+
+  struct Args {
+    Keys<std::int64_t, 100> accounts;
+    Int<0, 100> k = 0;
+    std::optional<Time> accepted;  // Set by the handler, so that two runs of one call never give the same bytes.
+    TH_FIELDS(accounts, k, accepted)
+  };
+  struct Word {
+    Count count;
+    Sum<> bits;
+    TH_FIELDS(count, bits)
+  };
+  struct Partial {
+    Tally<std::int64_t, Word> words;
+    Top<std::int64_t, Sum<>> top;
+#ifdef AUDIT_WIDE
+    Count rows;
+    TH_FIELDS(rows, top, words)
+#else
+    TH_FIELDS(words, top)
+#endif
+  };
+#ifndef AUDIT_WIDE
+  static constexpr bool combine = true;
+#endif
+
+  static Plan handle(const Request& request, Args args) {
+    args.accepted = accepted_at(request);
+    return scan().keys(args.accounts).run<Audit>(args);
+  }
+
+  static void partition(const Args& args, Rows<marks::mark, marks::bucket, marks::amount> rows, Partial& out) {
+    if (args.k > 0) out.top.keep(args.k);
+    for (auto [mark, bucket, amount] : rows) {
+      Word& word = out.words[mark / kMarksPerWord];
+      ++word.count;
+      word.bits += std::int64_t{1} << (mark % kMarksPerWord);
+      if (args.k > 0) out.top[bucket] += amount;
+#ifdef AUDIT_WIDE
+      ++out.rows;
+#endif
+    }
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json(
+        {{"accepted", args.accepted}, {"words", table(all.words, "index")}, {"top", table(all.top, "bucket", "sum")}});
+  }
+};
+TH_ROUTE("POST /audit", Audit);

@@ -1,0 +1,2 @@
+#define AUDIT_WIDE
+#include "audit.cpp"

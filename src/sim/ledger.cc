@@ -1,0 +1,85 @@
+#include "sim/ledger.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+namespace th::sim {
+
+Ledger::RowId Ledger::add_row(std::int64_t account) {
+  rows_.push_back({account});
+  return rows_.size() - 1;
+}
+
+Ledger::Version Ledger::begin_put(RowId row, std::int64_t bucket, std::int64_t amount) {
+  const auto mark = static_cast<std::int64_t>(versions_.size());
+  rows_[row].states.push_back({mark});
+  return versions_.emplace_back(Version{rows_[row].account, row, mark, bucket, amount});
+}
+
+void Ledger::begin_delete(RowId row) { rows_[row].states.push_back({kAbsent}); }
+
+void Ledger::acknowledge(RowId row) {
+  Moment& known = rows_[row].states.back().known;
+  known = std::min(known, now());
+}
+
+void Ledger::check(const Question& question, Moment asked, const Answer& answer) {
+  const std::vector<std::int64_t> marks = marks_by_row(answer);
+  for (RowId id = 0; id < rows_.size() && verdict_.clean(); ++id) {
+    if (!question.accounts || std::ranges::binary_search(*question.accounts, rows_[id].account)) {
+      check_row(id, marks[id], asked);
+    } else if (marks[id] != kAbsent) {
+      verdict_.violate("P4", "row {} was counted, though account {} was not asked for", id, rows_[id].account);
+    }
+  }
+  if (question.k > 0) check_top(marks, question.k, answer);
+}
+
+std::vector<std::int64_t> Ledger::marks_by_row(const Answer& answer) {
+  std::vector<std::int64_t> marks(rows_.size(), kAbsent);
+  for (const Answer::Word& word : answer.words) {
+    auto bits = static_cast<std::uint64_t>(word.bits);
+    if (std::popcount(bits) != word.count) {
+      verdict_.violate("P4", "a row was counted twice: word {} has {} rows and bits {:#x}", word.index, word.count,
+                       bits);
+    }
+    for (; bits != 0; bits &= bits - 1) {
+      const std::int64_t mark = word.index * kMarksPerWord + std::countr_zero(bits);
+      if (mark < 0 || mark >= std::ssize(versions_)) {
+        verdict_.violate("P4", "mark {} was counted and never written", mark);
+      } else if (const RowId row = versions_[mark].row; std::exchange(marks[row], mark) != kAbsent) {
+        verdict_.violate("P4", "two versions of row {} were counted", row);
+      }
+    }
+  }
+  return marks;
+}
+
+// A state that an earlier answer showed was committed, so it binds later calls as an acknowledgement does.
+void Ledger::check_row(RowId id, std::int64_t seen, Moment asked) {
+  std::vector<State>& states = rows_[id].states;
+  auto oldest_allowed = std::prev(states.end());
+  while (oldest_allowed->known >= asked) --oldest_allowed;
+  const auto state = std::ranges::find(oldest_allowed, states.end(), seen, &State::mark);
+  if (state == states.end()) {
+    return verdict_.violate("P1/P2/P4", "row {} of account {} showed mark {}, after mark {} was known ({} is absent)",
+                            id, rows_[id].account, seen, oldest_allowed->mark, kAbsent);
+  }
+  if (state->known == kNever) state->known = now();
+}
+
+void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer) {
+  std::map<std::int64_t, std::int64_t> sums;
+  for (const std::int64_t mark : marks) {
+    if (mark != kAbsent) sums[versions_[mark].bucket] += versions_[mark].amount;
+  }
+  std::vector<Answer::Total> top;
+  top.reserve(sums.size());
+  for (const auto& [bucket, sum] : sums) top.push_back({bucket, sum});
+  std::ranges::sort(top, {}, [](const Answer::Total& total) { return std::pair(-total.sum, total.bucket); });
+  top.resize(std::min(k, top.size()));
+  if (top != answer.top) verdict_.violate("top-K", "the top {} are not those of the rows that were counted", k);
+}
+
+}  // namespace th::sim

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sim/verdict.h"
+
+namespace th::sim {
+
+// Every version of every row carries its own number, its mark. An answer gives, for each word of kMarksPerWord marks,
+// the count of rows and the sum of 1 << (mark % kMarksPerWord). The sum has `count` bits set exactly when no mark was
+// counted twice, and then its bits are the marks. So a few bytes show which writes were counted, and how often.
+inline constexpr std::int64_t kMarksPerWord = 56;
+
+struct Answer {
+  struct Word {
+    std::int64_t index;
+    std::int64_t count;
+    std::int64_t bits;
+  };
+  struct Total {
+    std::int64_t bucket;
+    std::int64_t sum;
+    bool operator==(const Total&) const = default;
+  };
+
+  std::vector<Word> words;
+  std::vector<Total> top;  // Buckets by their sum of amounts.
+};
+
+struct Question {
+  std::optional<std::vector<std::int64_t>> accounts;  // Sorted. Absent means all.
+  std::size_t k = 0;                                  // How many buckets to rank, if any.
+};
+
+// What clients wrote and were told, and from that the answers that P1, P2 and P4 allow. It knows nothing of the
+// cluster. A row's next write begins only after its last one was acknowledged.
+class Ledger {
+ public:
+  using Moment = std::uint64_t;  // Orders what clients did and saw.
+  using RowId = std::size_t;
+
+  struct Version {
+    std::int64_t account;
+    RowId row;
+    std::int64_t mark;
+    std::int64_t bucket;
+    std::int64_t amount;
+  };
+
+  explicit Ledger(Verdict& verdict) : verdict_(verdict) {}
+
+  Moment now() { return ++clock_; }
+
+  RowId add_row(std::int64_t account);
+  std::int64_t account_of(RowId row) const { return rows_[row].account; }
+  Version begin_put(RowId row, std::int64_t bucket, std::int64_t amount);
+  void begin_delete(RowId row);
+  void acknowledge(RowId row);
+
+  // Judges an answer that has just arrived, to a question first sent at `asked`.
+  void check(const Question& question, Moment asked, const Answer& answer);
+
+ private:
+  static constexpr std::int64_t kAbsent = -1;
+  static constexpr Moment kNever = ~Moment{0};
+
+  struct State {
+    std::int64_t mark;
+    Moment known = kNever;  // When it was first acknowledged or seen in an answer.
+  };
+  struct Row {
+    std::int64_t account;
+    std::vector<State> states{{kAbsent, 0}};
+  };
+
+  std::vector<std::int64_t> marks_by_row(const Answer& answer);
+  void check_row(RowId id, std::int64_t seen, Moment asked);
+  void check_top(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer);
+
+  Verdict& verdict_;
+  Moment clock_ = 0;
+  std::vector<Row> rows_;
+  std::vector<Version> versions_;  // By mark.
+};
+
+}  // namespace th::sim

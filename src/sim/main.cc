@@ -1,0 +1,116 @@
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "base/planted.h"
+#include "sim/probes.h"
+#include "sim/random_run.h"
+#include "sim/scale.h"
+#include "sim/stage.h"
+
+namespace th::sim {
+namespace {
+
+struct Options {
+  std::optional<std::uint64_t> seed;
+  std::string seeds;
+  SweepOptions sweep{.jobs = static_cast<unsigned>(sysconf(_SC_NPROCESSORS_ONLN))};
+  bool verbose = false;
+  bool show_counts = false;
+  bool require_probes = false;
+  std::vector<std::uint32_t> idle_sizes;
+};
+
+bool parse_range(std::string_view text, SweepOptions& sweep) {
+  const char* const end = text.data() + text.size();
+  const auto first = std::from_chars(text.data(), end, sweep.first_seed);
+  if (first.ec != std::errc{} || !std::string_view(first.ptr, end).starts_with("..")) return false;
+  const auto last = std::from_chars(first.ptr + 2, end, sweep.last_seed);
+  return last.ec == std::errc{} && last.ptr == end && sweep.first_seed <= sweep.last_seed;
+}
+
+void declare_options(CLI::App& app, Options& options) {
+  auto* mode = app.add_option_group("What to run")->require_option(1);
+  mode->add_option("--seed", options.seed, "One seed, in this process");
+  mode->add_option("--seeds", options.seeds, "The seeds A..B, both included")->check([&](const std::string& text) {
+    return parse_range(text, options.sweep) ? "" : "expected a range such as 1..1000";
+  });
+  mode->add_option("--idle", options.idle_sizes, "Report the idle traffic of clusters with these many nodes")
+      ->check(CLI::Range(3, 2000));
+  app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
+  app.add_option("--max-failures", options.sweep.most_failures, "Stop after this many")->check(CLI::PositiveNumber);
+  app.add_flag("-v,--verbose", options.verbose, "With --seed: print faults, requests and the nodes' logs");
+  app.add_flag("--counts", options.show_counts, "Print how often each fault was made and each probe passed");
+  app.add_flag("--require-probes", options.require_probes, "With --seeds: fail if a listed rare path was never taken");
+#ifdef TH_PLANTED
+  const std::map<std::string, PlantedFault> faults{{"no_fence", PlantedFault::no_fence},
+                                                   {"ack_before_sync", PlantedFault::ack_before_sync},
+                                                   {"slot_filled_twice", PlantedFault::slot_filled_twice},
+                                                   {"missing_slot", PlantedFault::missing_slot},
+                                                   {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
+                                                   {"second_result", PlantedFault::second_result}};
+  app.add_option_function<std::string>(
+         "--plant", [faults](const std::string& name) { planted_fault = faults.at(name); }, "Switch a bug on")
+      ->check(CLI::IsMember(faults));
+#endif
+}
+
+void print(const Counts& counts) {
+  for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
+}
+
+bool run_one(std::uint64_t seed, const Options& options) {
+  const SeedReport report = run_seed(seed, options.verbose);
+  if (options.show_counts) print(report.counts);
+  const std::string outcome = report.violation.empty() ? "passed" : "FAILED: " + report.violation;
+  fmt::print("seed {} {} (digest {:016x})\n", seed, outcome, report.digest);
+  return report.violation.empty();
+}
+
+bool run_many(const Options& options) {
+  guests();  // Loaded once, for all children.
+  const SweepReport report = sweep(options.sweep, [](std::uint64_t seed) { return run_seed(seed); });
+  if (options.show_counts) print(report.counts);
+  bool complete = true;
+  for (const std::string_view probe : kRequiredProbes) {
+    if (!options.require_probes || report.counts.contains(std::string(probe))) continue;
+    fmt::print("never reached: {}\n", probe);
+    complete = false;
+  }
+  fmt::print("{} seeds passed and {} failed, in {:.3f} CPU-seconds each\n", report.passed, report.failures.size(),
+             report.cpu_s / static_cast<double>(report.passed + report.failures.size()));
+  return complete && report.failures.empty();
+}
+
+bool report_idle(const std::vector<std::uint32_t>& sizes) {
+  fmt::print("{:>6} {:>22} {:>22} {:>22}\n", "nodes", "messages/s (mean, max)", "bytes/s (mean, max)",
+             "connections (mean, max)");
+  for (const std::uint32_t nodes : sizes) {
+    const Result<IdleCost> cost = measure_idle(nodes);
+    if (!cost) {
+      fmt::print("{} nodes FAILED: {}\n", nodes, cost.error().detail);
+      return false;
+    }
+    fmt::print("{:>6}", nodes);
+    for (const PerNode& figure : {cost->messages_per_s, cost->bytes_per_s, cost->connections}) {
+      fmt::print(" {:>12.1f} {:>9.0f}", figure.mean, figure.most);
+    }
+    fmt::print("\n");
+  }
+  return true;
+}
+
+}  // namespace
+}  // namespace th::sim
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  using namespace th::sim;
+  CLI::App app("Runs whole Tallyhost clusters under faults, in simulated time, and checks their promises.");
+  Options options;
+  declare_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+  if (options.seed) return run_one(*options.seed, options) ? 0 : 1;
+  if (!options.seeds.empty()) return run_many(options) ? 0 : 1;
+  return report_idle(options.idle_sizes) ? 0 : 1;
+}

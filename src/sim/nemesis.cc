@@ -1,0 +1,119 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+
+namespace th::sim {
+
+std::vector<Nemesis::Kind> Nemesis::all_kinds() {
+  return {{"spoil_network", &Nemesis::spoil_network},
+          {"cut_link", &Nemesis::cut_link},
+          {"isolate", &Nemesis::isolate},
+          {"split", &Nemesis::split},
+          {"reset_connections", &Nemesis::reset_connections},
+          {"hold_messages", &Nemesis::hold_messages},
+          {"strand_leader", &Nemesis::strand_leader},
+          {"crash", &Nemesis::crash},
+          {"lose_power", &Nemesis::lose_power},
+          {"die_in_a_task", &Nemesis::die_in_a_task},
+          {"black_out", &Nemesis::black_out},
+          {"black_out_at_acknowledgement", &Nemesis::black_out_at_acknowledgement},
+          {"pause", &Nemesis::pause},
+          {"slow_down", &Nemesis::slow_down},
+          {"step_clock", &Nemesis::step_clock},
+          {"freeze_clock", &Nemesis::freeze_clock},
+          {"fill_disk", &Nemesis::fill_disk},
+          {"fail_sync", &Nemesis::fail_sync},
+          {"wipe", &Nemesis::wipe},
+          {"roll_back", &Nemesis::roll_back},
+          {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
+          {"flip_bit", &Nemesis::flip_bit},
+          {"transfer_leadership", &Nemesis::transfer_leadership},
+          {"restart_gracefully", &Nemesis::restart_gracefully},
+          {"add_node", &Nemesis::add_node},
+          {"drain", &Nemesis::drain},
+          {"lose_for_good", &Nemesis::lose_for_good}};
+}
+
+Nemesis::Nemesis(Testbed& bed, Counts& counts)
+    : bed_(bed),
+      random_(bed.random()),
+      counts_(counts),
+      kinds_(all_kinds()),
+      mean_gap_(random_.one_of<Duration>({400ms, 1s, 2s, 4s})) {
+  random_.shuffle(kinds_);
+  kinds_.resize(random_.one_of<std::size_t>({3, 6, 12, kinds_.size()}));
+}
+
+void Nemesis::start() {
+  bed_.world().after(random_.between(0us, mean_gap_), [this] { strike(); });
+  supervise();
+  declare_former_disks_lost();
+}
+
+void Nemesis::stop() {
+  log::info("faults end");
+  stopped_ = true;
+  black_out_armed_ = false;
+  for (auto& [number, undo] : std::exchange(undos_, {})) undo();
+  down_until_.clear();
+}
+
+void Nemesis::on_acknowledgement() {
+  if (std::exchange(black_out_armed_, false)) black_out();
+}
+
+void Nemesis::strike() {
+  if (stopped_) return;
+  const Kind kind = random_.pick(kinds_);
+  log::info("fault: {}", kind.name);
+  ++counts_[fmt::format("fault.{}", kind.name)];
+  (this->*kind.make)();
+  bed_.world().after(random_.between(0us, 2 * mean_gap_), [this] { strike(); });
+}
+
+void Nemesis::supervise() {
+  for (const NodeId id : bed_.nodes()) {
+    if (bed_.host(id).up() || down_until_[id] > bed_.world().elapsed()) continue;
+    if (const auto& cause = bed_.host(id).halted()) log::info("node {} had halted: {}", id, cause->detail);
+    log::info("starting node {}", id);
+    if (!stopped_ && random_.chance(0.1)) {
+      bed_.host(id).power_loss_at_change(static_cast<unsigned>(random_.between(1, 30)));
+      undo_after(50ms, [this, id] { bed_.host(id).defuse(); });
+    }
+    if (const Result<> started = bed_.start(id); !started && stopped_) {
+      bed_.verdict().violate("progress", "node {} does not start: {}", id, started.error().detail);
+    }
+  }
+  bed_.world().after(random_.between(1ms, 200ms), [this] { supervise(); });
+}
+
+NodeId Nemesis::victim() {
+  NodeId node = random_.chance(0.5) ? bed_.leader(any_group()) : NodeId{};
+  if (!node) node = random_.pick(bed_.nodes());
+  log::info("  on node {}", node);
+  return node;
+}
+
+GroupId Nemesis::any_group() {
+  if (random_.chance(0.15)) return kCatalogGroup;
+  if (random_.chance(0.25)) return result_group(static_cast<std::uint32_t>(random_.below(kResultGroups)));
+  return group_of(PartitionId(static_cast<std::uint32_t>(random_.below(bed_.shape().partitions))));
+}
+
+Duration Nemesis::any_span() { return random_.between(1ms, random_.one_of<Duration>({100ms, 600ms, 2s, 2s, 8s})); }
+
+void Nemesis::undo_after(Duration span, Task undo) {
+  if (stopped_) return undo();
+  log::info("  for {} ms", span / 1ms);
+  undos_.emplace(++last_undo_, std::move(undo));
+  bed_.world().after(span, [this, number = last_undo_] {
+    if (auto due = undos_.extract(number)) due.mapped()();
+  });
+}
+
+void Nemesis::keep_down(NodeId node, Duration span) {
+  log::info("  node {} is down for {} ms", node, span / 1ms);
+  down_until_[node] = bed_.world().elapsed() + span;
+}
+
+}  // namespace th::sim

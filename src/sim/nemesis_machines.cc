@@ -1,0 +1,142 @@
+#include "sim/nemesis.h"
+
+namespace th::sim {
+
+void Nemesis::crash() {
+  const NodeId node = victim();
+  bed_.host(node).crash();
+  keep_down(node, any_span());
+}
+
+void Nemesis::lose_power() {
+  const NodeId node = victim();
+  bed_.host(node).power_loss();
+  keep_down(node, any_span());
+}
+
+void Nemesis::die_in_a_task() {
+  fake::Host& host = bed_.host(victim());
+  const auto changes = static_cast<unsigned>(random_.between(1, 100));
+  random_.chance(0.5) ? host.power_loss_at_change(changes) : host.crash_at_change(changes);
+  undo_after(5s, [&host] { host.defuse(); });
+}
+
+void Nemesis::black_out() {
+  log::info("  all nodes lose power");
+  for (const NodeId node : bed_.nodes()) {
+    bed_.host(node).power_loss();
+    keep_down(node, random_.between(0ms, 500ms));
+  }
+}
+
+void Nemesis::pause() {
+  fake::Host& host = bed_.host(victim());
+  host.pause();
+  undo_after(any_span(), [&host] { host.resume(); });
+}
+
+void Nemesis::slow_down() {
+  fake::Host& host = bed_.host(victim());
+  if (random_.chance(0.5)) {
+    const Pool pool = random_.one_of({Pool::log, Pool::apply, Pool::storage, Pool::request, Pool::scan});
+    log::info("  pool {} stalls", static_cast<int>(pool));
+    host.stall(pool);
+    return undo_after(any_span(), [&host, pool] { host.stall(pool, false); });
+  }
+  host.pace = {.most_turn = 3ms, .most_task = 10ms, .slow_share = 0.1, .most_slow_task = 400ms};
+  undo_after(2 * any_span(), [&host] { host.pace = {}; });
+}
+
+void Nemesis::step_clock() {
+  const Duration step = random_.between(0us, random_.one_of<Duration>({2s, 5h, 24h * 400}));
+  bed_.host(victim()).step_wall_clock(random_.chance(0.5) ? step : -step);
+}
+
+void Nemesis::freeze_clock() {
+  fake::Host& host = bed_.host(victim());
+  host.freeze_clock();
+  undo_after(any_span(), [&host] { host.freeze_clock(false); });
+}
+
+void Nemesis::fill_disk() {
+  for (const NodeId node : random_.chance(0.2) ? bed_.nodes() : std::vector{victim()}) {
+    fake::Disk& disk = bed_.host(node).disk();
+    disk.set_free_bytes(random_.below(random_.one_of({1_KiB, 64_KiB})));
+    undo_after(any_span(), [&disk] { disk.set_free_bytes(std::nullopt); });
+  }
+}
+
+void Nemesis::fail_sync() {
+  fake::Disk& disk = bed_.host(victim()).disk();
+  const std::vector<std::string> paths = disk.paths();
+  if (paths.empty()) return;
+  const std::string path = random_.pick(paths);
+  disk.fail_next_sync(path.substr(0, path.find('/')));
+  undo_after(5s, [&disk] { disk.cancel_failing_sync(); });
+}
+
+bool Nemesis::may_destroy(NodeId node) {
+  if (stopped_) return false;
+  if (!destroyed_.empty() && leaving_.empty() && !bed_.ailment()) destroyed_ = flipped_;
+  if (!destroyed_.contains(node) && destroyed_.size() >= bed_.shape().replicas / 2) return false;
+  destroyed_.insert(node);
+  log::info("  node {} loses data", node);
+  ++counts_["fault.data_destroyed"];
+  return true;
+}
+
+void Nemesis::wipe() {
+  const NodeId node = victim();
+  if (!may_destroy(node)) return;
+  random_.chance(0.5) ? bed_.host(node).crash() : bed_.host(node).power_loss();
+  bed_.host(node).disk().wipe();
+  keep_down(node, any_span());
+}
+
+void Nemesis::roll_back() {
+  const NodeId node = victim();
+  bed_.world().after(2 * any_span(), [this, node, image = bed_.host(node).disk().copy()] {
+    if (!may_destroy(node)) return;
+    bed_.host(node).crash();
+    bed_.host(node).disk().restore(image);
+    keep_down(node, any_span());
+  });
+}
+
+// Writes reach only the leader and one follower. Then that follower forgets them, and the leader is cut off.
+void Nemesis::roll_back_in_ambush() {
+  const std::vector<NodeId> voters = bed_.voters(any_group());
+  if (voters.size() < 3) return;
+  const std::vector<NodeId> left_out(voters.begin() + 1 + std::ssize(voters) / 2, voters.end());
+  for (const NodeId node : left_out) bed_.net().isolate(node);
+  undo_after(random_.between(200ms, 2s), [this, voters, image = bed_.host(voters[1]).disk().copy()] {
+    bed_.net().heal();
+    if (!may_destroy(voters[1])) return;
+    bed_.host(voters[1]).crash();
+    bed_.host(voters[1]).disk().restore(image);
+    for (std::size_t index = 0; index <= voters.size() / 2; ++index) {
+      if (index != 1) bed_.net().isolate(voters[index]);
+    }
+    undo_after(random_.between(1s, 3s), [this] { bed_.net().heal(); });
+  });
+}
+
+void Nemesis::flip_bit() {
+  const NodeId node = victim();
+  fake::Disk& disk = bed_.host(node).disk();
+  const std::vector<std::string> paths = disk.paths(random_.one_of({"", "", "log/"}));
+  if (paths.empty() || !may_destroy(node)) return;
+  flipped_.insert(node);
+  if (random_.chance(0.2)) {
+    log::info("  in the key-value store");
+    disk.damage_key_value();
+  } else {
+    const std::string path = random_.pick(paths);
+    const std::uint64_t offset = random_.below(read_file(disk.files(), path).value().size());
+    log::info("  in {} at byte {}", path, offset);
+    disk.flip_bit(path, offset, static_cast<unsigned>(random_.below(8)));
+  }
+  if (random_.chance(0.5)) bed_.host(node).crash();
+}
+
+}  // namespace th::sim

@@ -1,0 +1,106 @@
+#include <algorithm>
+
+#include "sim/nemesis.h"
+
+namespace th::sim {
+namespace {
+
+constexpr std::size_t kMostAddedNodes = 2;
+constexpr Duration kOperatorPace = 500ms;
+constexpr Duration kStatusInterval = 5s;
+
+bool holds_nothing(const Catalog& catalog, NodeId node) {
+  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
+    if (std::ranges::count(catalog.holders(group), node) > 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void Nemesis::transfer_leadership() {
+  const GroupId group = any_group();
+  const std::vector<NodeId> voters = bed_.voters(group);
+  if (voters.empty() || bed_.host(voters.front()).paused()) return;
+  bed_.node(voters.front())->replicas().transfer(group, random_.pick(voters));
+}
+
+void Nemesis::restart_gracefully() {
+  fake::Host& host = bed_.host(victim());
+  if (!host.up() || host.paused()) return;
+  Node* const node = bed_.node(host.id());
+  node->prepare_to_stop([&host] { host.crash(); });
+  undo_after(10s, [this, &host, node] {
+    if (bed_.node(host.id()) == node) host.crash();
+  });
+}
+
+void Nemesis::add_node() {
+  if (bed_.nodes().size() < bed_.shape().nodes + kMostAddedNodes) log::info("  node {} is new", bed_.add_node());
+}
+
+void Nemesis::drain() {
+  const NodeId node = victim();
+  if (!leaving_.empty() || !bed_.is_member(node)) return;
+  add_node();
+  leaving_.insert(node);
+  insist(node, DrainNode{node});
+}
+
+void Nemesis::lose_for_good() {
+  const NodeId node = victim();
+  if (!leaving_.empty() || !bed_.is_member(node) || !may_destroy(node)) return;
+  add_node();
+  leaving_.insert(node);
+  bed_.retire(node);
+  bed_.world().after(any_span(), [this, node] { insist(node, DeclareLost{node}); });
+}
+
+// Repeats the change until the catalog shows it, then waits until the node holds nothing.
+void Nemesis::insist(NodeId node, CatalogChange change) {
+  const NodeId via = random_.pick(bed_.nodes());
+  Node* const running = bed_.host(via).paused() ? nullptr : bed_.node(via);
+  const Catalog* catalog = running == nullptr ? nullptr : running->cluster().catalog().get();
+  if (const NodeInfo* info = catalog == nullptr ? nullptr : catalog->find(node)) {
+    const bool lost = std::ranges::count(catalog->lost, Member{node, info->incarnation}) > 0;
+    const bool draining = std::holds_alternative<DrainNode>(change);
+    if (draining ? info->state == NodeState::removed : lost && holds_nothing(*catalog, node)) {
+      log::info("node {} has left the cluster", node);
+      ++counts_["operator.node_left"];
+      leaving_.erase(node);
+      flipped_.erase(node);
+      return bed_.retire(node);
+    }
+    if (draining ? info->state != NodeState::draining : !lost) {
+      running->cluster().change(change, [node](const Result<>& changed) {
+        if (!changed) log::info("removing node {}: {}", node, changed.error().detail);
+      });
+    }
+  }
+  bed_.world().after(kOperatorPace, [this, node, change = std::move(change)] { insist(node, change); });
+}
+
+// A replica in doubt waits for every voter, also for one whose disk was wiped. The operator sees that in the status of
+// the cluster, knows that the disk is gone, and says so.
+void Nemesis::declare_former_disks_lost() {
+  std::set<NodeId> awaited;
+  for (const NodeId id : bed_.nodes()) {
+    if (bed_.node(id) == nullptr || destroyed_.empty()) continue;
+    const Replicas& replicas = bed_.node(id)->replicas();
+    for (const GroupId group : replicas.groups()) {
+      const GroupStatus status = replicas.status(group).value_or(GroupStatus{});
+      awaited.insert(status.awaited.begin(), status.awaited.end());
+    }
+  }
+  for (const NodeId node : std::exchange(awaited_, awaited)) {
+    if (!awaited.contains(node) || bed_.node(node) == nullptr || bed_.host(node).paused()) continue;
+    log::info("declaring the former disks of node {} lost", node);
+    ++counts_["operator.former_disks_declared"];
+    bed_.node(node)->cluster().change(DeclareLost{node}, [](const Result<>& changed) {
+      if (!changed) log::info("  refused: {}", changed.error().detail);
+    });
+  }
+  bed_.world().after(kStatusInterval, [this] { declare_former_disks_lost(); });
+}
+
+}  // namespace th::sim

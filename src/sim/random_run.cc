@@ -1,0 +1,177 @@
+#include "sim/random_run.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sim/nemesis.h"
+#include "sim/random_limits.h"
+#include "sim/requests.h"
+#include "sim/stage.h"
+
+namespace th::sim {
+namespace {
+
+constexpr Duration kFaultyTime = 60s;
+constexpr Duration kRecoveryTime = 60s;
+constexpr std::size_t kMostPending = 16;
+
+Shape random_shape(fake::Random random) {
+  const auto draw = [&](std::initializer_list<std::uint32_t> choices) { return random.pick(choices); };
+  Shape shape{.gateways = draw({0, 0, 0, 0, 1, 3}),
+              .partitions = draw({2, 3, 4, 6, 8}),
+              .replicas = draw({3, 3, 3, 3, 3, 5}),
+              .zones = draw({1, 1, 3})};
+  shape.nodes = std::max(5U, shape.gateways + shape.replicas + draw({0, 1, 1, 2, 3}));
+  return shape;
+}
+
+class RandomRun {
+ public:
+  explicit RandomRun(std::uint64_t seed) : stage_(seed, random_shape(fake::Random(~seed))) {}
+
+  SeedReport run(bool verbose) {
+    if (verbose) world_.print_log();
+    const Shape& shape = bed_.shape();
+    log::info("{} nodes, {} gateways, {} partitions, {} replicas", shape.nodes, shape.gateways, shape.partitions,
+              shape.replicas);
+    shrink_limits(world_.limits(), random_);
+    const Counts probes_before = probe_counts();
+    if (stage_.set_up() && suffer() && recover() && audit() && survive_black_out()) audit();
+    if (verbose && !clean()) bed_.log_state();
+    for (const auto& [name, count] : probe_counts()) {
+      const auto before = probes_before.find(name);
+      stage_.counts[name] += count - (before == probes_before.end() ? 0 : before->second);
+    }
+    stage_.counts["world.events"] = world_.scheduler().events_run();
+    stage_.counts["world.messages"] = world_.net().messages_sent();
+    std::erase_if(stage_.counts, [](const auto& entry) { return entry.second == 0; });
+    return {bed_.verdict().violation(), bed_.digest(), std::move(stage_.counts)};
+  }
+
+ private:
+  bool clean() { return bed_.verdict().clean(); }
+
+  // Repeats `action` at random moments while the faults last.
+  void every(Duration mean_gap, void (RandomRun::*action)()) {
+    world_.after(random_.between(0us, 2 * mean_gap), [=, this] {
+      if (!suffering_) return;
+      (this->*action)();
+      every(mean_gap, action);
+    });
+  }
+
+  bool suffer() {
+    suffering_ = true;
+    stage_.writers.on_acknowledgement([this] { nemesis_.on_acknowledgement(); });
+    every(random_.one_of<Duration>({100ms, 200ms, 1s}), &RandomRun::write);
+    every(random_.one_of<Duration>({150ms, 300ms}), &RandomRun::call);
+    every(500ms, &RandomRun::revisit);
+    every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
+    nemesis_.start();
+    world_.run_until([this] { return !clean(); }, kFaultyTime);
+    suffering_ = false;
+    nemesis_.stop();
+    return clean();
+  }
+
+  bool recover() {
+    world_.run_until([this] { return !nemesis_.busy() || !clean(); }, kRecoveryTime);
+    if (nemesis_.busy()) bed_.verdict().violate("progress", "a node was not removed ({})", bed_.ailment().value_or(""));
+    return settle() && stage_.finish_writes();
+  }
+
+  bool settle() {
+    if (clean() && !bed_.run_until_healthy(kRecoveryTime)) {
+      bed_.verdict().violate("progress", "after the faults, {}", bed_.ailment().value_or(""));
+    }
+    return clean();
+  }
+
+  // Every node must take a call over all rows, and replay an old one.
+  bool audit() {
+    std::vector<Callers::CallNumber> calls;
+    for (const NodeId via : bed_.nodes()) {
+      ask_through(via, calls.emplace_back(stage_.callers.prepare({.k = calls.size() % 3})), 10);
+      revisit();
+    }
+    const auto answered = [&](Callers::CallNumber call) { return stage_.callers.published(call); };
+    if (!world_.run_until([&] { return !clean() || std::ranges::all_of(calls, answered); }, 10s)) {
+      bed_.verdict().violate("progress", "a healthy cluster does not answer");
+    }
+    return clean();
+  }
+
+  void ask_through(NodeId via, Callers::CallNumber call, int tries) {
+    stage_.callers.send(call, via, 800ms, [=, this](const Reply& reply) {
+      if (tries > 1 && is_retryable(reply)) world_.after(200ms, [=, this] { ask_through(via, call, tries - 1); });
+    });
+  }
+
+  // Shows that what was served from memory is on the disks too.
+  bool survive_black_out() {
+    log::info("all nodes lose power");
+    for (const NodeId node : bed_.nodes()) bed_.host(node).power_loss();
+    return settle();
+  }
+
+  std::vector<std::int64_t> some_accounts() {
+    std::set<std::int64_t> accounts;
+    for (auto left = random_.between(1, 6); left > 0; --left) {
+      accounts.insert(static_cast<std::int64_t>(random_.below(Stage::kAccounts)));
+    }
+    return {accounts.begin(), accounts.end()};
+  }
+
+  void write() {
+    if (stage_.writers.pending() >= kMostPending) return;
+    if (random_.chance(0.25)) return stage_.writers.replace_some();
+    stage_.writers.insert(some_accounts());
+  }
+
+  // Sometimes a burst, so that calls share a wave, and sometimes two tries that race.
+  void call() {
+    for (int left = random_.one_of({1, 1, 1, 1, 3}); left > 0 && stage_.callers.pending() < kMostPending; --left) {
+      Question question{.k = random_.chance(0.3) ? random_.between(1, 5) : 0};
+      if (random_.chance(0.4)) question.accounts = some_accounts();
+      const bool keyed = random_.chance(0.85);
+      const Callers::CallNumber number = stage_.callers.prepare(std::move(question), keyed);
+      stage_.callers.persist(number, 5);
+      if (keyed && random_.chance(0.2)) {
+        world_.after(random_.between(0ms, random_.one_of<Duration>({3ms, 500ms})),
+                     [this, number] { stage_.callers.persist(number, 3); });
+      }
+    }
+  }
+
+  void revisit() {
+    const std::uint64_t count = stage_.callers.count();
+    if (count > 0) stage_.callers.revisit(count - 1 - random_.below(std::min(count, random_.one_of({8UL, count}))));
+  }
+
+  void change_catalog() {
+    HttpRequest request = random_.chance(0.6)   ? deploy(guests()[random_.below(guests().size())].wasm)
+                          : random_.chance(0.6) ? create_table("scratch")
+                                                : drop_table("scratch");
+    const std::string what = fmt::format("{} {}", request.method, request.target);
+    log::info("{}", what);
+    bed_.send(random_.pick(bed_.nodes()), std::move(request), 30s, [this, what](const Reply& reply) {
+      log::info("{}: {}", what, describe(reply));
+      if (is_retryable(reply) || (reply->status == 404 && what.starts_with("DELETE"))) return;
+      if (reply->status / 100 != 2) bed_.verdict().violate("interface", "{}: {}", what, describe(reply));
+      ++stage_.counts["catalog.changed"];
+    });
+  }
+
+  Stage stage_;
+  Testbed& bed_ = stage_.bed;
+  fake::World& world_ = bed_.world();
+  fake::Random& random_ = bed_.random();
+  Nemesis nemesis_{bed_, stage_.counts};
+  bool suffering_ = false;
+};
+
+}  // namespace
+
+SeedReport run_seed(std::uint64_t seed, bool verbose) { return RandomRun(seed).run(verbose); }
+
+}  // namespace th::sim

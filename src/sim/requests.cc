@@ -1,0 +1,95 @@
+#include "sim/requests.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+namespace th::sim {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kSchema = R"({
+  "columns": [{"name": "account", "type": "int64"}, {"name": "row", "type": "int64"}, {"name": "ts", "type": "timestamp"},
+              {"name": "mark", "type": "int64"}, {"name": "bucket", "type": "int64"}, {"name": "amount", "type": "int64"}],
+  "partition_by": "account", "order_by": "ts", "primary_key": ["account", "row"]})";
+
+HttpRequest with_body(std::string method, std::string target, std::string content_type, Bytes body) {
+  return {std::move(method), std::move(target), {{"content-type", std::move(content_type)}}, std::move(body)};
+}
+
+template <class Read>
+auto read_json(std::string_view text, Read read) -> std::optional<decltype(read(json()))> {
+  try {
+    return read(json::parse(text));
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+HttpRequest get(std::string target) { return {"GET", std::move(target)}; }
+
+HttpRequest create_table(std::string_view name) {
+  return with_body("PUT", fmt::format("/v1/tables/{}", name), "application/json", Bytes(kSchema));
+}
+
+HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/v1/tables/{}", name)}; }
+
+HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table) {
+  Bytes csv = "account,row,ts,mark,bucket,amount\n";
+  for (const auto& [account, row, mark, bucket, amount] : versions) {
+    const std::int64_t minute = mark * 37 % 60;  // Out of order, so that rows arrive late.
+    csv += fmt::format("{},{},2026-01-01T00:{:02}:00Z,{},{},{}\n", account, row, minute, mark, bucket, amount);
+  }
+  return with_body("POST", fmt::format("/v1/tables/{}/rows{}", table, replace ? "?on_conflict=replace" : ""),
+                   "text/csv", std::move(csv));
+}
+
+HttpRequest delete_rows(const std::vector<Ledger::Version>& keys) {
+  Bytes csv = "account,row\n";
+  for (const Ledger::Version& key : keys) csv += fmt::format("{},{}\n", key.account, key.row);
+  return with_body("POST", fmt::format("/v1/tables/{}/delete", kTable), "text/csv", std::move(csv));
+}
+
+HttpRequest deploy(Bytes wasm) { return with_body("PUT", "/v1/services/audit", "application/wasm", std::move(wasm)); }
+
+HttpRequest ask(const Question& question) {
+  const std::string accounts = question.accounts ? fmt::format(R"(,"accounts":{})", *question.accounts) : "";
+  return with_body("POST", "/services/audit/audit", "application/json",
+                   fmt::format(R"({{"k":{}{}}})", question.k, accounts));
+}
+
+bool is_retryable(const Reply& reply) {
+  return !reply || (reply->status >= 400 && reply->body.contains(R"("retryable":true)"));
+}
+
+std::string describe(const Reply& reply) {
+  if (!reply) return "no reply";
+  return fmt::format("{} {}", reply->status, std::string_view(reply->body).substr(0, reply->body.find('\n')));
+}
+
+std::optional<Answer> parse_answer(std::string_view body) {
+  return read_json(body, [](const json& all) {
+    Answer answer;
+    for (const json& word : all.at("words"))
+      answer.words.push_back({word.at("index"), word.at("count"), word.at("bits")});
+    for (const json& total : all.at("top")) answer.top.push_back({total.at("bucket"), total.at("sum")});
+    return answer;
+  });
+}
+
+std::optional<std::vector<PartitionReceipt>> parse_receipt(std::string_view body) {
+  return read_json(body, [](const json& all) {
+    std::vector<PartitionReceipt> parts;
+    for (const json& part : all.at("partitions")) {
+      parts.push_back({.id = PartitionId(part.at("id").get<std::uint32_t>()),
+                       .epoch = Term(part.at("epoch").get<std::uint64_t>()),
+                       .node = NodeId(part.at("node").get<std::uint32_t>())});
+    }
+    return parts;
+  });
+}
+
+}  // namespace th::sim

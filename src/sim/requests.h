@@ -1,0 +1,28 @@
+#pragma once
+
+// The HTTP requests of simulated clients, and how they read the replies.
+
+#include "results/result_store.h"
+#include "sim/ledger.h"
+#include "sim/testbed.h"
+
+namespace th::sim {
+
+inline constexpr std::string_view kTable = "marks";
+
+HttpRequest get(std::string target);
+HttpRequest create_table(std::string_view name = kTable);
+HttpRequest drop_table(std::string_view name);
+HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table = kTable);
+// Uses only the account and the row of each.
+HttpRequest delete_rows(const std::vector<Ledger::Version>& keys);
+HttpRequest deploy(Bytes wasm);
+HttpRequest ask(const Question& question);
+
+// True for no reply, and for an error that says that trying again may help.
+bool is_retryable(const Reply& reply);
+std::string describe(const Reply& reply);
+std::optional<Answer> parse_answer(std::string_view body);
+std::optional<std::vector<PartitionReceipt>> parse_receipt(std::string_view body);
+
+}  // namespace th::sim

@@ -1,0 +1,89 @@
+#include "sim/writers.h"
+
+#include "sim/requests.h"
+
+namespace th::sim {
+namespace {
+
+constexpr std::uint64_t kBuckets = 300;
+
+}  // namespace
+
+void Writers::insert(const std::vector<std::int64_t>& accounts, NodeId via) {
+  std::vector<Ledger::RowId> rows;
+  std::vector<Ledger::Version> versions;
+  for (const std::int64_t account : accounts) {
+    versions.push_back(new_version(rows.emplace_back(ledger_.add_row(account))));
+  }
+  begin(put_rows(versions, false), std::move(rows), bed_.random().chance(0.5), via);
+}
+
+void Writers::replace_some() {
+  std::vector<Ledger::RowId> rows = take_idle_rows();
+  if (rows.empty()) return;
+  std::vector<Ledger::Version> versions;
+  versions.reserve(rows.size());
+  for (const Ledger::RowId row : rows) versions.push_back(new_version(row));
+  begin(put_rows(versions, true), std::move(rows), true);
+}
+
+void Writers::delete_some() {
+  std::vector<Ledger::RowId> rows = take_idle_rows();
+  if (rows.empty()) return;
+  std::vector<Ledger::Version> keys;
+  for (const Ledger::RowId row : rows) {
+    ledger_.begin_delete(row);
+    keys.push_back({.account = ledger_.account_of(row), .row = row});
+  }
+  begin(delete_rows(keys), std::move(rows), true);
+}
+
+Ledger::Version Writers::new_version(Ledger::RowId row) {
+  fake::Random& random = bed_.random();
+  const auto bucket = static_cast<std::int64_t>(random.below(random.between(1, kBuckets)));
+  return ledger_.begin_put(row, bucket, static_cast<std::int64_t>(random.below(20)) - 8);
+}
+
+std::vector<Ledger::RowId> Writers::take_idle_rows() {
+  std::vector<Ledger::RowId> rows;
+  for (std::uint64_t left = bed_.random().between(1, 3); left > 0 && !idle_rows_.empty(); --left) {
+    std::swap(idle_rows_[bed_.random().below(idle_rows_.size())], idle_rows_.back());
+    rows.push_back(idle_rows_.back());
+    idle_rows_.pop_back();
+  }
+  return rows;
+}
+
+void Writers::begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via) {
+  ++pending_;
+  ++last_number_;
+  if (keyed) request.headers.emplace_back("idempotency-key", fmt::format("write-{}", last_number_));
+  log::debug("write {}: {} {:?}", last_number_, request.target, request.body);
+  attempt({last_number_, std::move(request), std::move(rows), keyed}, via);
+}
+
+void Writers::attempt(Write write, NodeId via) {
+  if (!via) via = bed_.random().pick(bed_.nodes());
+  HttpRequest request = write.request;
+  const auto patience = bed_.random().one_of<Duration>({3s, 3s, 3s, 3s, 200ms, 1ms});
+  bed_.send(via, std::move(request), patience, [this, via, write = std::move(write)](const Reply& reply) mutable {
+    log::debug("write {} through node {}: {}", write.number, via, describe(reply));
+    if (reply && reply->status == 200) return finish(write);
+    if (!is_retryable(reply)) return bed_.verdict().violate("interface", "write {}: {}", write.number, describe(reply));
+    ++counts_["write.retried"];
+    bed_.world().after(bed_.random().between(1ms, 500ms),
+                       [this, write = std::move(write)]() mutable { attempt(std::move(write), {}); });
+  });
+}
+
+void Writers::finish(const Write& write) {
+  --pending_;
+  ++counts_["write.acknowledged"];
+  for (const Ledger::RowId row : write.rows) {
+    ledger_.acknowledge(row);
+    if (write.keyed) idle_rows_.push_back(row);
+  }
+  if (listener_) listener_();
+}
+
+}  // namespace th::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sim/ledger.h"
+#include "sim/sweep.h"
+#include "sim/testbed.h"
+
+namespace th::sim {
+
+// Clients that insert, replace and delete rows. Each repeats its write, through random nodes, until it is acknowledged.
+class Writers {
+ public:
+  Writers(Testbed& bed, Ledger& ledger, Counts& counts) : bed_(bed), ledger_(ledger), counts_(counts) {}
+
+  // Inserts a row for each of these accounts, in one request. The first try goes through `via`, if given.
+  void insert(const std::vector<std::int64_t>& accounts, NodeId via = {});
+  // Each takes rows that no other write is working on, and does nothing if there are none.
+  void replace_some();
+  void delete_some();
+
+  std::size_t pending() const { return pending_; }
+  void on_acknowledgement(Task listener) { listener_ = std::move(listener); }
+
+ private:
+  struct Write {
+    std::uint64_t number = 0;
+    HttpRequest request;
+    std::vector<Ledger::RowId> rows;
+    bool keyed = false;
+  };
+
+  Ledger::Version new_version(Ledger::RowId row);
+  std::vector<Ledger::RowId> take_idle_rows();
+  void begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via = {});
+  void attempt(Write write, NodeId via);
+  void finish(const Write& write);
+
+  Testbed& bed_;
+  Ledger& ledger_;
+  Counts& counts_;
+  Task listener_;
+  std::uint64_t last_number_ = 0;
+  std::size_t pending_ = 0;
+  // Only rows written under a key are changed again: a late copy of a plain insert may bring a deleted row back.
+  std::vector<Ledger::RowId> idle_rows_;
+};
+
+}  // namespace th::sim
