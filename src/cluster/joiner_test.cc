@@ -31,6 +31,16 @@ TEST(Joining, EachNodeInTurnComesBackEmpty) {
   }
 }
 
+TEST(Joining, AReplacedDiskIsNotAwaitedAfterAPowerLoss) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 5));
+  restart_empty(bed, 2);
+  ASSERT_TRUE(bed.settle());
+  for (std::uint32_t id = 1; id <= 3; ++id) bed.host(id).power_loss();
+  bed.boot(1, 3);
+  EXPECT_TRUE(bed.settle());
+}
+
 TEST(Joining, AnOldDiskBringsBackAnEarlierIncarnation) {
   TestBed bed;
   ASSERT_TRUE(bed.start(4, 20));

@@ -129,6 +129,10 @@ void Raft::advance_commit() {
       for (const Member member : settled_configuration().members.all()) {
         if (!latest.members.has(member)) send(member, Removed{latest});
       }
+      // The commit index is stored only with entries. Without one more, an idle group that loses power would not know
+      // that this configuration is committed, and would wait for the voter that it dropped.
+      const auto dropped = [&](Member voter) { return !latest.members.has_voter(voter); };
+      if (std::ranges::any_of(settled_configuration().members.voters, dropped)) propose({});
     }
     commit_ = agreed;
   }
