@@ -10,7 +10,8 @@ Entry Entry::of(Term term, bool is_membership, Bytes bytes) {
   return Entry{term, is_membership, size_bytes, std::make_shared<const Bytes>(std::move(bytes))};
 }
 
-Log::Log(Position base, Configuration configuration) : base_(base), configurations_{std::move(configuration)} {}
+Log::Log(Position base, Configuration configuration)
+    : base_(base), last_(base), configurations_{std::move(configuration)} {}
 
 std::size_t Log::offset_of(LogIndex index) const {
   TH_CHECK(index > base_.index && index <= last_index());
@@ -18,8 +19,13 @@ std::size_t Log::offset_of(LogIndex index) const {
 }
 
 std::uint64_t Log::weight_at(LogIndex index) const {
-  index = std::min(index, last_index());
+  if (index >= last_.index) return last_weight_;
   return index <= base_.index ? base_weight_ : slots_[offset_of(index)].weight_so_far;
+}
+
+Position Log::position(LogIndex index) const {
+  if (index == last_.index) return last_;
+  return index == base_.index ? base_ : Position{at(index).term, index};
 }
 
 bool Log::contains(Position wanted) const {
@@ -51,8 +57,9 @@ void Log::append(Entry entry) {
   } else {
     cached_after_ = index;
   }
-  const std::uint64_t so_far = weight_at(index) + entry.size_bytes + kEntryOverheadBytes;
-  slots_.push_back({std::move(entry), so_far});
+  last_ = {entry.term, index};
+  last_weight_ += entry.size_bytes + kEntryOverheadBytes;
+  slots_.push_back({std::move(entry), last_weight_});
 }
 
 void Log::drop_payload(Entry& entry) {
@@ -62,10 +69,13 @@ void Log::drop_payload(Entry& entry) {
 
 void Log::truncate_from(LogIndex index) {
   TH_CHECK(index > base_.index);
-  while (last_index() >= index) {
+  const Position kept = position(before(index));
+  last_weight_ = weight_at(kept.index);
+  for (; last_.index > kept.index; last_.index = before(last_.index)) {
     drop_payload(slots_.back().entry);
     slots_.pop_back();
   }
+  last_ = kept;
   while (configurations_.back().index >= index) configurations_.pop_back();
   evicted_through_ = std::min(evicted_through_, last_index());
   cached_after_ = std::min(cached_after_, last_index());

@@ -34,11 +34,11 @@ class Log {
   explicit Log(Position base = {}, Configuration configuration = {});
 
   Position base() const { return base_; }
-  Position last() const { return slots_.empty() ? base_ : Position{slots_.back().entry.term, last_index()}; }
-  LogIndex last_index() const { return LogIndex(base_.index.value + slots_.size()); }
+  Position last() const { return last_; }
+  LogIndex last_index() const { return last_.index; }
 
   // For an index from the base to the last.
-  Position position(LogIndex index) const { return index == base_.index ? base_ : Position{at(index).term, index}; }
+  Position position(LogIndex index) const;
   bool contains(Position position) const;
   // The last index up to `bound.index` whose term is at most `bound.term`, or the base.
   LogIndex last_within(Position bound) const;
@@ -76,6 +76,9 @@ class Log {
 
   Position base_;
   std::uint64_t base_weight_ = 0;
+  // Of the last slot. A busy node has many logs, and reaching a slot misses the cache.
+  Position last_;
+  std::uint64_t last_weight_ = 0;
   std::deque<Slot> slots_;
   std::vector<Configuration> configurations_;  // The one in force at the base, then those in the log.
   LogIndex evicted_through_;                   // No payload up to here is cached.

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "base/planted.h"
 #include "replica/fixture_test.h"
 
 namespace th::replica::test {
@@ -291,6 +292,19 @@ TEST(Faults, NothingAcknowledgedIsLostOrReadStaleAndEveryGroupRecovers) {
     EXPECT_TRUE(probe_counts()[probe] > 0 || setting("TH_SEEDS", 200) < 200) << probe;
   }
 }
+
+#ifdef TH_PLANTED
+TEST(Faults, PlantedOnesAreCaught) {
+  const auto run_with = [](PlantedFault fault) {
+    planted_fault = fault;
+    for (std::uint64_t seed = 1; seed <= 2000 && !HasFailure(); ++seed) FaultyRun(seed).run();
+    if (HasFailure()) std::abort();
+  };
+  EXPECT_DEATH(run_with(PlantedFault::no_fence), "");
+  EXPECT_DEATH(run_with(PlantedFault::ack_before_sync), "");
+  EXPECT_DEATH(run_with(PlantedFault::vote_from_old_disk), "");
+}
+#endif
 
 }  // namespace
 }  // namespace th::replica::test
