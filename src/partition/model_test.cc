@@ -203,6 +203,9 @@ class Trial {
         ChunkBuffer buffer(spec.columns.size());
         ASSERT_TRUE(scanner.open(*version, nullptr) && scanner.next(buffer.bytes()));
       }
+      Scanner::Upcoming upcoming{version.get()};
+      if (const auto* integers = std::get_if<0>(keys)) upcoming.keys = *integers;
+      scanner.prefetch({&upcoming, 1});
       ASSERT_TRUE(scanner.open(*version, keys));
       const auto rows = drain(scanner, spec, model_.schema);
       ASSERT_TRUE(rows) << rows.error().detail;

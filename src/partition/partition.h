@@ -57,7 +57,17 @@ class Scanner {
   // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
   Result<std::uint32_t> next(std::span<std::byte> buffer);
 
+  struct Upcoming {
+    const PartitionVersion* version = nullptr;
+    std::optional<std::span<const std::int64_t>> keys;  // Nothing for all rows; empty if they are strings.
+  };
+  static constexpr std::size_t kMostUpcoming = 16;
+  // A hint, between scans, that these partitions come next. Their cache misses then overlap.
+  void prefetch(std::span<const Upcoming> partitions);
+
  private:
+  Result<> bind(const PartitionVersion& version, const rows::TableVersion& table);
+
   const ScanSpec& spec_;
   std::unique_ptr<rows::TableScan> scan_;
   bool open_ = false;

@@ -25,16 +25,31 @@ Scanner::Scanner(const ScanSpec& spec) : spec_(spec) {}
 Scanner::Scanner(Scanner&& other) noexcept = default;
 Scanner::~Scanner() = default;
 
+Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion& table) {
+  const auto& shape = table.layout->shape;
+  if (scan_ && &scan_->shape() == shape.get()) return {};
+  open_ = false;
+  scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
+  return {};
+}
+
+void Scanner::prefetch(std::span<const Upcoming> partitions) {
+  partitions = partitions.first(std::min(partitions.size(), kMostUpcoming));
+  for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
+  absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> targets;
+  for (const auto& [version, keys] : partitions) {
+    if (const rows::TableVersion* table = version->find(spec_.table)) targets.push_back({table, keys});
+  }
+  if (!targets.empty() && (scan_ || bind(*partitions[0].version, *targets[0].version))) scan_->prefetch(targets);
+}
+
 Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys) {
   open_ = false;
   const rows::TableVersion* table = version.find(spec_.table);
   if (table == nullptr) {
     return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", spec_.table);
   }
-  const auto& shape = table->layout->shape;
-  if (!scan_ || &scan_->shape() != shape.get()) {
-    scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
-  }
+  TH_TRY(bind(version, *table));
   TH_TRY(scan_->open(*table, keys));
   open_ = true;
   return {};

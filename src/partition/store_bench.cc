@@ -21,6 +21,13 @@ constexpr std::int64_t kMinuteUs = Ledger::kHourUs / 60;
 
 double seconds_since(Clock::time_point start) { return std::chrono::duration<double>(Clock::now() - start).count(); }
 
+// Leaves out the time that the thread waited for a core.
+double thread_seconds() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
+}
+
 struct Options {
   std::string folder;
   std::uint32_t partitions = 1200;
@@ -68,6 +75,8 @@ class Bench {
     load();
     restart();
     trickle();
+    fmt::print("{:30} {:>14} {:>10} {:>10} {:>10} {:>10}\n", "CPU a partition", "50 from cold", "no hint", "hinted",
+               "rows", "a row");
     for (const Query& query : queries()) {
       if (query.name.contains(options_.only)) time(query);
     }
@@ -164,10 +173,13 @@ class Bench {
   struct Work {
     std::atomic<std::uint64_t> partitions = 0;
     std::atomic<std::uint64_t> rows = 0;
+    std::atomic<double> spent_s = 0;
+
+    double partition_us() const { return spent_s * 1e6 / static_cast<double>(partitions); }
   };
 
-  // One call's share on a node: up to 100 partitions. Returns the seconds that it took.
-  double call(const Query& query, fake::Random& random, ChunkBuffer& buffer, Work& work) {
+  // One call's share on a node: up to 100 partitions.
+  void call(const Query& query, bool hinted, fake::Random& random, ChunkBuffer& buffer, Work& work) {
     const auto window_us =
         static_cast<std::int64_t>(query.keyed ? random.between(720, 1440) : random.between(30, 90)) * kMinuteUs;
     ScanSpec spec{kTable,
@@ -183,42 +195,43 @@ class Bench {
       if (key) targets.emplace_back(at, std::vector{*key});
     }
 
-    const auto start = Clock::now();
+    std::vector<std::shared_ptr<const PartitionVersion>> versions;
+    std::vector<Scanner::Upcoming> upcoming;
+    for (const auto& [at, keys] : targets) {
+      upcoming.push_back({versions.emplace_back(replicas_[at].partition().version()).get()});
+      if (query.keyed) upcoming.back().keys = std::get<0>(keys);
+    }
+
+    const double start_s = thread_seconds();
     Scanner scanner(spec);
     std::uint64_t rows = 0;
-    for (const auto& [at, keys] : targets) {
-      const auto version = replicas_[at].partition().version();
-      TH_CHECK(scanner.open(*version, query.keyed ? &keys : nullptr).has_value());
+    for (std::size_t at = 0; at < targets.size(); ++at) {
+      if (hinted && at % Scanner::kMostUpcoming == 0) scanner.prefetch(std::span(upcoming).subspan(at));
+      TH_CHECK(scanner.open(*versions[at], query.keyed ? &targets[at].second : nullptr).has_value());
       while (const std::uint32_t count = scanner.next(buffer.bytes()).value()) rows += count;
     }
-    const double spent_s = seconds_since(start);
+    work.spent_s += thread_seconds() - start_s;
     work.partitions += targets.size();
     work.rows += rows;
-    return spent_s;
   }
 
-  // The first pass fills the row cache.
   void time(const Query& query) {
-    for (const bool warm : {false, true}) {
-      Work work;
-      const auto start = Clock::now();
-      const double spent_s = on_threads([&](std::uint32_t thread) {
-        fake::Random random(thread + (warm ? 1000 : 0));
-        ChunkBuffer buffer(query.columns.size());
-        double own_s = 0;
-        while (warm ? seconds_since(start) < options_.seconds : work.partitions < options_.partitions * 50ULL)
-          own_s += call(query, random, buffer, work);
-        return own_s;
-      });
-      const auto partitions = static_cast<double>(work.partitions);
-      const auto rows = static_cast<double>(work.rows);
-      if (warm) {
-        fmt::print(", then {:7.2f} us a partition, {:5.0f} rows, {:5.2f} ns a row\n", spent_s * 1e6 / partitions,
-                   rows / partitions, spent_s * 1e9 / rows);
-      } else {
-        fmt::print("{:30} 50 visits from cold {:5.2f} ms", query.name, spent_s * 1e3 * 50 / partitions);
+    Work cold;
+    Work plain;
+    Work hinted;
+    on_threads([&](std::uint32_t thread) {
+      fake::Random random(thread);
+      ChunkBuffer buffer(query.columns.size());
+      while (cold.partitions < options_.partitions * 50ULL) call(query, true, random, buffer, cold);
+      for (const auto start = Clock::now(); seconds_since(start) < options_.seconds;) {
+        call(query, false, random, buffer, plain);
+        call(query, true, random, buffer, hinted);
       }
-    }
+      return 0.0;
+    });
+    const double rows = static_cast<double>(hinted.rows) / static_cast<double>(hinted.partitions);
+    fmt::print("{:30} {:11.0f} us {:7.2f} us {:7.2f} us {:10.0f} {:7.2f} ns\n", query.name, cold.partition_us() * 50,
+               plain.partition_us(), hinted.partition_us(), rows, hinted.partition_us() * 1e3 / rows);
   }
 
   Options options_;

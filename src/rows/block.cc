@@ -123,6 +123,7 @@ std::shared_ptr<CachedBlock> Block::pin() const {
   std::unique_lock lock(mutex_);
   if (cached_) return cached_;
   auto fresh = cached_ = std::make_shared<CachedBlock>(*this, home_->cache);
+  cached_hint_.store(reinterpret_cast<const std::byte*>(fresh.get()), std::memory_order_relaxed);
   lock.unlock();
   home_->cache->admit(weak_from_this());
   return fresh;
@@ -131,6 +132,12 @@ std::shared_ptr<CachedBlock> Block::pin() const {
 std::shared_ptr<CachedBlock> Block::cached() const {
   const std::lock_guard lock(mutex_);
   return cached_;
+}
+
+void Block::prefetch_cached() const {
+  constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
+  const std::byte* hint = cached_hint_.load(std::memory_order_relaxed);
+  if (hint != nullptr) rows::prefetch(hint - kCountBytes, kCountBytes + CachedBlock::kHotBytes);
 }
 
 void Block::evict() const {

@@ -43,6 +43,9 @@ class Block : public std::enable_shared_from_this<Block> {
   // Null if nothing of the block is cached.
   std::shared_ptr<CachedBlock> cached() const;
   void evict() const;
+  // Hints to the CPU, ahead of pin(). The second reads what the first fetches.
+  void prefetch() const { rows::prefetch(&mutex_, sizeof mutex_ + sizeof cached_ + sizeof cached_hint_); }
+  void prefetch_cached() const;
 
   // Null once it is in a file.
   std::shared_ptr<const Bytes> image() const;
@@ -63,6 +66,7 @@ class Block : public std::enable_shared_from_this<Block> {
 
   mutable std::mutex mutex_;
   mutable std::shared_ptr<CachedBlock> cached_;
+  mutable std::atomic<const std::byte*> cached_hint_ = nullptr;  // Where it last was.
   mutable std::shared_ptr<const Bytes> image_;
   mutable std::string file_name_;
   mutable std::shared_ptr<File> kept_open_;

@@ -32,7 +32,8 @@ const Part* CachedBlock::keep(Part part, std::size_t size_bytes, std::atomic<con
   return place;
 }
 
-Result<> CachedBlock::load_column(std::uint32_t position, RowOrder order, Slot& slot) {
+Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOrder order) {
+  Slot& slot = slots_[slot_of(position, order)];
   const Shape& shape = block_.shape();
   ColumnValues values = TH_TRY(block_.read_column(position, shape.type(position)));
   if (order == RowOrder::by_key) values.pick(TH_TRY(key_index())->rows());
@@ -44,7 +45,7 @@ Result<> CachedBlock::load_column(std::uint32_t position, RowOrder order, Slot& 
     slot.ready = true;
     return true;
   });
-  return {};
+  return &slot.view;
 }
 
 Result<const KeyIndex*> CachedBlock::key_index() {
@@ -79,10 +80,10 @@ Result<const Bytes*> CachedBlock::key_filter() {
 }
 
 Result<> CachedBlock::load_like(const CachedBlock& other) {
-  for (std::uint32_t slot = 0; slot < other.slots_.size(); ++slot) {
-    const std::uint32_t position = slot / 2;
-    if (position >= columns_ || !other.slots_[slot].ready || slots_[slot].ready) continue;
-    TH_TRY(load_column(position, static_cast<RowOrder>(slot % 2), slots_[slot]));
+  for (std::uint32_t position = 0; position < other.columns_; ++position) {
+    for (const RowOrder order : {RowOrder::stored, RowOrder::by_key}) {
+      if (other.loaded_column(position, order) != nullptr) std::ignore = TH_TRY(column(position, order));
+    }
   }
   return {};
 }

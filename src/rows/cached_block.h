@@ -20,16 +20,28 @@ class CachedBlock {
   CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache);
   ~CachedBlock();
 
+  // The members that a hit reads come first, and take this much.
+  static constexpr std::size_t kHotBytes = 40;
+
   Result<const ColumnView*> column(std::uint32_t position, RowOrder order) {
-    if (position >= columns_) return &null_column();
-    Slot& slot = slots_[position * 2 + static_cast<std::uint32_t>(order)];
-    if (!slot.ready.load(std::memory_order_acquire)) TH_TRY(load_column(position, order, slot));
-    return &slot.view;
+    if (const ColumnView* view = loaded_column(position, order)) return view;
+    return load_column(position, order);
   }
   Result<const KeyIndex*> key_index();
   // Finds rows by hash_key().
   Result<const HashIndex*> primary_index();
   Result<const Bytes*> key_filter();
+
+  // These load nothing, and may give null.
+  const ColumnView* loaded_column(std::uint32_t position, RowOrder order) const {
+    if (position >= columns_) return &null_column();
+    const Slot& slot = slots_[slot_of(position, order)];
+    return slot.ready.load(std::memory_order_acquire) ? &slot.view : nullptr;
+  }
+  const KeyIndex* loaded_key_index() const { return key_index_; }
+  void prefetch_column(std::uint32_t position, RowOrder order) const {
+    if (position < columns_) __builtin_prefetch(&slots_[slot_of(position, order)]);
+  }
 
   bool has_primary_index() const { return primary_index_ != nullptr; }
   bool has_key_filter() const { return key_filter_ != nullptr; }
@@ -43,12 +55,17 @@ class CachedBlock {
   bool clear_used() { return used_.exchange(false, std::memory_order_relaxed); }
 
  private:
-  struct Slot {
+  // All that a scan of numbers reads is in the first cache line.
+  struct alignas(64) Slot {
     std::atomic<bool> ready = false;
     ColumnView view;
   };
 
-  Result<> load_column(std::uint32_t position, RowOrder order, Slot& slot);
+  static std::size_t slot_of(std::uint32_t position, RowOrder order) {
+    return position * 2 + static_cast<std::size_t>(order);
+  }
+
+  Result<const ColumnView*> load_column(std::uint32_t position, RowOrder order);
   template <class Part, class Publish>
   void keep(Part part, std::size_t size_bytes, Publish publish);
   template <class Part>

@@ -12,10 +12,11 @@ namespace th::rows {
 struct ColumnView {
   Packed values;  // Integers, floats through number_of(), or codes of strings. A null is 0, or the empty string.
   Packed nulls;   // 1 for a null.
-  // Strings only: code c is text[bounds[c]] up to text[bounds[c + 1]].
+  // Strings only: code c is text[bounds[c]] up to text[bounds[c + 1]]. Own codes are not those of the column's
+  // SharedDictionary, and their strings may repeat.
+  bool own_codes = false;
   const std::uint32_t* bounds = nullptr;
   const char* text = nullptr;
-  bool own_codes = false;  // The codes are not those of the column's SharedDictionary, and strings may repeat.
 
   bool has_nulls() const { return nulls.width != 0 || nulls.base != 0; }
   bool is_null(std::size_t row) const { return nulls[row] != 0; }

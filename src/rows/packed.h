@@ -40,6 +40,16 @@ struct Run {
 // Vector code may read and write this far past the last value of an array.
 inline constexpr std::size_t kVectorSlackBytes = 64;
 
+// A hint to the CPU, which is safe at any address.
+inline void prefetch(const void* start, std::size_t size_bytes) {
+  constexpr std::uintptr_t kLineBytes = 64;
+  if (start == nullptr) return;
+  const auto address = reinterpret_cast<std::uintptr_t>(start);
+  for (std::uintptr_t line = address & ~(kLineBytes - 1); line < address + size_bytes; line += kLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(performance-no-int-to-ptr)
+  }
+}
+
 // Zeroed memory with slack at its end.
 class Buffer {
  public:
@@ -80,9 +90,6 @@ struct Packed {
 
 // Stores the values in `storage` at the least width that holds them. At width 8 the base is 0.
 Packed pack(std::span<const std::int64_t> values, Buffer& storage);
-
-// The part of an ascending run whose values are in `wanted`. All of the run's values are in `bounds`.
-Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted);
 
 // Floats are stored as integers that sort the same way, so that one kind of filter serves both. Its own inverse.
 constexpr std::int64_t flip_float_bits(std::int64_t bits) {

@@ -1,6 +1,7 @@
 #include "rows/row_selector.h"
 
 #include "rows/kernels.h"
+#include "rows/search.h"
 
 namespace th::rows {
 
@@ -115,7 +116,6 @@ Result<> RowSelector::find_key_runs() {
 Result<> RowSelector::load_columns(RowOrder order) {
   for (std::size_t at = 0; at < positions_.size(); ++at) {
     views_[at] = TH_TRY(pinned_->column(positions_[at], order));
-    views_[at]->values.prefetch(runs_.back().begin);
   }
   return {};
 }

@@ -28,6 +28,11 @@ class RowSelector {
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
   Result<Piece> next(std::uint32_t most_rows);
 
+  const Shape& shape() const { return *shape_; }
+  // Of the columns that it reads, for output or to filter.
+  std::span<const std::uint32_t> positions() const { return positions_; }
+  Range window() const { return window_; }
+
   // These describe where the last piece lies.
   std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }
   const std::shared_ptr<CachedBlock>& pinned() const { return pinned_; }

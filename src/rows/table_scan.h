@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rows/chunk_writer.h"
+#include "rows/prefetcher.h"
 
 namespace th::rows {
 
@@ -19,6 +20,7 @@ class TableScan {
   // The version has this shape. See Scanner for both.
   Result<> open(const TableVersion& version, const abi::Values* keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer);
+  void prefetch(std::span<const Prefetcher::Target> targets) { prefetcher_.run(targets); }
 
  private:
   // The columns that a scan reads: its outputs, then any others that grouping needs.
@@ -41,6 +43,7 @@ class TableScan {
   bool grouped_;
   std::uint64_t most_grouped_rows_;
   RowSelector selector_;
+  Prefetcher prefetcher_{selector_};
   ChunkWriter writer_;
   RowList list_;
   bool started_ = false;

@@ -6,6 +6,24 @@ Feed::Feed(const Job& job) : job_(job) {
   for (const ScanSpec& input : job.inputs) scanners_.emplace_back(input);
 }
 
+std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets) {
+  std::array<Scanner::Upcoming, Scanner::kMostUpcoming> upcoming;
+  const std::size_t count = std::min(shards.size(), upcoming.size());
+  for (std::size_t at = 0; at < count; ++at) {
+    const auto [position, version] = shards[at];
+    upcoming[at].version = version;
+    if (!targets.keys) continue;
+    auto& keys = upcoming[at].keys.emplace();
+    if (const auto* integers = std::get_if<std::vector<std::int64_t>>(&*targets.keys)) {
+      keys = std::span(*integers)
+                 .first(targets.key_ends[position])
+                 .subspan(position == 0 ? 0 : targets.key_ends[position - 1]);
+    }
+  }
+  for (Scanner& scanner : scanners_) scanner.prefetch(std::span(upcoming).first(count));
+  return count;
+}
+
 Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position) {
   partition_ = targets.partitions[position];
   rows_ = 0;

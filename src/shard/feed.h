@@ -14,6 +14,13 @@ class Feed {
   // The job outlives the feed.
   explicit Feed(const Job& job);
 
+  struct Shard {
+    std::size_t position;  // In the targets.
+    const PartitionVersion* version;
+  };
+
+  // A hint, between partitions, that these come next. Returns how many of them it took.
+  std::size_t prefetch(std::span<const Shard> shards, const Targets& targets);
   // Moves to the partition at `position` of `targets`. The version outlives its scan.
   Result<> open(const PartitionVersion& version, const Targets& targets, std::size_t position);
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer);

@@ -70,6 +70,8 @@ class OrderRun::Slice final : RowSource {
       close_shard();
       if (!setup_.program->manifest().stages[setup_.job.stage].combine || !claim()) return false;
     }
+    if (shard_ >= prefetched_)
+      prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets);
     const Shard& shard = setup_.shards[shard_];
     TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position));
     return true;
@@ -86,6 +88,7 @@ class OrderRun::Slice final : RowSource {
   const Instant began_;
   Instant now_;  // As of the last partition's end.
   std::size_t shard_ = 0;
+  std::size_t prefetched_ = 0;  // Shards before this.
   std::size_t taken_ = 0;
   bool open_ = false;
   bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
@@ -93,7 +96,10 @@ class OrderRun::Slice final : RowSource {
 };
 
 OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done)
-    : env_(env), scheduler_(scheduler), setup_(std::move(setup)), done_(std::move(done)),
+    : env_(env),
+      scheduler_(scheduler),
+      setup_(std::move(setup)),
+      done_(std::move(done)),
       details_(setup_.shards.size()) {}
 
 void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {

@@ -7,6 +7,7 @@
 #include "partial/partial.h"
 #include "partition/partition.h"
 #include "sandbox/program.h"
+#include "shard/feed.h"
 #include "shard/scheduler.h"
 
 namespace th {
@@ -15,10 +16,7 @@ namespace th {
 // worker and not the rest. A cheap order uses a single worker, which saves instances and merges.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
-  struct Shard {
-    std::size_t position;  // In Order::targets.
-    const PartitionVersion* version;
-  };
+  using Shard = Feed::Shard;
 
   struct Setup {
     Order order;

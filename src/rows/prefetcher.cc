@@ -1,0 +1,133 @@
+#include "rows/prefetcher.h"
+
+namespace th::rows {
+namespace {
+
+// Beyond these, a partition has work enough for its first misses not to matter.
+constexpr std::size_t kMostSegments = 6;
+constexpr std::size_t kMostKeys = 4;
+// The CPU streams the rest of a run by itself.
+constexpr std::size_t kLeadingBytes = 512;
+
+void fetch_leading(const Packed& values, Run run) {
+  if (values.width == 0) return;
+  prefetch(values.data + std::size_t{run.begin} * values.width,
+           std::min(kLeadingBytes, std::size_t{run.size()} * values.width));
+}
+
+std::span<const Segment> newest_segments(const Layout& layout) {
+  return std::span(layout.segments).last(std::min(kMostSegments, layout.segments.size()));
+}
+
+}  // namespace
+
+std::span<const std::int64_t> Prefetcher::Visit::tokens() const {
+  return target->tokens->first(std::min(kMostKeys, target->tokens->size()));
+}
+
+void Prefetcher::run(std::span<const Target> targets) {
+  visits_.reserve(targets.size() * kMostSegments);
+  probes_.reserve(targets.size() * kMostSegments);
+  fetch_layouts(targets);
+  for (const Target& target : targets) list_visits(target);
+  for (const Target& target : targets) fetch_memory_table(target);
+  fetch_cached_blocks();
+  for (const Visit& visit : visits_) list_probes(visit);
+  fetch_guesses();
+  for (const Probe& probe : probes_) fetch_rows(probe);
+  probes_.clear();
+  visits_.clear();
+}
+
+void Prefetcher::fetch_layouts(std::span<const Target> targets) const {
+  for (const Target& target : targets) {
+    prefetch(target.version->layout.get(), offsetof(Layout, key_ranks));
+    prefetch(target.version->memory.get(), 1);
+  }
+  const Shape& shape = selector_.shape();
+  for (const Target& target : targets) {
+    const auto segments = newest_segments(*target.version->layout);
+    prefetch(segments.data(), segments.size_bytes());
+    const MemoryTable* memory = target.version->memory.get();
+    if (memory == nullptr || target.version->layout->shape.get() != &shape) continue;
+    for (const std::uint32_t position : selector_.positions()) prefetch(&memory->column(position), sizeof(ColumnView));
+    if (target.tokens) prefetch(&memory->column(shape.partition), sizeof(ColumnView));
+  }
+}
+
+void Prefetcher::fetch_memory_table(const Target& target) const {
+  const TableVersion& version = *target.version;
+  if (version.layout->shape.get() != &selector_.shape() || !version.memory_order.overlaps(selector_.window())) return;
+  const Run all{0, version.memory_rows};
+  if (target.tokens) return fetch_leading(version.memory->column(selector_.shape().partition).values, all);
+  for (const std::uint32_t position : selector_.positions())
+    fetch_leading(version.memory->column(position).values, all);
+}
+
+void Prefetcher::list_visits(const Target& target) {
+  for (const Segment& segment : newest_segments(*target.version->layout)) {
+    if (!segment.order.overlaps(selector_.window())) continue;
+    segment.block->prefetch();
+    visits_.push_back({&target, &segment});
+  }
+}
+
+void Prefetcher::fetch_cached_blocks() {
+  for (const Visit& visit : visits_) visit.segment->block->prefetch_cached();
+  for (Visit& visit : visits_) visit.cached = visit.segment->block->cached();
+  std::erase_if(visits_, [](const Visit& visit) { return !visit.cached; });
+  const auto order = selector_.shape().order;
+  for (Visit& visit : visits_) {
+    for (const std::uint32_t position : selector_.positions()) visit.cached->prefetch_column(position, visit.order());
+    if (order && !selector_.window().contains(visit.segment->order))
+      visit.cached->prefetch_column(*order, visit.order());
+    if (visit.target->tokens) visit.keys = visit.cached->loaded_key_index();
+    prefetch(visit.keys, sizeof(KeyIndex));
+  }
+  for (const Visit& visit : visits_) {
+    if (visit.keys == nullptr) continue;
+    for (const std::int64_t token : visit.tokens()) visit.keys->prefetch(token);
+  }
+}
+
+void Prefetcher::list_probes(const Visit& visit) {
+  const auto order = selector_.shape().order;
+  const std::int64_t start = selector_.window().min;
+  const bool straddles = order && start > visit.segment->order.min;
+  const ColumnView* sorted = straddles ? visit.cached->loaded_column(*order, visit.order()) : nullptr;
+  const auto add = [&](Run run) {
+    if (run.size() == 0) return;
+    probes_.push_back(
+        {&visit, sorted != nullptr ? &sorted->values : nullptr, {run, visit.segment->order, start}, run.end});
+  };
+  if (!visit.target->tokens) add({0, visit.segment->rows});
+  if (visit.keys == nullptr) return;
+  for (const std::int64_t token : visit.tokens()) add(visit.keys->find(token));
+}
+
+void Prefetcher::fetch_guesses() {
+  for (int guesses = 0; guesses < Search::kGuesses; ++guesses) {
+    for (Probe& probe : probes_) {
+      if (probe.sorted == nullptr) continue;
+      Search& search = probe.search;
+      if (guesses > 0 && search.worth_a_guess()) search.split_at(*probe.sorted, search.guess());
+      if (search.run.size() > 0) probe.sorted->prefetch(search.guess());
+    }
+  }
+}
+
+void Prefetcher::fetch_rows(const Probe& probe) const {
+  constexpr std::uint32_t kNearRows = 12;
+  Run run{probe.search.run.begin, probe.end};
+  if (probe.sorted != nullptr && probe.search.run.size() > 0) {
+    const std::uint32_t guess = probe.search.guess();
+    run.begin = guess - std::min(kNearRows, guess - run.begin);
+    fetch_leading(*probe.sorted, {run.begin, std::min(run.end, guess + kNearRows)});
+  }
+  for (const std::uint32_t position : selector_.positions()) {
+    if (const ColumnView* column = probe.visit->cached->loaded_column(position, probe.visit->order()))
+      fetch_leading(column->values, run);
+  }
+}
+
+}  // namespace th::rows

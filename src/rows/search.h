@@ -1,0 +1,36 @@
+#pragma once
+
+#include "rows/packed.h"
+
+namespace th::rows {
+
+// A search for the first row of an ascending run whose value is at least `target`. Times are spread about evenly, so
+// interpolation gets close in a few cache misses where bisection takes a dozen.
+struct Search {
+  static constexpr int kGuesses = 3;
+
+  Run run;                  // The answer is in it, or at its end.
+  Range bounds;             // Of the values in the run.
+  std::int64_t target = 0;  // Above bounds.min, and at most bounds.max.
+
+  bool worth_a_guess() const { return run.size() > 8; }
+  // The run is not empty.
+  std::uint32_t guess() const {
+    const double share = static_cast<double>(Range{bounds.min, target}.spread()) / static_cast<double>(bounds.spread());
+    return run.begin + std::min(run.size() - 1, static_cast<std::uint32_t>(share * run.size()));
+  }
+  // Keeps the side of the row that holds the answer, and returns true if that is after it.
+  bool split_at(const Packed& sorted, std::uint32_t row) {
+    const std::int64_t value = sorted[row];
+    const bool below = value < target;
+    (below ? run.begin : run.end) = below ? row + 1 : row;
+    (below ? bounds.min : bounds.max) = value;
+    return below;
+  }
+  std::uint32_t finish(const Packed& sorted);
+};
+
+// The part of an ascending run whose values are in `wanted`. All of the run's values are in `bounds`.
+Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted);
+
+}  // namespace th::rows
