@@ -85,13 +85,15 @@ void Governor::sweep() {
   }
   const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), plan_due()};
   sweeper_.sweep({.bulletin = bulletin}, nodes,
-                 [this, with_sizes = bulletin.wants_sizes](const Sweeper::Beats& beats) { swept(beats, with_sizes); });
+                 [this, before = context_.catalog.shared(), with_sizes = bulletin.wants_sizes](
+                     const Sweeper::Beats& beats) { swept(*before, beats, with_sizes); });
 }
 
-void Governor::swept(const std::vector<Beat>& beats, bool with_sizes) {
+void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_sizes) {
+  context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
   if (plan_due() && with_sizes) plan(beats);
-  const Govern govern = decide(beats);
+  const Govern govern = decide(before, beats);
   if (govern.empty()) return end_round();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
@@ -116,13 +118,17 @@ void Governor::plan(const std::vector<Beat>& beats) {
       });
 }
 
-Govern Governor::decide(const std::vector<Beat>& beats) const {
+Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) const {
   const Catalog& catalog = *context_.catalog;
   Govern govern{.seen_version = catalog.version, .states = liveness_.verdicts(catalog, context_.env.loop.now())};
   for (const NodeId id : drained_nodes(catalog)) govern.states[id] = NodeState::removed;
   for (const Beat& beat : beats) {
-    if (beat.version != catalog.version) continue;
-    govern.settled.insert(govern.settled.end(), beat.settled.begin(), beat.settled.end());
+    if (beat.version < before.version) continue;
+    for (const GroupId group : beat.settled) {
+      // The catalog may have changed during the sweep. That matters only if it now wants other voters.
+      if (before.moving.contains(group) && before.voters(group) == catalog.voters(group))
+        govern.settled.push_back(group);
+    }
   }
   if (govern.states.empty() && !target_.empty() && target_ != catalog.placement) {
     govern.placed = next_moves(catalog, target_, govern.settled, context_.env.limits.moves_per_node);

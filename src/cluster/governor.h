@@ -16,9 +16,9 @@ class Governor {
   void wake();
   void start_round();
   void sweep();
-  void swept(const std::vector<Beat>& beats, bool with_sizes);
+  void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_sizes);
   void plan(const std::vector<Beat>& beats);
-  Govern decide(const std::vector<Beat>& beats) const;
+  Govern decide(const Catalog& before, const std::vector<Beat>& beats) const;
   void commit(const CatalogCommand& command);
   void end_round();
   bool plan_due();

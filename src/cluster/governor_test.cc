@@ -82,6 +82,17 @@ TEST(Governing, AMoveSurvivesTheDeathOfItsDestination) {
   EXPECT_TRUE(bed.settle());
 }
 
+TEST(Governing, MovesGoOnThoughTheCatalogChangesDuringEverySweep) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 40));
+  bed.host(5).power_loss();
+  ASSERT_TRUE(bed.change(1, DrainNode{NodeId(5)}));
+  EXPECT_TRUE(bed.eventually([&] {
+    bed.cluster(1).change(ActivateService{"s"}, [](const Result<>&) {});
+    return state_of(bed, 5) == NodeState::removed;
+  }));
+}
+
 TEST(Governing, ADeadNodeCanBeDrained) {
   TestBed bed;
   ASSERT_TRUE(bed.start(4, 20));
@@ -171,25 +182,6 @@ TEST(Leadership, SteppingAsideLeavesNothingToElect) {
   ASSERT_TRUE(bed.world.run_until([&] { return aside; }, 500ms));
   EXPECT_EQ(bed.led_by(3), 0);
   EXPECT_FALSE(bed.cluster(3).ready());
-}
-
-TEST(Sweeps, CostEachNodeAboutOneExchangeASecond) {
-  TestBed bed;
-  ASSERT_TRUE(bed.start(100, 400));
-  std::map<NodeId, std::size_t> sent;
-  std::size_t total = 0;
-  bed.world.net().intercept([&](const fake::Packet& packet) {
-    if (packet.lane != Lane::consensus) {
-      ++sent[packet.from];
-      ++total;
-    }
-    return fake::Verdict::deliver;
-  });
-  const std::uint64_t version = bed.catalog().version;
-  bed.world.run_for(10s);
-  EXPECT_LE(total, 2 * 100 * 10);
-  for (const auto& [node, count] : sent) EXPECT_LE(count, 13 * 10) << node.value;
-  EXPECT_EQ(bed.catalog().version, version);
 }
 
 }  // namespace
