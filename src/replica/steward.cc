@@ -176,7 +176,15 @@ void Steward::step_towards_wanted(Replica& replica) {
   Membership next{raft.members().voters, wanted};
   std::erase_if(next.learners, [&](Member member) { return next.has_voter(member); });
   const auto ready = std::ranges::find_if(next.learners, [&](Member learner) { return keeps_up(replica, learner); });
-  if (ready != next.learners.end()) {
+  // A silent voter leaves before its successor votes. Beside it, the successor would be needed for every majority.
+  const bool replaces_silent =
+      next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, [&](Member voter) {
+        return voter != raft.self() && !listed(wanted, voter) && !peers_.follows(voter, replica.id);
+      });
+  const auto smaller = ready != next.learners.end() && replaces_silent ? without_a_spare_voter(replica) : std::nullopt;
+  if (smaller) {
+    next.voters = smaller->voters;
+  } else if (ready != next.learners.end()) {
     next.voters.push_back(*ready);
     next.learners.erase(ready);
   } else if (next.learners.empty() && raft.members().learners.empty()) {

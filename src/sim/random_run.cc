@@ -125,6 +125,7 @@ class RandomRun {
   void write() {
     if (stage_.writers.pending() >= kMostPending) return;
     if (random_.chance(0.25)) return stage_.writers.replace_some();
+    if (random_.chance(0.15)) return stage_.writers.delete_some();
     stage_.writers.insert(some_accounts());
   }
 

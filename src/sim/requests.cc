@@ -50,7 +50,7 @@ HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace,
 HttpRequest delete_rows(const std::vector<Ledger::Version>& keys) {
   Bytes csv = "account,row\n";
   for (const Ledger::Version& key : keys) csv += fmt::format("{},{}\n", key.account, key.row);
-  return with_body("POST", fmt::format("/v1/tables/{}/delete", kTable), "text/csv", std::move(csv));
+  return with_body("POST", fmt::format("/v1/tables/{}/deletions", kTable), "text/csv", std::move(csv));
 }
 
 HttpRequest deploy(Bytes wasm) { return with_body("PUT", "/v1/services/audit", "application/wasm", std::move(wasm)); }
