@@ -157,9 +157,16 @@ void Steward::reconfigure(Replica& replica, const std::vector<Member>& voters) {
   step_towards_wanted(replica);
 }
 
+// A node's former disk counts as silent even before it is suspected.
+bool Steward::is_live(const Replica& replica, Member voter) {
+  const auto succeeds = [&](Member wanted) { return wanted.node == voter.node && wanted != voter; };
+  if (voter == replica.raft.self()) return true;
+  return peers_.follows(voter, replica.id) && std::ranges::none_of(replica.wanted_voters, succeeds);
+}
+
 std::optional<Membership> Steward::without_a_spare_voter(Replica& replica) {
   const Member self = replica.raft.self();
-  const auto live = [&](Member voter) { return voter == self || peers_.follows(voter, replica.id); };
+  const auto live = [&](Member voter) { return is_live(replica, voter); };
   std::vector<Member> spares = replica.raft.members().voters;
   std::erase_if(spares, [&](Member voter) { return voter == self || listed(replica.wanted_voters, voter); });
   if (spares.empty()) return std::nullopt;
@@ -179,7 +186,7 @@ void Steward::step_towards_wanted(Replica& replica) {
   // A silent voter leaves before its successor votes. Beside it, the successor would be needed for every majority.
   const bool replaces_silent =
       next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, [&](Member voter) {
-        return voter != raft.self() && !listed(wanted, voter) && !peers_.follows(voter, replica.id);
+        return !listed(wanted, voter) && !is_live(replica, voter);
       });
   const auto smaller = ready != next.learners.end() && replaces_silent ? without_a_spare_voter(replica) : std::nullopt;
   if (smaller) {
