@@ -119,7 +119,8 @@ void Fences::ask_everyone(const Pending& fence) {
   echoes_wanted_ = true;
 }
 
-// A lone fence asks at once; on a busy node, those of a few milliseconds share a round. Returns when to try again.
+// Fences that come one at a time ask at once. While they overlap, those of a few milliseconds share a round. Returns
+// when to try again.
 Instant Fences::ask_wanted(Instant now) {
   if (!echoes_wanted_) return Instant::max();
   if (now < next_round_at_) return next_round_at_;
@@ -127,7 +128,7 @@ Instant Fences::ask_wanted(Instant now) {
   for (Voter& voter : voters_) {
     if (std::exchange(voter.wanted_round, 0) <= voter.peer->echo.round) continue;
     peers_.ask_for_echo(*voter.peer);
-    next_round_at_ = now + env_.limits.fence_spacing;
+    if (pending_.size() > 1) next_round_at_ = now + env_.limits.fence_spacing;
   }
   return Instant::max();
 }

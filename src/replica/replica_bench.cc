@@ -86,7 +86,7 @@ class Bench {
   void found_groups() {
     for (std::uint32_t ordinal = 0; ordinal < shape_.groups; ++ordinal) {
       std::vector copyset{ordinal % shape_.nodes, (ordinal + 1) % shape_.nodes, (ordinal + 2) % shape_.nodes};
-      std::ranges::rotate(copyset, copyset.begin() + ordinal / shape_.nodes % 3);
+      std::ranges::rotate(copyset, copyset.begin() + ordinal / shape_.nodes % 2);
       const GroupId group = group_of(PartitionId(ordinal));
       std::vector<Member> voters;
       voters.reserve(copyset.size());

@@ -100,7 +100,7 @@ void Steward::hold_due_elections() {
   std::erase_if(campaigns_, [&](const auto& planned) { return !groups_.find(planned.first); });
   for (auto& [group, at] : campaigns_) {
     Replica& replica = *groups_.find(group);
-    if (at <= soon && replica.raft.awaits_sync() && replica.raft.members().voters.size() != 1) {
+    if (at <= soon && replica.raft.awaits_sync()) {
       at = now + env_.limits.election_stagger;
     } else if (at <= soon) {
       if (replica.raft.role() == raft::Role::candidate) ++replica.lost_elections;
