@@ -26,7 +26,8 @@ std::expected<Match, HttpResponse> match(const HttpRequest& request) {
     const auto captured = match_path(endpoint.pattern, path);
     if (!captured) continue;
     if (endpoint.method.empty() || endpoint.method == method) {
-      return Match{&endpoint, {captured->begin(), captured->end()},
+      return Match{&endpoint,
+                   {captured->begin(), captured->end()},
                    std::string(target.substr(std::min(target.size(), path.size() + 1)))};
     }
     allowed += fmt::format("{}{}", allowed.empty() ? "" : ", ", endpoint.method);
@@ -58,9 +59,9 @@ struct Api::Parts {
   Access access;
 };
 
-Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
-         ApiOptions options)
-    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics)},
+Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
+    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster),
+                        CallMetrics(env.metrics)},
                        Access(options.formation_token)}) {}
 
 Api::~Api() = default;
@@ -81,6 +82,13 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
   dispatch(std::move(request), std::move(respond), false);
 }
 
+void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond) {
+  parts_->shared.cluster.refresh(
+      kRefreshTimeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
+        fresh ? dispatch(std::move(request), std::move(respond), true) : respond(problem(fresh.error()));
+      });
+}
+
 void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh) {
   ApiParts& parts = parts_->shared;
   auto found = match(request);
@@ -92,10 +100,7 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
     // The token or right may be newer than this node's copy of the catalog.
     const bool may_be_stale = caller.error().reason == "unknown_token" || caller.error().code == Code::forbidden;
     if (catalog_is_fresh || !may_be_stale) return respond(problem(caller.error()));
-    return parts.cluster.refresh(
-        kRefreshTimeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
-          fresh ? dispatch(std::move(request), std::move(respond), true) : respond(problem(fresh.error()));
-        });
+    return retry_when_fresh(std::move(request), std::move(respond));
   }
 
   if (request.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy)) {
@@ -105,7 +110,9 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
                     std::move(respond)};
   Result<> handled = check_size(exchange.request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = endpoint.handler(parts, exchange);
-  if (!handled) exchange.respond(problem(handled.error()));
+  if (handled) return;
+  if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
+  retry_when_fresh(std::move(exchange.request), std::move(exchange.respond));
 }
 
 }  // namespace th

@@ -24,6 +24,7 @@ class Api final : public HttpHandler {
 
  private:
   void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh);
+  void retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond);
 
   struct Parts;
   std::unique_ptr<Parts> parts_;

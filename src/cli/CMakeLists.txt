@@ -1,6 +1,6 @@
-th_module(cli DEPS th_os th_node)
+th_module(cli DEPS th_os th_node z zstd)
 
 add_executable(tallyhost main.cc)
 target_link_libraries(tallyhost PRIVATE th_cli)
 target_compile_definitions(tallyhost PRIVATE TH_VERSION="${PROJECT_VERSION}")
-add_dependencies(tallyhost tallyhost-compile)
+add_dependencies(tallyhost tallyhost-compile tallyhost-parquet)

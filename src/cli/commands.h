@@ -22,6 +22,11 @@ void add_declare_lost_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_load_command(CLI::App& app);
+void add_table_command(CLI::App& app);
+void add_call_command(CLI::App& app);
+void add_service_command(CLI::App& app);
+void add_principal_command(CLI::App& app);
+void add_token_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 
 }  // namespace th

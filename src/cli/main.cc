@@ -13,6 +13,11 @@ int run(int argc, char** argv) {
   // Commands, in the order that --help lists them.
   th::add_deploy_command(app);
   th::add_load_command(app);
+  th::add_table_command(app);
+  th::add_call_command(app);
+  th::add_service_command(app);
+  th::add_principal_command(app);
+  th::add_token_command(app);
   th::add_cluster_command(app);
   th::add_status_command(app);
   th::add_drain_command(app);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/cluster_view.h"
-#include "cli/commands.h"
+#include "cli/json_client.h"
 
 namespace th {
 namespace {
@@ -20,11 +20,6 @@ std::string readable_size(std::uint64_t bytes) {
 }
 
 // Zones, addresses and table names are other people's text.
-std::string printable(std::string text) {
-  std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
-  return text;
-}
-
 std::string condition_of(const ClusterView::Node& node) {
   if (node.state != "active") return node.state;
   if (!node.reachable) return "no answer";

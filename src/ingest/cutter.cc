@@ -40,7 +40,10 @@ Result<std::optional<Piece>> Cutter::add(std::string_view bytes) {
   return piece;
 }
 
-Piece Cutter::finish() { return {std::exchange(pending_, pending_.substr(0, opening_bytes_)), skipped_lines_}; }
+Piece Cutter::finish(std::string_view bytes) {
+  pending_.append(bytes);
+  return {std::exchange(pending_, pending_.substr(0, opening_bytes_)), skipped_lines_};
+}
 
 // Cuts only where a row starts: before a line end, a piece could join a CR of the header to an LF.
 Cutter::Cut Cutter::cut_csv() const {

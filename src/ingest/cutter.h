@@ -16,12 +16,13 @@ struct Piece {
 class Cutter {
  public:
   // The schema and options outlive the cutter.
-  Cutter(const Schema& schema, Format format, const ReadOptions& options) : schema_(schema), format_(format), options_(options) {}
+  Cutter(const Schema& schema, Format format, const ReadOptions& options)
+      : schema_(schema), format_(format), options_(options) {}
 
   // Takes the next bytes, which at first must reach past the header. Gives nothing while no row is complete.
   Result<std::optional<Piece>> add(std::string_view bytes);
-  // What is left at the end of the file.
-  Piece finish();
+  // What is left, with the last bytes of the file.
+  Piece finish(std::string_view bytes = {});
 
  private:
   // The first `size` bytes are whole rows, and the next row starts at `next`.

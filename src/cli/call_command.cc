@@ -1,0 +1,113 @@
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/json_client.h"
+#include "os/secret.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kSlowestShown = 5;
+
+struct CallOptions {
+  ClientOptions client;
+  std::string route;
+  std::string body;
+  std::string method = "POST";
+  std::string key;
+  std::string id;
+  unsigned deadline_ms = 0;
+  bool explain = false;
+};
+
+std::optional<std::string_view> header_of(const HttpResponse& response, std::string_view name) {
+  const auto found = std::ranges::find(response.headers, name, &HttpHeaders::value_type::first);
+  return found == response.headers.end() ? std::nullopt : std::optional<std::string_view>(found->second);
+}
+
+void print_timing(std::string_view header) {
+  std::vector<std::vector<std::string>> rows{{"STAGE", "MS", ""}};
+  for (const absl::string_view metric : absl::StrSplit(absl::string_view(header.data(), header.size()), ", ")) {
+    std::map<std::string, std::string> parts;
+    for (const absl::string_view part : absl::StrSplit(metric, ';')) parts.insert(absl::StrSplit(part, '='));
+    std::erase(parts["desc"], '"');
+    rows.push_back({std::string(metric.substr(0, metric.find(';'))), parts["dur"], parts["desc"]});
+  }
+  print_table(rows);
+}
+
+Result<> print_receipt(const ClientOptions& client, const std::string& id) {
+  const Json receipt = TH_TRY(request_json(client, {"GET", "/v1/calls/" + url_escape(id) + "/receipt"}));
+  auto partitions = receipt.at("partitions").get<std::vector<Json>>();
+  std::ranges::sort(partitions, std::greater(), [](const Json& one) { return one.value("run_us", 0.0); });
+  fmt::print("Call {} ran artifact {} over {} partitions. The slowest:\n", id,
+             receipt.value("artifact", "").substr(0, 12), partitions.size());
+  partitions.resize(std::min(partitions.size(), kSlowestShown));
+  std::vector<std::vector<std::string>> rows{{"PARTITION", "NODE", "EPOCH", "INDEX", "ROWS", "MS"}};
+  for (const Json& one : partitions) {
+    auto& row = rows.emplace_back();
+    for (const char* field : {"id", "node", "epoch", "index", "rows"}) row.push_back(one.at(field).dump());
+    row.push_back(fmt::format("{:.3f}", one.value("run_us", 0.0) / 1e3));
+  }
+  print_table(rows);
+  return {};
+}
+
+// Repeats refusals that a retry can help, under one key, and returns whatever else comes.
+Result<HttpResponse> call_until_final(Client& client, const HttpRequest& request) {
+  constexpr int kAttempts = 5;
+  for (int attempt = 1;; ++attempt) {
+    Result<HttpResponse> response = client.exchange(request, 70s);
+    const bool final = response ? header_of(*response, "tallyhost-artifact") || !to_error(*response).retryable()
+                                : !response.error().retryable();
+    if (final || attempt == kAttempts) return response;
+    std::this_thread::sleep_for(attempt * 100ms);
+  }
+}
+
+Result<> call(const CallOptions& options) {
+  HttpRequest request{
+      options.method,
+      "/services/" + options.route,
+      {{"content-type", "application/json"}, {"idempotency-key", options.key.empty() ? make_secret() : options.key}},
+      options.body};
+  if (printable(options.route + options.key + options.method) != options.route + options.key + options.method) {
+    return fail(Code::bad_request, "usage", "the route, key and method cannot hold control characters");
+  }
+  if (options.explain) request.headers.emplace_back("tallyhost-receipt", "full");
+  if (options.deadline_ms != 0)
+    request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
+  Client client = TH_TRY(Client::open(options.client));
+  const HttpResponse response = TH_TRY(call_until_final(client, request));
+  const bool published = header_of(response, "tallyhost-artifact").has_value();
+  if (published) fmt::print("{}{}", response.body, response.body.ends_with('\n') ? "" : "\n");
+  if (const auto timing = header_of(response, "server-timing"); timing && options.explain) print_timing(*timing);
+  if (!published) return std::unexpected(to_error(response));
+  if (options.explain)
+    TH_TRY(print_receipt(options.client, std::string(header_of(response, "tallyhost-call-id").value_or(""))));
+  if (response.status >= 400)
+    return fail(Code::failed, "status", "the service answered with status {}", response.status);
+  return {};
+}
+
+Result<> receipt(const CallOptions& options) { return print_receipt(options.client, options.id); }
+
+}  // namespace
+
+void add_call_command(CLI::App& app) {
+  const auto options = std::make_shared<CallOptions>();
+  CLI::App& command = add_action(app, "call", "Call a service and print its answer", options, call);
+  command.add_option("SERVICE/ROUTE", options->route, "Such as risk/summary")->required();
+  command.add_option("BODY", options->body, "The request's body");
+  command.add_option("--method", options->method)->capture_default_str();
+  command.add_option("--key", options->key, "The Idempotency-Key (default: a new one)");
+  command.add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
+  command.add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
+  add_action(app, "receipt", "Show the slowest partitions of a call that kept its receipt", options, receipt)
+      .add_option("ID", options->id, "Its Tallyhost-Call-Id")
+      ->required();
+}
+
+}  // namespace th

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/client.h"
+#include "cli/commands.h"
+
+// What the commands that make one request have in common.
+namespace th {
+
+using Json = nlohmann::ordered_json;
+
+// Retries only GET, PUT and keyed requests: a repeat of another could act twice, or fail because the first succeeded.
+Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request);
+Result<Json> request_json(const ClientOptions& options, HttpRequest request);
+
+// With ? for control characters, which a terminal would obey.
+std::string printable(std::string text);
+// Aligns the columns. The first row is the heading.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+// A list of strings with commas between them, or "-".
+std::string comma_list(const Json& list);
+std::string utc_time(const Json& time_us);
+
+// Adds a subcommand that takes the cluster's options and calls `run` with all of them.
+template <class Options>
+CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& help,
+                     const std::shared_ptr<Options>& options, Result<> (*run)(const Options&)) {
+  CLI::App& action = *parent.add_subcommand(name, help);
+  add_client_options(action, options->client);
+  on_run(action, [options, run] { return run(*options); });
+  return action;
+}
+
+}  // namespace th

@@ -1,0 +1,46 @@
+#include "cli/load/progress.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace th::load {
+namespace {
+
+void draw(const Totals& totals, double seconds) {
+  constexpr std::size_t kWidth = 30;
+  std::uint64_t rows = 0;
+  for (const auto& [name, count] : totals.counts) rows += count;
+  const double share = std::min(totals.share, 1.0);
+  const std::string bar = fmt::format("[{:<{}}] {:3.0f}%  ", std::string(static_cast<std::size_t>(share * kWidth), '#'),
+                                      kWidth, share * 100);
+  fmt::print(stderr, "\r\x1b[K{}{} rows, {:.0f} a second", share > 0 ? bar : "", rows,
+             static_cast<double>(rows) / seconds);
+}
+
+}  // namespace
+
+ProgressBar::ProgressBar(const Uploader& uploader) {
+  if (isatty(STDERR_FILENO) == 0) return;
+  thread_ = std::jthread([&uploader](const std::stop_token& stop) {
+    const auto start = std::chrono::steady_clock::now();
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any woken;
+    while (!woken.wait_for(lock, stop, 200ms, [&stop] { return stop.stop_requested(); })) {
+      draw(uploader.totals(), std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+    }
+    fmt::print(stderr, "\r\x1b[K");
+  });
+}
+
+std::string describe(const Totals& totals) {
+  auto counts = totals.counts;
+  std::string text = fmt::format("{} inserted, {} already there", counts["inserted"], counts["duplicates"]);
+  for (const char* name : {"replaced", "skipped"}) {
+    if (counts[name] != 0) text += fmt::format(", {} {}", counts[name], name);
+  }
+  return text;
+}
+
+}  // namespace th::load

@@ -1,0 +1,71 @@
+#include "cli/load/uploader.h"
+
+#include <nlohmann/json.hpp>
+
+namespace th::load {
+namespace {
+
+constexpr Duration kPatience = 3min;
+
+Result<std::map<std::string, std::uint64_t>> send(Client& client, HttpRequest request) {
+  const HttpResponse response = TH_TRY(client.send_retrying(std::move(request), kPatience));
+  try {
+    return nlohmann::json::parse(response.body).get<std::map<std::string, std::uint64_t>>();
+  } catch (const nlohmann::json::exception&) {
+    return fail(Code::failed, "bad_answer", "{} did not answer with counts of rows", client.url());
+  }
+}
+
+}  // namespace
+
+Uploader::Uploader(std::vector<Client> clients) : clients_(std::move(clients)) {
+  for (Client& client : clients_) threads_.emplace_back([this, &client] { work(client); });
+}
+
+bool Uploader::add(Upload upload) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return !waiting_ || !failures_.empty(); });
+  if (!failures_.empty()) return false;
+  waiting_ = std::move(upload);
+  changed_.notify_all();
+  return true;
+}
+
+std::optional<Failure> Uploader::finish() {
+  {
+    const std::scoped_lock lock(mutex_);
+    closed_ = true;
+  }
+  changed_.notify_all();
+  threads_.clear();
+  return failures_.empty() ? std::nullopt : std::optional(failures_.begin()->second);
+}
+
+Totals Uploader::totals() const {
+  const std::scoped_lock lock(mutex_);
+  return totals_;
+}
+
+void Uploader::work(Client& client) {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return waiting_ || closed_; });
+    if (!waiting_ || !failures_.empty()) return;
+    Upload upload = *std::move(waiting_);
+    waiting_.reset();
+    const std::uint64_t number = taken_++;
+    changed_.notify_all();
+    lock.unlock();
+    const auto counts = send(client, std::move(upload.request));
+    lock.lock();
+    if (!counts) {
+      failures_.emplace(number, Failure{upload.file, upload.parquet, counts.error()});
+      changed_.notify_all();
+      return;
+    }
+    for (const auto& [name, count] : *counts) totals_.counts[name] += count;
+    totals_.share += upload.share;
+  }
+}
+
+}  // namespace th::load

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "cli/client.h"
+
+namespace th::load {
+
+struct Upload {
+  std::string file;  // For messages.
+  bool parquet = false;
+  HttpRequest request;
+  double share = 0;  // Of the whole load.
+};
+
+struct Totals {
+  std::map<std::string, std::uint64_t> counts;  // As the cluster names them: inserted, duplicates and so on.
+  double share = 0;
+};
+
+struct Failure {
+  std::string file;
+  bool parquet = false;
+  Error error;
+};
+
+// Sends requests from one thread for each client, retrying, and stops at the first that fails. At most one waits.
+class Uploader {
+ public:
+  explicit Uploader(std::vector<Client> clients);
+  ~Uploader() { finish(); }
+
+  // Waits for room. False once a request has failed.
+  bool add(Upload upload);
+  // Waits for all that were added. Of those that failed, gives the one that was added first.
+  std::optional<Failure> finish();
+  // Safe from any thread.
+  Totals totals() const;
+
+ private:
+  void work(Client& client);
+
+  std::vector<Client> clients_;
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::optional<Upload> waiting_;
+  std::uint64_t taken_ = 0;
+  bool closed_ = false;
+  Totals totals_;
+  std::map<std::uint64_t, Failure> failures_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace th::load

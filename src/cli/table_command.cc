@@ -1,0 +1,118 @@
+#include "cli/json_client.h"
+#include "cli/load/source.h"
+#include "os/secret.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMostFileBytes = 64_MiB;
+
+struct TableOptions {
+  ClientOptions client;
+  std::string name;
+  std::string file;
+  std::optional<std::string> key;
+  unsigned limit = 1000;
+  bool yes = false;
+
+  std::string path() const { return "/v1/tables/" + url_escape(name); }
+};
+
+Result<Bytes> read_input(const std::string& path) {
+  const auto input = load::open_input(path);
+  auto bytes = input ? input->source->read(kMostFileBytes + 1) : std::unexpected(input.error());
+  if (!bytes) return fail(bytes.error().code, bytes.error().reason, "{}: {}", path, bytes.error().detail);
+  if (bytes->size() > kMostFileBytes)
+    return fail(Code::too_large, "usage", "{} has more than {} bytes", path, kMostFileBytes);
+  return bytes;
+}
+
+Result<> list(const TableOptions& options) {
+  std::vector<std::vector<std::string>> rows{{"TABLE", "COLUMNS", "PARTITION BY", "PRIMARY KEY", "RETENTION"}};
+  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/tables"}));
+  for (const Json& table : body.at("tables")) {
+    const Json& schema = table.at("schema");
+    rows.push_back({table.at("name"), std::to_string(schema.at("columns").size()), schema.at("partition_by"),
+                    comma_list(schema.at("primary_key")),
+                    schema.contains("retention_s") ? schema["retention_s"].dump() + " s" : "-"});
+  }
+  print_table(rows);
+  return {};
+}
+
+Result<> show(const TableOptions& options) {
+  fmt::print("{}\n", TH_TRY(request_json(options.client, {"GET", options.path()})).dump(2));
+  return {};
+}
+
+Result<> put(const TableOptions& options) {
+  TH_TRY(
+      send_request(options.client,
+                   {"PUT", options.path(), {{"content-type", "application/json"}}, TH_TRY(read_input(options.file))}));
+  fmt::print("Table {} is ready.\n", options.name);
+  return {};
+}
+
+Result<> drop(const TableOptions& options) {
+  if (!options.yes)
+    return fail(Code::bad_request, "usage", "this erases every row of {}; add --yes to do it", options.name);
+  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
+  fmt::print("Dropped {}.\n", options.name);
+  return {};
+}
+
+// The answer has a row a line. Parsing it here would round decimals.
+Result<> rows(const TableOptions& options) {
+  const std::string target =
+      fmt::format("{}/rows?key={}&limit={}", options.path(), url_escape(options.key.value_or("")), options.limit);
+  const Bytes body = TH_TRY(send_request(options.client, {"GET", target})).body;
+  for (std::size_t start = body.find("\n{"); start != Bytes::npos; start = body.find("\n{", start + 1)) {
+    std::string_view row = std::string_view(body).substr(start + 1, body.find('\n', start + 1) - start - 1);
+    row.remove_suffix(row.ends_with(',') ? 1 : 2);
+    fmt::print("{}\n", row);
+  }
+  if (Json::parse(body).at("more") == true) fmt::print(stderr, "There are more rows; raise --limit.\n");
+  return {};
+}
+
+Result<> erase(const TableOptions& options) {
+  if (options.key.has_value() == !options.file.empty())
+    return fail(Code::bad_request, "usage", "give either --key or --rows");
+  HttpRequest request{"DELETE", options.path() + "/rows?key=" + url_escape(options.key.value_or(""))};
+  if (!options.key) {
+    request = {"POST", options.path() + "/deletions", {}, TH_TRY(read_input(options.file))};
+    request.headers.emplace_back("content-type", load::guess_format(options.file, request.body) == Format::csv
+                                                     ? "text/csv"
+                                                     : "application/json");
+  }
+  request.headers.emplace_back("idempotency-key", make_secret());
+  fmt::print("{}: {} deleted\n", options.name,
+             TH_TRY(request_json(options.client, std::move(request))).at("deleted").dump());
+  return {};
+}
+
+}  // namespace
+
+void add_table_command(CLI::App& app) {
+  const auto options = std::make_shared<TableOptions>();
+  CLI::App& command = *app.add_subcommand("table", "Create, change, inspect and drop tables")->require_subcommand(1);
+  const auto named = [&](const char* name, const char* help, Result<> (*run)(const TableOptions&)) -> CLI::App& {
+    CLI::App& action = add_action(command, name, help, options, run);
+    action.add_option("TABLE", options->name)->required();
+    return action;
+  };
+  add_action(command, "list", "List the tables", options, list);
+  named("show", "Print a table's schema", show);
+  named("put", "Create a table, add nullable columns or set its retention", put)
+      .add_option("SCHEMA", options->file, "A JSON file; - is standard input")
+      ->required();
+  named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
+  CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
+  read.add_option("--key", options->key, "A value of the partition column")->required();
+  read.add_option("--limit", options->limit, "The most rows")->capture_default_str();
+  CLI::App& remove = named("delete", "Delete rows", erase);
+  remove.add_option("--key", options->key, "Every row with this value of the partition column");
+  remove.add_option("--rows", options->file, "A file of primary keys; - is standard input");
+}
+
+}  // namespace th
