@@ -35,6 +35,7 @@ struct Run {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;
   std::uint32_t size() const { return end - begin; }
+  Run first(std::uint32_t rows) const { return {begin, begin + std::min(size(), rows)}; }
 };
 
 // Vector code may read and write this far past the last value of an array.
@@ -85,7 +86,9 @@ struct Packed {
     return static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + offset);
   }
 
-  void prefetch(std::size_t row) const { __builtin_prefetch(data + row * width); }
+  void prefetch(Run run) const {
+    rows::prefetch(data + std::size_t{run.begin} * width, std::size_t{run.size()} * width);
+  }
 };
 
 // Stores the values in `storage` at the least width that holds them. At width 8 the base is 0.

@@ -6,14 +6,8 @@ namespace {
 // Beyond these, a partition has work enough for its first misses not to matter.
 constexpr std::size_t kMostSegments = 6;
 constexpr std::size_t kMostKeys = 4;
-// The CPU streams the rest of a run by itself.
-constexpr std::size_t kLeadingBytes = 512;
 
-void fetch_leading(const Packed& values, Run run) {
-  if (values.width == 0) return;
-  prefetch(values.data + std::size_t{run.begin} * values.width,
-           std::min(kLeadingBytes, std::size_t{run.size()} * values.width));
-}
+void fetch_leading(const Packed& values, Run run) { values.prefetch(run.first(RowSelector::kLead)); }
 
 std::span<const Segment> newest_segments(const Layout& layout) {
   return std::span(layout.segments).last(std::min(kMostSegments, layout.segments.size()));
@@ -111,7 +105,7 @@ void Prefetcher::fetch_guesses() {
       if (probe.sorted == nullptr) continue;
       Search& search = probe.search;
       if (guesses > 0 && search.worth_a_guess()) search.split_at(*probe.sorted, search.guess());
-      if (search.run.size() > 0) probe.sorted->prefetch(search.guess());
+      if (search.run.size() > 0) probe.sorted->prefetch({search.guess(), search.guess() + 1});
     }
   }
 }

@@ -35,18 +35,29 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys) {
   memory_due_ = !hopeless && version.memory_order.overlaps(window_);
   segments_due_ = hopeless ? 0 : version.layout->segments.size();
   runs_.clear();
+  fetched_ = 0;
 }
 
 Result<Piece> RowSelector::next(std::uint32_t most_rows) {
   while (!runs_.empty() || TH_TRY(next_run())) {
     Run& rest = runs_.back();
-    const Run run{rest.begin, std::min(rest.end, rest.begin + std::min(most_rows, kMaskRows))};
+    const Run run = rest.first(std::min(most_rows, kPieceRows));
     rest.begin = run.end;
-    if (rest.size() == 0) runs_.pop_back();
+    if (key_column_ == nullptr) fetch_ahead({run.begin, rest.first(kPieceRows).end});
+    if (rest.size() == 0) {
+      runs_.pop_back();
+      fetched_ = 0;
+    }
     const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
     if (selected > 0) return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
   }
   return Piece();
+}
+
+void RowSelector::fetch_ahead(Run wanted) {
+  wanted.begin = std::clamp(fetched_, wanted.begin, wanted.end);
+  for (const ColumnView* view : views_) view->values.prefetch(wanted);
+  fetched_ = wanted.end;
 }
 
 Result<bool> RowSelector::next_run() {
@@ -81,7 +92,7 @@ void RowSelector::enter_memory() {
 Result<> RowSelector::enter_block(const Segment& segment) {
   ++source_;
   pinned_ = segment.block->pin();
-  pinned_->mark_used();
+  pinned_->mark_scanned();
   key_index_ = nullptr;
   key_column_ = nullptr;
   order_column_ = nullptr;

@@ -19,6 +19,9 @@ struct Piece {
 // Once it has warmed up it allocates nothing. One thread.
 class RowSelector {
  public:
+  // Short enough for the CPU to fetch all of the next piece while this one, or the guest, is at work.
+  static constexpr std::uint32_t kPieceRows = 512;
+
   // `positions` are the columns to make available. The filters have passed check_filter().
   RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
               std::span<const BoundFilter> filters);
@@ -40,6 +43,7 @@ class RowSelector {
   std::uint64_t source() const { return source_; }
 
  private:
+  void fetch_ahead(Run wanted);
   Result<bool> next_run();
   void enter_memory();
   Result<> enter_block(const Segment& segment);
@@ -67,7 +71,8 @@ class RowSelector {
   const ColumnView* key_column_ = nullptr;  // Set if each row's key must be checked.
   const Packed* order_column_ = nullptr;    // Set if each row must be checked against the window.
   const RowSet* dead_ = nullptr;
-  std::vector<Run> runs_;  // Still to read here, none empty.
+  std::vector<Run> runs_;      // Still to read here, none empty.
+  std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
   Mask mask_{};
 };
 
