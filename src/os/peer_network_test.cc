@@ -202,8 +202,11 @@ TEST_P(Peers, ANodeHearsItselfAndFindsOthersByAddressOrName) {
   EXPECT_EQ(a->identify(a->address()), a->id);
   EXPECT_EQ(a->identify(fmt::format("localhost:{}", b->port)), b->id);
   EXPECT_FALSE(a->identify("no port"));
-  b->send(a->id, "I learned your address");
-  EXPECT_TRUE(a->hears(2));
+  // The accepting side is the last to finish a handshake, and until then it has no address to dial.
+  EXPECT_TRUE(eventually([&] {
+    b->send(a->id, "I learned your address");
+    return a->heard().size() >= 2;
+  }));
 }
 
 TEST_P(Peers, AnEndedPeerResetsTheConnectionAndItsSuccessorIsReached) {

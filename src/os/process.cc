@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -39,6 +40,8 @@ std::uint64_t raise_file_limit() {
   const rlimit raised{limit.rlim_max, limit.rlim_max};
   return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
+
+void allow_huge_pages(bool allowed) { prctl(PR_SET_THP_DISABLE, allowed ? 0UL : 1UL, 0UL, 0UL, 0UL); }
 
 StopSignal::StopSignal(EventLoop& loop, Task stop) : loop_(loop), stop_(std::move(stop)) {
   signal_event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);

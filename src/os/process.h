@@ -12,6 +12,10 @@ Result<Descriptor> lock_data_folder(const std::filesystem::path& folder);
 // Raises the limit on open files as far as it goes, and returns it.
 std::uint64_t raise_file_limit();
 
+// The allocator asks for huge pages for the whole heap, which spares scans many TLB misses. But it would double the
+// memory of a small node, so a node starts with them forbidden.
+void allow_huge_pages(bool allowed);
+
 // Calls `stop` on the loop at the first SIGTERM or SIGINT. The same signal again ends the process at once. One a
 // process.
 class StopSignal final : Poller::Watcher {

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "os/process.h"
 
 namespace th {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr std::uint64_t kTicksInSample = 10;
 constexpr Duration kStall = 200ms;
+constexpr std::uint64_t kHugePagesFromBytes = 192_MiB;
 
 void follow(prometheus::Counter& counter, clockid_t clock) {
   timespec used{};
@@ -50,7 +52,9 @@ void ProcessMonitor::sample() {
   std::uint64_t mapped_pages = 0;
   std::uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  resident_.Set(static_cast<double>(resident_pages * getpagesize()));
+  const std::uint64_t resident_bytes = resident_pages * getpagesize();
+  resident_.Set(static_cast<double>(resident_bytes));
+  if (resident_bytes > kHugePagesFromBytes) allow_huge_pages(true);
 }
 
 }  // namespace th

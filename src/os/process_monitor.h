@@ -5,7 +5,8 @@
 
 namespace th {
 
-// Keeps the process's own series current: CPU, memory and how late the loop runs. Loop thread only.
+// Keeps the process's own series current: CPU, memory and how late the loop runs. Once the process is large, it allows
+// huge pages. Loop thread only.
 class ProcessMonitor {
  public:
   ProcessMonitor(Loop& loop, Metrics& metrics);

@@ -136,6 +136,7 @@ class Runtime {
 }  // namespace
 
 Result<> run_node(NodeConfig config) {
+  allow_huge_pages(false);
   TH_TRY(check_config(config));
   config.data_dir = std::filesystem::absolute(config.data_dir);
   if (config.cores == 0) config.cores = available_cores();

@@ -12,6 +12,8 @@
 namespace th {
 namespace {
 
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, since Linux 6.15. Older kernels refuse it.
+
 void set_option(int socket, int level, int name, int value) { setsockopt(socket, level, name, &value, sizeof value); }
 
 const sockaddr* generic(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint.storage); }
@@ -36,6 +38,9 @@ Descriptor make_socket(const Endpoint& endpoint) {
   Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return socket;
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // A wide call waits for its unluckiest host, and by default a lost packet can cost 200 ms. This is just above the
+  // 40 ms for which a receiver may delay its acknowledgement.
+  set_option(socket.get(), IPPROTO_TCP, kTcpRtoMinUs, 50'000);
   // Also when dialling, or an ephemeral port could keep a restarting node on this machine from listening on it.
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   return socket;

@@ -1,0 +1,5 @@
+#include <jemalloc/jemalloc.h>
+
+// jemalloc's settings, which MALLOC_CONF overrides. A thread of its own returns freed memory, so that an idle node
+// shrinks and the loop does not do it. os/process.h says when huge pages are used.
+const char* malloc_conf = "background_thread:true,max_background_threads:1,thp:always";
