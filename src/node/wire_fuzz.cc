@@ -20,6 +20,7 @@ void check_stable(const Message& message) {
 template <class Message>
 void listen_for(Bus& bus, std::string_view input) {
   bus.on<Message>([](NodeId /*from*/, const Message& message) { check_stable(message); });
+  if (const auto bare = abi::decode<Message>(input)) check_stable(*bare);
   if constexpr (requires { typename Message::Reply; }) {
     if (const auto reply = abi::decode<Result<typename Message::Reply>>(input)) check_stable(*reply);
   }

@@ -12,8 +12,10 @@ namespace {
 constexpr std::size_t kGuardBytes = 64_KiB;
 constexpr std::size_t kStackBytes = 1_MiB;
 constexpr std::size_t kBelowMemoryBytes = 2_MiB;
+constexpr std::size_t kHugePageBytes = 2_MiB;
+constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1. Earlier kernels refuse it, which costs only speed.
 // A 32-bit address plus a 32-bit offset, and the widest access there.
-constexpr std::size_t kReservedBytes = kBelowMemoryBytes + 8_GiB + kGuardBytes;
+constexpr std::size_t kReservedBytes = kBelowMemoryBytes + kHugePageBytes + 8_GiB + kGuardBytes;
 static_assert(kGuardBytes + kStackBytes + TH_CONTROL_BELOW_MEMORY <= kBelowMemoryBytes);
 
 constexpr std::size_t kPieceBytes = 4_KiB;
@@ -36,7 +38,9 @@ Result<std::unique_ptr<Instance>> Instance::create() {
   return instance;
 }
 
-Instance::Instance(std::byte* reservation) : reservation_(reservation), memory_(reservation + kBelowMemoryBytes) {}
+Instance::Instance(std::byte* reservation) : reservation_(reservation), memory_(reservation + kBelowMemoryBytes) {
+  memory_ += -reinterpret_cast<std::uintptr_t>(memory_) % kHugePageBytes;
+}
 
 Instance::~Instance() { munmap(reservation_, kReservedBytes); }
 
@@ -88,7 +92,15 @@ Result<> Instance::reset(const Image& image) {
   std::memset(memory_, 0, end);
   std::memcpy(memory_ - TH_GLOBALS_BELOW_MEMORY, image.globals.data(), image.globals.size());
   close_unused(std::max(used_bytes, image.memory_bytes));
+  use_huge_pages();
   return {};
+}
+
+// A hash table of a few MiB misses the TLB on most probes otherwise.
+void Instance::use_huge_pages() {
+  const std::size_t whole_bytes = open_bytes_ / kHugePageBytes * kHugePageBytes;
+  if (whole_bytes > huge_bytes_) madvise(memory_ + huge_bytes_, whole_bytes - huge_bytes_, kCollapseAdvice);
+  huge_bytes_ = whole_bytes;
 }
 
 void Instance::close_unused(std::size_t used_bytes) {

@@ -48,12 +48,14 @@ class Instance {
  private:
   explicit Instance(std::byte* reservation);
   void close_unused(std::size_t used_bytes);
+  void use_huge_pages();
 
   std::byte* reservation_;
   std::byte* memory_;
   std::size_t size_bytes_ = 0;  // As the guest sees it.
   std::size_t open_bytes_ = 0;
   std::size_t resident_bytes_ = 0;
+  std::size_t huge_bytes_ = 0;
   // Since the last look at whether to close memory:
   std::size_t needlessly_wiped_bytes_ = 0;
   std::size_t largest_use_bytes_ = 0;

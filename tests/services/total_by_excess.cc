@@ -8,7 +8,7 @@ constexpr Column<"numbers.value", std::int64_t> value;
 
 struct Total {
   struct Args {
-    std::int64_t least = 0;
+    std::optional<std::int64_t> least;
     TH_FIELDS(least)
   };
   struct Partial {
