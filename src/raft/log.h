@@ -39,7 +39,7 @@ class Log {
 
   // For an index from the base to the last.
   Position position(LogIndex index) const;
-  bool contains(Position position) const;
+  bool contains(Position wanted) const;
   // The last index up to `bound.index` whose term is at most `bound.term`, or the base.
   LogIndex last_within(Position bound) const;
   // The weight of the entries after `after` up to `through`. Both are clamped to the log.

@@ -420,7 +420,7 @@ TEST_F(Cases, G5_HeldEchoesPassNoLaterFence) {
   ASSERT_TRUE(nodes[A].leads(kGroup));
   const auto outcome = nodes.world.await<std::vector<Fenced>>([&](auto done) {
     nodes[A].fence({kGroup}, 10s, done);
-    net.release([left = before_the_pause](const fake::Packet&) mutable { return left > 0 && left-- > 0; });
+    net.release([&, seen = std::size_t{0}](const fake::Packet&) mutable { return ++seen <= before_the_pause; });
   });
   EXPECT_FALSE(outcome.front().passed);
 }

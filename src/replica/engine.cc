@@ -157,7 +157,7 @@ void Replicas::Parts::announce(Replica& replica, LeaderHint hint) {
 }
 
 void Replicas::Parts::announce_condition() {
-  const bool stuck = store.sync_delay_exceeds(kStuckAfter);
+  const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
   const bool fit = willing && !stuck && !disk_full();
   peers.set_condition(!fit, disk_full());
   steward.set_condition(fit, stuck);

@@ -143,6 +143,19 @@ TEST(Failover, ALeaderWhoseLogIsStuckResigns) {
   EXPECT_NE(nodes.leader(), A);
 }
 
+TEST(Failover, ALeaderWithASlowDiskMakesWayUnlessAllAreSlow) {
+  for (const bool all : {false, true}) {
+    Nodes nodes;
+    nodes.found(kGroup, {A, B, C});
+    for (const NodeId node : all ? std::vector{A, B, C} : std::vector{A}) {
+      nodes.world.host(node).pace = {.least_task = 400ms, .most_task = 450ms};
+    }
+    fill(nodes, 20);
+    EXPECT_LE(nodes.elections(), 2);
+    EXPECT_TRUE(all || nodes.leader() == B);
+  }
+}
+
 TEST(Failover, SlowDisksStillElect) {
   Nodes nodes;
   nodes.found(kGroup, {A, B, C});

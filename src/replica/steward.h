@@ -21,7 +21,7 @@ class Steward {
   // Returns whether the hand-over began.
   bool transfer(Replica& replica, Member to);
 
-  // A node whose log is `stuck` cannot even commit a hand-over, so it resigns.
+  // A node whose log is `stuck`, or very slow, cannot commit a hand-over in time, so it resigns.
   void set_condition(bool willing, bool stuck);
   // Whether the leader hears from this follower, and could soon count on it.
   bool keeps_up(Replica& replica, Member member);

@@ -146,11 +146,24 @@ void Store::finish_sync() {
   syncing_.pop_front();
   synced_end_ = std::max(synced_end_, turn.end);
   synced_ = turn.written;
+  judge_speed(turn.started);
   for (const auto& [replica, ticket] : turn.saves) {
     replica->raft.on_saved(ticket);
     groups_.touch(*replica);
   }
   for (Task& task : turn.tasks) task();
+}
+
+// One long stall delays many turns, so only those that began after the last slow one ended are counted.
+void Store::judge_speed(Instant started) {
+  constexpr Duration kSlowSync = 250ms;
+  const Instant now = env_.loop.now();
+  if (now - started < kSlowSync) {
+    slow_syncs_ = 0;
+  } else if (started >= last_slow_sync_) {
+    last_slow_sync_ = now;
+    ++slow_syncs_;
+  }
 }
 
 bool Store::sync_delay_exceeds(Duration limit) const {

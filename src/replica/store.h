@@ -64,9 +64,12 @@ class Store {
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
   bool sync_delay_exceeds(Duration limit) const;
+  bool persistently_slow() const { return slow_syncs_ >= kSlowSyncsInARow; }
   bool waiting_for_room() const { return wal_->waiting_for_room(); }
 
  private:
+  static constexpr unsigned kSlowSyncsInARow = 6;
+
   struct Saved {
     std::shared_ptr<Replica> replica;
     raft::SaveTicket ticket;
@@ -85,6 +88,7 @@ class Store {
   raft::Place write(const Record& record);
   void write_entries(Replica& replica, LogIndex first);
   void finish_sync();
+  void judge_speed(Instant started);
 
   Env& env_;
   Groups& groups_;
@@ -97,6 +101,8 @@ class Store {
   Turn turn_;
   bool sync_due_ = false;
   std::deque<Turn> syncing_;
+  unsigned slow_syncs_ = 0;  // In a row.
+  Instant last_slow_sync_;
   raft::Place synced_end_;
   std::uint64_t written_ = 0;  // Weights, counted from the start of the replay.
   std::uint64_t synced_ = 0;
