@@ -3,6 +3,7 @@
 // For store_bench: what each single layout would cost on the scan that it does not suit. Both read amount and kind from
 // the blocks, and leave out the memory table and the chunk's header, which favours them.
 
+#include "base/check.h"
 #include "rows/cached_block.h"
 #include "rows/kernels.h"
 #include "rows/predicate.h"

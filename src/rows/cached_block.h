@@ -51,7 +51,13 @@ class CachedBlock {
   void mark_used() {
     if (!used_.load(std::memory_order_relaxed)) used_.store(true, std::memory_order_relaxed);
   }
-  // Returns the old mark.
+  void mark_scanned() {
+    mark_used();
+    if (!scanned()) scanned_.store(true, std::memory_order_relaxed);
+  }
+  // Whether a scan has ever read it, and not only writes.
+  bool scanned() const { return scanned_.load(std::memory_order_relaxed); }
+  // Returns the old mark of use.
   bool clear_used() { return used_.exchange(false, std::memory_order_relaxed); }
 
  private:
@@ -72,6 +78,7 @@ class CachedBlock {
   const Part* keep(Part part, std::size_t size_bytes, std::atomic<const Part*>& place);
 
   std::atomic<bool> used_ = true;
+  std::atomic<bool> scanned_ = false;
   const std::uint32_t columns_;
   std::vector<Slot> slots_;
   std::atomic<const KeyIndex*> key_index_ = nullptr;

@@ -44,7 +44,7 @@ inline constexpr std::size_t kVectorSlackBytes = 64;
 // A hint to the CPU, which is safe at any address.
 inline void prefetch(const void* start, std::size_t size_bytes) {
   constexpr std::uintptr_t kLineBytes = 64;
-  if (start == nullptr) return;
+  if (start == nullptr || size_bytes == 0) return;
   const auto address = reinterpret_cast<std::uintptr_t>(start);
   for (std::uintptr_t line = address & ~(kLineBytes - 1); line < address + size_bytes; line += kLineBytes) {
     __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(performance-no-int-to-ptr)

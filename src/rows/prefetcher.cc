@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t kMostSegments = 6;
 constexpr std::size_t kMostKeys = 4;
 
-void fetch_leading(const Packed& values, Run run) { values.prefetch(run.first(RowSelector::kLead)); }
+void fetch_leading(const Packed& values, Run run) { values.prefetch(run.first(RowSelector::kPieceRows)); }
 
 std::span<const Segment> newest_segments(const Layout& layout) {
   return std::span(layout.segments).last(std::min(kMostSegments, layout.segments.size()));
@@ -46,6 +46,7 @@ void Prefetcher::fetch_layouts(std::span<const Target> targets) const {
     if (memory == nullptr || target.version->layout->shape.get() != &shape) continue;
     for (const std::uint32_t position : selector_.positions()) prefetch(&memory->column(position), sizeof(ColumnView));
     if (target.tokens) prefetch(&memory->column(shape.partition), sizeof(ColumnView));
+    if (shape.order) prefetch(&memory->column(*shape.order), sizeof(ColumnView));
   }
 }
 
@@ -54,6 +55,9 @@ void Prefetcher::fetch_memory_table(const Target& target) const {
   if (version.layout->shape.get() != &selector_.shape() || !version.memory_order.overlaps(selector_.window())) return;
   const Run all{0, version.memory_rows};
   if (target.tokens) return fetch_leading(version.memory->column(selector_.shape().partition).values, all);
+  if (const auto order = selector_.shape().order; order && !selector_.window().contains(version.memory_order)) {
+    fetch_leading(version.memory->column(*order).values, all);
+  }
   for (const std::uint32_t position : selector_.positions())
     fetch_leading(version.memory->column(position).values, all);
 }
