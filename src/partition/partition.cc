@@ -23,7 +23,8 @@ bool worth_sealing(const rows::Table& table, const Limits& limits) {
 // Spares the scans that were reading the sources from having to decode their successor.
 Result<> warm(const rows::Merge& merge) {
   for (const rows::Segment& source : merge.sources) {
-    if (const auto cached = source.block->cached()) TH_TRY(merge.block->pin()->load_like(*cached));
+    const auto cached = source.block->cached();
+    if (cached && cached->scanned()) TH_TRY(merge.block->pin()->load_like(*cached));
   }
   return {};
 }

@@ -197,6 +197,15 @@ TEST_F(PartitionTest, TheCacheStaysWithinItsBound) {
   EXPECT_LE(cached_bytes, 64_KiB);
 }
 
+TEST_F(PartitionTest, WhatOnlyWritesLoadedSoonLeavesTheCache) {
+  fill(0, 10'000);
+  ASSERT_EQ(write({event(5, 5)})->duplicates, 1);
+  const prometheus::Gauge& cached_bytes = env->metrics.gauge("row_cache_bytes", "");
+  EXPECT_GT(cached_bytes.Value(), 0);
+  run_for(10s);
+  EXPECT_EQ(cached_bytes.Value(), 0);
+}
+
 TEST_F(PartitionTest, ARestartANewKeyAndANarrowScanReadNoOldBlock) {
   fill(0, 10'000);
   ASSERT_TRUE(replica->checkpoint());

@@ -11,6 +11,7 @@ constexpr std::uint64_t kRoundRows = 500'000;
 // Above this rate of writes, tidy merges would cost more than they save.
 constexpr double kPouringBytesPerS = 2_MiB;
 constexpr Duration kRatePeriod = 500ms;
+constexpr Duration kTrimPeriod = 3s;
 
 }  // namespace
 
@@ -38,6 +39,14 @@ std::vector<std::weak_ptr<Partition>> Upkeep::partitions() {
 void Upkeep::wake() {
   if (round_due_.exchange(true)) return;
   on_storage_after(env_, env_.limits.compaction_interval, weak_from_this(), &Upkeep::run_round);
+}
+
+// Returns whether a later round should try again.
+bool Upkeep::trim_cache() {
+  const Instant now = env_.loop.now();
+  if (now < next_trim_) return true;
+  next_trim_ = now + kTrimPeriod;
+  return cache_->evict_unscanned();
 }
 
 rows::Effort Upkeep::choose_effort() {
@@ -74,6 +83,7 @@ std::uint64_t Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> p
 }
 
 void Upkeep::run_round() {
+  const bool trim_again = trim_cache();
   const auto all = partitions();
   // Merging brings saved rows back into memory, so it waits when checkpoints fall far behind or fail.
   const bool has_room = hold_to_budget(all) / 2 <= env_.limits.new_rows_bytes;
@@ -96,7 +106,7 @@ void Upkeep::run_round() {
     const auto partition = weak.lock();
     return partition && partition->untidy();
   };
-  if (merged > 0 || std::ranges::any_of(partitions(), untidy)) wake();
+  if (merged > 0 || trim_again || std::ranges::any_of(partitions(), untidy)) wake();
 }
 
 }  // namespace th

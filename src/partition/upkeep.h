@@ -27,6 +27,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
 
  private:
   void run_round();
+  bool trim_cache();
   rows::Effort choose_effort();
   std::uint64_t hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
 
@@ -46,6 +47,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   std::size_t next_partition_ = 0;
   Instant measured_at_;
   bool pouring_ = false;
+  Instant next_trim_;
 };
 
 // Runs `work` on the object, on Pool::storage, after the delay, unless the object has gone. Safe from any thread.

@@ -24,27 +24,45 @@ void BlockCache::admit(std::weak_ptr<const Block> block) {
   clock_.push_back(std::move(block));
 }
 
-void BlockCache::charge(std::uint64_t size_bytes) {
-  loads_.Increment();
-  used_gauge_.Increment(static_cast<double>(size_bytes));
-  if ((used_bytes_ += size_bytes) <= capacity_bytes_) return;
+template <class More, class Evicts>
+void BlockCache::sweep(std::size_t turns, More more, Evicts evicts) {
   std::unique_lock lock(mutex_);
-  std::size_t steps = clock_.size() * 2;
+  std::size_t steps = clock_.size() * turns;
   lock.unlock();
-  for (; steps > 0 && used_bytes_ > capacity_bytes_; --steps) {
+  for (; steps > 0 && more(); --steps) {
     const auto entry = take();
     if (!entry) return;
     const auto block = entry->lock();
     const auto cached = block ? block->cached() : nullptr;
     if (!cached) continue;
     const bool pinned = cached.use_count() > 2;  // Evicting it would free nothing.
-    if (cached->clear_used() || pinned) {
-      put_back(*entry);
-    } else {
+    if (evicts(*cached) && !pinned) {
       TH_PROBE("rows_cache_eviction");
       block->evict();
+    } else {
+      put_back(*entry);
     }
   }
+}
+
+void BlockCache::charge(std::uint64_t size_bytes) {
+  loads_.Increment();
+  used_gauge_.Increment(static_cast<double>(size_bytes));
+  used_bytes_ += size_bytes;
+  const auto overfull = [this] { return used_bytes_ > capacity_bytes_; };
+  if (overfull()) sweep(2, overfull, [](CachedBlock& cached) { return !cached.clear_used(); });
+}
+
+bool BlockCache::evict_unscanned() {
+  bool some_stay = false;
+  const auto always = [] { return true; };
+  sweep(1, always, [&](CachedBlock& cached) {
+    if (cached.scanned()) return false;
+    const bool used = cached.clear_used();
+    some_stay = some_stay || used;
+    return !used;
+  });
+  return some_stay;
 }
 
 std::optional<std::weak_ptr<const Block>> BlockCache::take() {

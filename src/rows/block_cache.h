@@ -24,11 +24,18 @@ class BlockCache {
   void charge(std::uint64_t size_bytes);
   void refund(std::uint64_t size_bytes);
 
+  // Evicts the blocks that only writes have read, unless they were used since the last call, so that a load does not
+  // leave the cache full of key indexes. Returns whether any such block stays.
+  bool evict_unscanned();
+
   std::uint64_t used_bytes() const { return used_bytes_; }
   // Whether there is room for things that are only nice to have.
   bool roomy() const { return used_bytes_ < capacity_bytes_ / 2; }
 
  private:
+  // Moves the hand over at most this many times all blocks, while `more` holds, and evicts those that `evicts` picks.
+  template <class More, class Evicts>
+  void sweep(std::size_t turns, More more, Evicts evicts);
   // Takes the block under the hand; nothing if there are none.
   std::optional<std::weak_ptr<const Block>> take();
   void put_back(std::weak_ptr<const Block> block);

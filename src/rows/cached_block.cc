@@ -80,6 +80,7 @@ Result<const Bytes*> CachedBlock::key_filter() {
 }
 
 Result<> CachedBlock::load_like(const CachedBlock& other) {
+  mark_scanned();
   for (std::uint32_t position = 0; position < other.columns_; ++position) {
     for (const RowOrder order : {RowOrder::stored, RowOrder::by_key}) {
       if (other.loaded_column(position, order) != nullptr) std::ignore = TH_TRY(column(position, order));
