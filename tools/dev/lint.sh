@@ -25,7 +25,7 @@ check_python_types() {
 
 check_tidy() {
   configure build
-  "$conda_env/bin/python" tools/dev/tidy.py --build build --jobs "$jobs" "$@"
+  "$conda_env/bin/python" tools/dev/tidy.py --build build --passed "$conda_env/../tidy-passed" --jobs "$jobs" "$@"
 }
 
 # Runs every check, so that one run shows all findings.
