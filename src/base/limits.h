@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 #include "tallyhost/abi/messages.h"
 
@@ -10,6 +12,8 @@ struct Limits {
   // ---- Network and HTTP
   std::uint64_t message_bytes = 96_MiB;
   std::uint64_t peer_queue_bytes = 128_MiB;  // Unsent, for one peer and lane. More is dropped.
+  Duration peer_write_spacing = 3ms;         // On average, between the socket writes of one lane and core,
+  Duration longest_write_wait = 8ms;         // though no message waits longer than this.
   Duration peer_connect_timeout = 400ms;     // Then a new attempt starts, instead of TCP's slower retries.
   Duration peer_handshake_timeout = 4s;
   Duration peer_silence = 1500ms;  // A connection whose bytes stay unacknowledged for this long is replaced.
@@ -100,14 +104,18 @@ struct Limits {
   std::uint64_t plans_per_call = 8;
   std::uint64_t running_calls = 8192;  // On one coordinator, waiting retries included.
   std::uint64_t backlog_percent = 35;  // Of a call's deadline: a longer backlog refuses it at the door.
-  Duration wave_gap_per_host = 150us;  // Under load, waves are this far apart for each host that the last one reached,
-  Duration longest_wave_gap = 16ms;    // up to this.
+  Duration wave_gap_per_host = 300us;  // Under load, waves are this far apart for each host that the last one reached,
+  Duration longest_wave_gap = 24ms;    // up to this.
   Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;
   Duration scan_slice = 20ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
+
+  Duration wave_gap(std::size_t hosts) const {
+    return std::min(wave_gap_per_host * static_cast<std::int64_t>(hosts), longest_wave_gap);
+  }
 };
 
 }  // namespace th

@@ -14,8 +14,13 @@ constexpr Duration kWatchInterval = 20ms;
 }  // namespace
 
 Waves::Waves(Env& env, Bus& bus, Router& router, Admission& admission)
-    : env_(env), bus_(bus), router_(router), admission_(admission), last_id_(env.loop.random() >> 1),
-      wave_timer_(env.loop), watch_timer_(env.loop),
+    : env_(env),
+      bus_(bus),
+      router_(router),
+      admission_(admission),
+      last_id_(env.loop.random() >> 1),
+      wave_timer_(env.loop),
+      watch_timer_(env.loop),
       waves_(env.metrics.counter("coordinator_waves_total", "Waves sent to hosts")),
       lost_(env.metrics.counter("coordinator_lost_asks_total", "Orders and questions given up on a failed host")) {
   bus.on<Replies>([this](NodeId from, Replies replies) { on_replies(from, std::move(replies)); });
@@ -79,7 +84,7 @@ void Waves::schedule_wave() {
 
 void Waves::send_wave() {
   wave_scheduled_ = false;
-  const Duration gap = std::min<Duration>(env_.limits.wave_gap_per_host * outgoing_.size(), env_.limits.longest_wave_gap);
+  const Duration gap = env_.limits.wave_gap(outgoing_.size());
   next_wave_ = env_.loop.now() + gap;
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
@@ -110,7 +115,8 @@ void Waves::on_replies(NodeId from, Replies replies) {
 void Waves::watch() {
   const Instant now = env_.loop.now();
   const auto silence = [&](const Host& host) { return host.open_asks == 0 ? Duration{} : now - host.heard; };
-  if (std::ranges::any_of(hosts_, [&](const auto& host) { return silence(host.second) > env_.limits.doubt_host_after; })) {
+  if (std::ranges::any_of(hosts_,
+                          [&](const auto& host) { return silence(host.second) > env_.limits.doubt_host_after; })) {
     lose([&](const Ask& ask) {
       const Duration silent = silence(hosts_[ask.host]);
       return silent > env_.limits.give_up_host_after || (silent > env_.limits.doubt_host_after && has_new_leader(ask));

@@ -12,10 +12,8 @@ constexpr Duration kLongestRest = 320ms;
 constexpr std::uint64_t kFullMessageBytes = 2_MiB;
 constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
 
-// After a flush to many hosts the next one waits, so that under load submits share messages.
+// After a flush to many hosts the next one waits, as waves do, so that under load submits share messages.
 constexpr std::size_t kUnpacedHosts = 16;
-constexpr Duration kPaceAHost = 100us;
-constexpr Duration kLongestPace = 10ms;
 
 std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
   const std::string what = kind_of(group) == GroupKind::partition ? fmt::format("partition {}", partition_of(group))
@@ -102,7 +100,7 @@ void Proposer::flush() {
   });
   for (const auto& [host, message] : messages) context_.bus.send(host, message.first);
   if (messages.size() > kUnpacedHosts) {
-    pace_timer_.start(std::min(kPaceAHost * static_cast<int>(messages.size()), kLongestPace), [this] { flush(); });
+    pace_timer_.start(limits.wave_gap(messages.size()), [this] { flush(); });
   }
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr std::array<const char*, 3> kLaneNames{"consensus", "calls", "bulk"};
 constexpr Duration kShortestRedial = 5ms;
 constexpr Duration kLongestRedial = 100ms;
+constexpr std::uint64_t kWorthAWriteBytes = 256_KiB;
 
 const char* name_of(Lane lane) { return kLaneNames[std::to_underlying(lane)]; }
 
@@ -33,6 +34,9 @@ PeerNetwork::PeerNetwork(IoThreads& io, const Limits& limits, Metrics& metrics, 
       greeter_(io, limits, std::move(options.credentials)),
       refusals_(metrics.counter("peer_refusals_total", "Peers refused for their credentials, version or cluster.")) {
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    // Waves pace themselves, and a second beat would only add its wait to theirs.
+    const Duration longest_wait = static_cast<Lane>(lane) == Lane::calls ? 0us : limits.longest_write_wait;
+    flushes_.push_back({WriteBudget(limits.peer_write_spacing / options.cores, longest_wait)});
     const Metrics::Labels labels{{"lane", kLaneNames[lane]}};
     metrics_[lane] = {&metrics.counter("peer_sent_messages_total", "Messages queued for other nodes.", labels),
                       &metrics.counter("peer_sent_bytes_total", "Bytes queued for other nodes.", labels),
@@ -110,24 +114,29 @@ void PeerNetwork::send(NodeId to, Lane lane, Bytes message) {
 }
 
 void PeerNetwork::schedule_flush(Channel& channel) {
+  if (channel.link && channel.outbox.size_bytes() >= kWorthAWriteBytes) return write(channel);
   if (std::exchange(channel.flush_due, true)) return;
-  if (to_flush_.empty()) loop_.at_flush([this] { flush(); });
-  to_flush_.push_back(&channel);
+  Flushes& lane = flushes_[std::to_underlying(channel.lane)];
+  lane.due.push_back(&channel);
+  if (lane.due.size() > 1) return;
+  Task flush_soon = [this, &lane] { loop_.at_flush([this, &lane] { flush(lane); }); };
+  const Duration wait = lane.budget.wait(loop_.now());
+  if (wait == 0us) return flush_soon();
+  loop_.start_timer(wait, std::move(flush_soon));
 }
 
-void PeerNetwork::flush() {
-  std::vector<Channel*> due = std::exchange(to_flush_, {});
-  std::ranges::partition(due, [](const Channel* channel) { return channel->lane == Lane::consensus; });
-  for (Channel* const channel : due) {
+void PeerNetwork::flush(Flushes& lane) {
+  lane.budget.spend(lane.due.size(), loop_.now());
+  for (Channel* const channel : std::exchange(lane.due, {})) {
     channel->flush_due = false;
     if (channel->outbox.size_bytes() == 0) continue;
-    if (channel->link) {
-      metrics(channel->lane).writes->Increment();
-      channel->link->send(channel->outbox);
-    } else {
-      dial_soon(*channel);
-    }
+    channel->link ? write(*channel) : dial_soon(*channel);
   }
+}
+
+void PeerNetwork::write(Channel& channel) {
+  metrics(channel.lane).writes->Increment();
+  channel.link->send(channel.outbox);
 }
 
 void PeerNetwork::report_reset(Channel& channel) {

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "os/greeter.h"
 #include "os/link.h"
+#include "os/write_budget.h"
 
 namespace th {
 
@@ -20,6 +21,7 @@ class PeerNetwork final : public Network, Link::User {
     NodeId self;
     std::string address;  // Where peers reach `listener`.
     Credentials credentials;
+    unsigned cores = 1;
   };
 
   PeerNetwork(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
@@ -55,6 +57,11 @@ class PeerNetwork final : public Network, Link::User {
     std::array<Channel, kLanes> channels;
   };
 
+  struct Flushes {
+    WriteBudget budget;
+    std::vector<Channel*> due;
+  };
+
   struct LaneMetrics {
     prometheus::Counter* sent_messages;
     prometheus::Counter* sent_bytes;
@@ -71,7 +78,8 @@ class PeerNetwork final : public Network, Link::User {
   Hello hello(std::optional<Lane> lane) const;
 
   void schedule_flush(Channel& channel);
-  void flush();
+  void flush(Flushes& lane);
+  void write(Channel& channel);
   void dial_soon(Channel& channel);
   void dial(Channel& channel);
   void accept(Descriptor socket);
@@ -99,8 +107,8 @@ class PeerNetwork final : public Network, Link::User {
   Greeter greeter_;
 
   std::map<NodeId, Peer> peers_;
-  std::vector<Channel*> to_flush_;
-  Instant quiet_until_;  // Refusals are logged once a second at most.
+  std::vector<Flushes> flushes_;  // By lane.
+  Instant quiet_until_;           // Refusals are logged once a second at most.
   std::array<LaneMetrics, kLanes> metrics_{};
   prometheus::Counter& refusals_;
 };

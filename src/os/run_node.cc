@@ -83,7 +83,7 @@ class Runtime {
         key_values_(config.data_dir / "results", config.limits),
         compiler_(config.limits, config.data_dir / "compile"),
         network_(io_, config.limits, metrics_, std::move(resources.peers),
-                 {config.id, options.cluster.profile.address, resources.credentials}),
+                 {config.id, options.cluster.profile.address, resources.credentials, config.cores}),
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
