@@ -7,7 +7,6 @@
 
 #include "base/metrics.h"
 #include "os/posix_files.h"
-#include "partition/rival_layouts.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
 
@@ -44,7 +43,6 @@ struct Query {
   std::optional<BoundFilter> filter;
   bool keyed = false;
   bool grouped = false;
-  bool rival = false;
 };
 
 std::vector<Query> queries() {
@@ -60,8 +58,6 @@ std::vector<Query> queries() {
           {"all: merchant, amount", {Ledger::kMerchant, Ledger::kAmount}},
           {"all: account, ts, grouped", {Ledger::kAccount, Ledger::kTime}, std::nullopt, false, true},
           {"key: amount, kind", summary, std::nullopt, true},
-          {"key: amount, kind, time order", summary, std::nullopt, true, false, true},
-          {"all: amount, kind, key order", summary, std::nullopt, false, false, true},
           {"key: amount, kind by risk", summary, risk, true}};
 }
 
@@ -210,14 +206,6 @@ class Bench {
     Scanner scanner(spec);
     std::uint64_t rows = 0;
     for (std::size_t at = 0; at < targets.size(); ++at) {
-      if (query.rival) {
-        const rows::TableVersion& table = *versions[at]->find(kTable);
-        const rows::Range window{end_us_ - window_us, end_us_ - 1};
-        rows += query.keyed
-                    ? rival::key_in_time_order(table, std::get<0>(targets[at].second)[0], window, buffer.bytes())
-                    : rival::all_in_key_order(table, window, buffer.bytes());
-        continue;
-      }
       if (hinted && at % Scanner::kMostUpcoming == 0) scanner.prefetch(std::span(upcoming).subspan(at));
       TH_CHECK(scanner.open(*versions[at], query.keyed ? &targets[at].second : nullptr).has_value());
       while (const std::uint32_t count = scanner.next(buffer.bytes()).value()) rows += count;
