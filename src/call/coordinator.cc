@@ -11,8 +11,12 @@ CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.i
 }  // namespace
 
 Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts)
-    : env_(env), admission_(env), waves_(env, bus, cluster.router(), admission_),
-      parts_{env, replicas, cluster, artifacts, admission_, waves_}, last_serial_(env.loop.random() >> 1),
+    : env_(env),
+      admission_(env),
+      waves_(env, bus, cluster.router(), admission_),
+      guests_(env, Pool::request),
+      parts_{env, replicas, cluster, artifacts, admission_, waves_, guests_},
+      last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
   bus.serve<ToCoordinator>([this](NodeId, ToCoordinator message, Respond respond) {
     if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));

@@ -50,6 +50,7 @@ class Coordinator {
   Env& env_;
   Admission admission_;
   Waves waves_;
+  Scheduler guests_;
   CallParts parts_;
   std::uint64_t last_serial_;
   std::map<Digest, Running> running_;

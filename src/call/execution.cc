@@ -34,7 +34,8 @@ void Execution::resolve(bool catalog_is_fresh) {
   }
   scope_.version = &service->second.versions.back();
   if (auto program = parts_.artifacts.find(scope_.version->native)) return admit(std::move(program));
-  parts_.artifacts.load(scope_.version->native, NodeId{}, guarded([this](Result<std::shared_ptr<const Program>> program) {
+  parts_.artifacts.load(scope_.version->native, NodeId{},
+                        guarded([this](Result<std::shared_ptr<const Program>> program) {
                           if (program) return admit(*std::move(program));
                           refuse({Code::unavailable, "artifact", program.error().detail});
                         }));
@@ -65,21 +66,25 @@ void Execution::run_handler() {
     Duration queued;
   };
   doing_ = "running the handler";
-  auto work = [self = shared_from_this(), this, results = store(), posted = env_.loop.now()] {
+  auto work = [this, results = store(), posted = env_.loop.now()] {
     Handled handled{.queued = env_.loop.now() - posted};
+    if (allowance().time_left == Duration{}) {
+      handled.next = fail(Code::deadline, "slow_coordinator", "the deadline passed before the handler could run");
+      return handled;
+    }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key);
     if (handled.stored && !*handled.stored) {
       handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowance()));
     }
     return handled;
   };
-  offload(env_, Pool::request, std::move(work), guarded([this](Handled handled) {
-            outcome_.timing.handle_us = lap();
-            parts_.admission.note_backlog(scope_.flow, 2 * handled.queued);  // The reducer will queue as long.
-            if (settle_from_store(std::move(handled.stored))) return;
-            owns_key_ = true;
-            follow(std::move(handled.next));
-          }));
+  run_guest(Scheduler::Place::back, std::move(work), [this](Handled handled) {
+    outcome_.timing.handle_us = lap();
+    parts_.admission.note_backlog(scope_.flow, handled.queued);
+    if (settle_from_store(std::move(handled.stored))) return;
+    owns_key_ = true;
+    follow(std::move(handled.next));
+  });
 }
 
 Allowance Execution::allowance() const {
@@ -106,10 +111,9 @@ void Execution::follow(Result<Next> next) {
 
 void Execution::gather() {
   outcome_.timing.scan_us += lap();
-  gather_ = std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, setup_.deadline,
-                                     [this](Result<Bytes> partial) {
-                                       partial ? reduce(*std::move(partial)) : refuse(std::move(partial).error());
-                                     });
+  gather_ = std::make_unique<Gather>(
+      env_, parts_.waves, *scatter_, scope_.budget, setup_.deadline,
+      [this](Result<Bytes> partial) { partial ? reduce(*std::move(partial)) : refuse(std::move(partial).error()); });
 }
 
 void Execution::reduce(Bytes partial) {
@@ -132,14 +136,13 @@ void Execution::reduce(Bytes partial) {
     }
   }
   doing_ = "running the reducer";
-  auto work = [self = shared_from_this(), this, stage = plan_.stage,
-               input = abi::Reduction{std::move(plan_.state), std::move(partial)}] {
+  auto work = [this, stage = plan_.stage, input = abi::Reduction{std::move(plan_.state), std::move(partial)}] {
     return bind(scope_.program->reduce(stage, input, allowance()));
   };
-  offload(env_, Pool::request, std::move(work), guarded([this](Result<Next> next) {
-            outcome_.timing.reduce_us += lap();
-            follow(std::move(next));
-          }));
+  run_guest(Scheduler::Place::front, std::move(work), [this](Result<Next> next) {
+    outcome_.timing.reduce_us += lap();
+    follow(std::move(next));
+  });
   gather_.reset();
   scatter_.reset();
 }
@@ -209,7 +212,8 @@ void Execution::refuse(Error error) {
 }
 
 void Execution::on_deadline() {
-  if (doing_ != nullptr) return finish(fail(Code::deadline, "slow_coordinator", "the deadline passed while {}", doing_));
+  if (doing_ != nullptr)
+    return finish(fail(Code::deadline, "slow_coordinator", "the deadline passed while {}", doing_));
   finish(std::unexpected(scatter_->explain_wait()));
 }
 

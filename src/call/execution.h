@@ -5,6 +5,7 @@
 #include "call/gather.h"
 #include "call/protocol.h"
 #include "deploy/deployer.h"
+#include "shard/scheduler.h"
 
 namespace th {
 
@@ -16,6 +17,7 @@ struct CallParts {
   Artifacts& artifacts;
   Admission& admission;
   Waves& waves;
+  Scheduler& guests;  // For handlers and reducers.
 };
 
 // One attempt at a call, on its coordinator:
@@ -67,6 +69,15 @@ class Execution : public std::enable_shared_from_this<Execution> {
     return [self = shared_from_this(), then = std::move(then)](auto&&... args) mutable {
       if (self->done_) then(std::forward<decltype(args)>(args)...);
     };
+  }
+
+  // Like offload(), within the route's share of the workers.
+  template <class Work, class Then>
+  void run_guest(Scheduler::Place place, Work work, Then then) {
+    parts_.guests.submit(scope_.flow, {}, place,
+                         [&loop = env_.loop, work = std::move(work), then = guarded(std::move(then))]() mutable {
+                           loop.post([made = work(), then = std::move(then)]() mutable { then(std::move(made)); });
+                         });
   }
 
   CallParts& parts_;

@@ -13,7 +13,7 @@ constexpr std::size_t kRememberedFlows = 256;
 
 }  // namespace
 
-Scheduler::Scheduler(Env& env) : env_(env), width_(env.executor.width(Pool::scan)) {}
+Scheduler::Scheduler(Env& env, Pool pool) : env_(env), pool_(pool), width_(env.executor.width(pool)) {}
 
 void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
   {
@@ -30,7 +30,7 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     if (workers_ >= width_ + kSpareWorkers || workers_ - running_ >= startable) return;
     ++workers_;
   }
-  env_.executor.post(Pool::scan, [this] { work(); });
+  env_.executor.post(pool_, [this] { work(); });
 }
 
 Scheduler::Flow* Scheduler::next_flow() {
@@ -59,7 +59,7 @@ void Scheduler::work() {
     const bool relay = workers_ == running_ && workers_ < width_ + kSpareWorkers && next_flow() != nullptr;
     workers_ += relay ? 1 : 0;
     lock.unlock();
-    if (relay) env_.executor.post(Pool::scan, [this] { work(); });
+    if (relay) env_.executor.post(pool_, [this] { work(); });
 
     const Instant start = env_.loop.now();
     std::exchange(queued.task, nullptr)();

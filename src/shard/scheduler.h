@@ -9,13 +9,13 @@
 
 namespace th {
 
-// Shares Pool::scan between flows. The flow that has had the least time goes next, and within a flow the oldest task.
+// Shares a pool between flows. The flow that has had the least time goes next, and within a flow the oldest task.
 // One flow, or all flows with long tasks together, use at most the pool's width, so its spare threads stay free for
 // the rest: a route stuck in endless loops slows the others by its share of the cores and no more.
 // Safe from any thread.
 class Scheduler {
  public:
-  explicit Scheduler(Env& env);
+  Scheduler(Env& env, Pool pool);
 
   enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
   void submit(FlowId flow, Duration expected, Place place, Task task);
@@ -44,6 +44,7 @@ class Scheduler {
   Duration wait_of(const Flow& flow) const;
 
   Env& env_;
+  const Pool pool_;
   const unsigned width_;
   mutable std::mutex mutex_;
   std::map<FlowId, Flow> flows_;

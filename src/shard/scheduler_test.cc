@@ -17,7 +17,7 @@ class SchedulerTest : public testing::Test {
 
   fake::World world_;
   Env& env_ = world_.boot(NodeId(1));
-  Scheduler scheduler_{env_};
+  Scheduler scheduler_{env_, Pool::scan};
   std::string ran_;
 };
 

@@ -28,7 +28,12 @@ struct ShardHost::FencedWave {
 };
 
 ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts)
-    : env_(env), bus_(bus), replicas_(replicas), artifacts_(artifacts), scheduler_(env), kept_(env, bus),
+    : env_(env),
+      bus_(bus),
+      replicas_(replicas),
+      artifacts_(artifacts),
+      scheduler_(env, Pool::scan),
+      kept_(env, bus),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -47,7 +52,8 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
   for (const KeptId id : wave.releases) kept_.release(id);
   for (Question& question : wave.questions) {
     const AskId id = question.id;
-    kept_.answer(std::move(question), [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
+    kept_.answer(std::move(question),
+                 [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
   }
   if (!wave.orders.empty()) fence(from, std::move(wave.orders));
 }
@@ -88,12 +94,12 @@ void ShardHost::load_program(Accepted accepted) {
 
   TH_PROBE("order_met_cold_artifact");
   const NodeId source = accepted.coordinator;
-  artifacts_.load(native, source,
-                  [this, accepted = std::move(accepted)](Result<std::shared_ptr<const Program>> program) mutable {
-                    if (program) return run(std::move(accepted), *std::move(program));
-                    reply(accepted.coordinator, {.id = accepted.order.id,
-                                                 .partial = fail(Code::io, "artifact", "{}", program.error().detail)});
-                  });
+  artifacts_.load(
+      native, source, [this, accepted = std::move(accepted)](Result<std::shared_ptr<const Program>> program) mutable {
+        if (program) return run(std::move(accepted), *std::move(program));
+        reply(accepted.coordinator,
+              {.id = accepted.order.id, .partial = fail(Code::io, "artifact", "{}", program.error().detail)});
+      });
 }
 
 void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
