@@ -1,5 +1,7 @@
 // What the risk service costs on one core, through the real sandbox: the function, the host's merge and disclosure.
 // The time to copy chunks into the guest, which stands in for the scan, is measured apart and taken off.
+//
+//   risk_bench [COMPILED_SERVICE [ROUTE]]
 
 #include <fmt/core.h>
 
@@ -77,7 +79,7 @@ class Generator {
   }
 
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
-  Zipf kind_{5, 2};
+  Zipf kind_{5, 1.7};
   Zipf merchant_{200'000, 1};
   Zipf account_{8333, 0.7};
   std::uint64_t salt_ = 0;
@@ -106,9 +108,9 @@ class Replay final : public RowSource {
   std::span<const Chunk> chunks_;
 };
 
-// The median time of `body`, which is given the number of the run.
+// The lowest decile of the times of `body`, which is given the number of the run. Other load only adds time.
 template <class Body>
-double median_us(Body body) {
+double typical_us(Body body) {
   std::vector<double> times(201);
   for (std::size_t run = 0; run < times.size(); ++run) {
     const auto start = std::chrono::steady_clock::now();
@@ -116,7 +118,7 @@ double median_us(Body body) {
     times[run] = std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start).count();
   }
   std::ranges::sort(times);
-  return times[times.size() / 2];
+  return times[times.size() / 10];
 }
 
 abi::Plan plan_for(const Program& program, const std::string& path, const std::string& more_fields = "") {
@@ -138,7 +140,7 @@ void report(const Program& program, const std::string& path, std::uint32_t parti
         std::span(all).subspan(run % kSets * partitions + instance * (partitions / instances), partitions / instances));
   };
   std::vector<std::byte> buffer(abi::chunk_buffer_bytes(2));
-  const double copy_us = median_us([&](std::size_t run) {
+  const double copy_us = typical_us([&](std::size_t run) {
     for (std::size_t instance = 0; instance < instances; ++instance) {
       for (Replay rows = share(run, instance); rows.next_partition().value();) {
         while (rows.next_chunk(0, buffer).value() != 0) {
@@ -147,21 +149,21 @@ void report(const Program& program, const std::string& path, std::uint32_t parti
     }
   });
   std::vector<Bytes> outputs(instances);
-  const double guest_us = median_us([&](std::size_t run) {
+  const double guest_us = typical_us([&](std::size_t run) {
     for (std::size_t instance = 0; instance < instances; ++instance) {
       Replay rows = share(run, instance);
       outputs[instance] = program.run_partitions(plan.stage, plan.args, rows, kAllowance).value();
     }
   });
   Disclosure told;
-  const double host_us = median_us([&](std::size_t /*run*/) {
+  const double host_us = typical_us([&](std::size_t /*run*/) {
     Partial partial;
     for (const Bytes& output : outputs) partial.add(output, kAllowance.budget).value();
     told = std::move(partial).disclose(1200 / partitions, kAllowance.budget).value();
   });
   const abi::Reduction merged{plan.state, settle({&told, 1}, kAllowance.budget).value().partial};
   const double reduce_us =
-      median_us([&](std::size_t /*run*/) { program.reduce(plan.stage, merged, kAllowance).value(); });
+      typical_us([&](std::size_t /*run*/) { program.reduce(plan.stage, merged, kAllowance).value(); });
   fmt::print("| {} | {} x {} | {} | {:.1f} | {:.1f} | {:.2f} | {} | {:.1f} |\n", path, partitions, rows_each, instances,
              guest_us - copy_us, host_us, (guest_us - copy_us + host_us) * 1000 / partitions / rows_each,
              told.reply.size(), reduce_us);
@@ -173,7 +175,7 @@ void report_handler(const Program& program, std::size_t accounts) {
   for (std::size_t i = 0; i < accounts; ++i) list += fmt::format("{}{}", i == 0 ? "" : ",", random() >> 1);
   const std::string field = R"(, "accounts": [)" + list + "]";
   fmt::print("handler with {} accounts: {:.1f} us\n", accounts,
-             median_us([&](std::size_t /*run*/) { plan_for(program, "/summary", field); }));
+             typical_us([&](std::size_t /*run*/) { plan_for(program, "/summary", field); }));
 }
 
 }  // namespace
@@ -186,8 +188,9 @@ int main(int count, char** arguments) {
   fmt::print(
       "| Route | Partitions x rows | Instances | Guest us | Host us | ns a row | Reply bytes | Reducer us |\n"
       "|---|---|---|---|---|---|---|---|\n");
-  th::report(*program, "/summary", 25, 500);
-  for (const char* path : {"/summary", "/top-accounts", "/top-merchants"}) {
+  for (const std::string path : {"/summary", "/top-accounts", "/top-merchants"}) {
+    if (count > 2 && path != arguments[2]) continue;
+    th::report(*program, path, 25, 500);
     th::report(*program, path, 100, 2500);
     th::report(*program, path, 100, 2500, 4);
     th::report(*program, path, 4, 2500);

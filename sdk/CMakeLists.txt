@@ -29,3 +29,5 @@ function(th_service name source)
   add_custom_target(${name}_wasm DEPENDS ${wasm})
   add_dependencies(services ${name}_wasm)
 endfunction()
+
+add_subdirectory(test)

@@ -25,11 +25,18 @@ TallyRows select_asked(const abi::TallyView& tally, const disclosure::Ask& ask, 
                        disclosure::Rest& rest) {
   const Int128 told_above = ask.told_above.value();
   Int128 threshold = std::min(ask.threshold.value(), told_above);
+  std::uint64_t told = 0;
   std::uint64_t above = 0;
   for (std::size_t row = 0; threshold < told_above && row < tally.size(); ++row) {
+    told += score(row) > told_above ? 1 : 0;
     above += score(row) > threshold && score(row) <= told_above ? 1 : 0;
   }
-  if (above > ask.most_keys) threshold = told_above;
+  // A host that is a little over tells what it may, as others leave slack. Far over means flat data, and a shuffle.
+  if (above > ask.most_keys) {
+    const bool near = above / 3 <= ask.most_keys;
+    const TallyRows best = best_rows(tally, near ? told + ask.most_keys + 1 : 0);
+    threshold = best.empty() ? told_above : score(best.back());
+  }
 
   TallyRows rows;
   Int128 next = 0;

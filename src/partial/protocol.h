@@ -25,7 +25,7 @@ struct Reply {
   std::vector<Rest> rests;
 };
 
-// Asks for more of one tally: some keys by name, and all above a threshold unless those are too many.
+// Asks for more of one tally: some keys by name, and all above a threshold or the best of them if those are too many.
 struct Ask {
   std::uint32_t tally = 0;
   abi::Wide told_above;  // The last Rest::next.

@@ -2,9 +2,11 @@
 
 // Partials for tests and benchmarks, made without a guest.
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
-#include <map>
+#include <numbers>
 #include <random>
 #include <vector>
 
@@ -57,12 +59,13 @@ inline Result<Settled> settle_top(std::span<const Sums> hosts, std::uint32_t k,
   return settle_outputs(outputs, budget);
 }
 
-inline Sums totals_of(Sums rows) {
-  std::ranges::sort(rows);
+inline Sums totals_of(const Sums& rows) {
+  absl::flat_hash_map<std::int64_t, std::size_t> places;
   Sums totals;
   for (const auto& [key, value] : rows) {
-    if (totals.empty() || totals.back().first != key) totals.emplace_back(key, 0);
-    totals.back().second += value;
+    const auto [place, added] = places.emplace(key, totals.size());
+    if (added) totals.emplace_back(key, 0);
+    totals[place->second].second += value;
   }
   return totals;
 }
@@ -71,32 +74,35 @@ inline Sums totals_of(Sums rows) {
 inline Sums top_by_sorting(std::span<const Sums> hosts, std::size_t k) {
   Sums all;
   for (const Sums& host : hosts) all.insert(all.end(), host.begin(), host.end());
-  Sums totals = totals_of(std::move(all));
+  Sums totals = totals_of(all);
   std::ranges::sort(totals, {}, [](const auto& total) { return std::pair(-total.second, total.first); });
   totals.resize(std::min(k, totals.size()));
   std::ranges::sort(totals);
   return totals;
 }
 
-// Draws 0 to count - 1, where the chance of n falls about as (n + 1)^-skew.
-class Zipf {
- public:
-  Zipf(std::size_t count, double skew) : cumulative_(count) {
-    double total = 0;
-    for (std::size_t i = 0; i < count; ++i) cumulative_[i] = total += std::pow(static_cast<double>(i + 1), -skew);
-  }
-  std::int64_t operator()(std::mt19937_64& random) const {
-    const double point = std::uniform_real_distribution<>(0, cumulative_.back())(random);
-    return std::ranges::lower_bound(cumulative_, point) - cumulative_.begin();
-  }
+// Above 0 and below 1.
+inline double uniform(std::mt19937_64& random) { return (static_cast<double>(random() >> 12) + 0.5) * 0x1p-52; }
 
- private:
-  std::vector<double> cumulative_;
+// Draws 0 to count - 1, where the chance of n falls about as (n + 1)^-skew.
+struct Zipf {
+  std::int64_t count;
+  double skew;
+
+  std::int64_t operator()(std::mt19937_64& random) const {
+    const double power = skew == 1 ? 1e-6 : 1 - skew;
+    const double low = std::pow(0.5, power);
+    const double high = std::pow(static_cast<double>(count) + 0.5, power);
+    const double rank = std::pow(low + uniform(random) * (high - low), 1 / power);
+    return std::clamp<std::int64_t>(std::llround(rank), 1, count) - 1;
+  }
 };
 
+// Log-normal, by the Box-Muller transform.
 inline std::int64_t random_amount(std::mt19937_64& random, double refunds) {
-  const auto amount = static_cast<std::int64_t>(std::lognormal_distribution<>(8, 1.3)(random)) + 1;
-  return std::bernoulli_distribution(refunds)(random) ? -amount : amount;
+  const double radius = std::sqrt(-2 * std::log(uniform(random)));
+  const std::int64_t amount = std::llround(std::exp(8 + 1.3 * radius * std::cos(std::numbers::pi * uniform(random))));
+  return uniform(random) < refunds ? -amount : amount;
 }
 
 struct Ledger {
@@ -109,12 +115,12 @@ struct Ledger {
   // Each host's spend by merchant.
   std::vector<Sums> tally(std::uint64_t seed) const {
     std::mt19937_64 random(seed);
-    const Zipf rank(static_cast<std::size_t>(merchants), skew);
+    const Zipf rank{merchants, skew};
     std::vector<Sums> tallies;
     for (std::size_t host = 0; host < hosts; ++host) {
       Sums drawn(rows / hosts);
       for (auto& row : drawn) row = {rank(random) * 7919 % merchants, random_amount(random, refunds)};
-      std::ranges::shuffle(tallies.emplace_back(totals_of(std::move(drawn))), random);
+      tallies.push_back(totals_of(drawn));
     }
     return tallies;
   }

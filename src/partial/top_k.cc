@@ -63,15 +63,17 @@ TopK::Next TopK::plan(std::uint64_t allowance_bytes) {
   return goal > 0 ? lower_threshold(bounds, goal) : Next::shuffle;
 }
 
-// Brings the bound of untold keys down to half the goal, which leaves few rivals, and looks up the likely ones
+// Brings the bound of untold keys well below the goal, which leaves few rivals, and looks up the likely ones
 // meanwhile.
 TopK::Next TopK::lower_threshold(const Bounds& bounds, Int128 goal) {
   const auto refused = [this](const Source& source) { return source.held_keys != 0 && source.next > threshold_; };
-  if (rounds_ > 0 && std::ranges::any_of(sources_, refused)) return Next::shuffle;
+  if (rounds_ > 0 && 2 * static_cast<std::uint64_t>(std::ranges::count_if(sources_, refused)) > bounds.open_sources) {
+    return Next::shuffle;
+  }
   TH_PROBE("top_k.lower_threshold");
   const std::uint64_t leaders =
       std::min(2 * std::uint64_t{known_.header().keep} + 24, allowed_keys_ / bounds.open_sources);
-  return start_round(best(bounds.inexact, leaders), std::min(goal, bounds.untold) / 2 / bounds.open_sources);
+  return start_round(best(bounds.inexact, leaders), std::min(goal, bounds.untold) * 5 / 8 / bounds.open_sources);
 }
 
 TopK::Next TopK::start_round(TallyRows named, Int128 threshold) {

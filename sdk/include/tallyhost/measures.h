@@ -4,7 +4,7 @@
 // in a struct with TH_FIELDS, or under each key of a tally. A null adds nothing.
 //
 // Each measure is one column of abi/partial.h. It has kColumn, and cell() and set_cell() if that is dense, or
-// entries() and set_entry() if it is sparse.
+// entries() and set_entry() if it is sparse. Counts and integer sums also have add_rows(), for rows summed elsewhere.
 
 #include <array>
 #include <cstdint>
@@ -61,14 +61,16 @@ template <class Given, class T>
 concept Fits = std::is_same_v<Given, T> || (std::integral<T> && (std::integral<Given> || AnyInt<Given>)) ||
                (std::floating_point<T> && std::is_arithmetic_v<Given>);
 
-// Whether the values are so small that no sum of one chunk of them can overflow 64 bits.
+// Two 64-bit cells in one vector register.
+using Pair = long long __attribute__((vector_size(16), may_alias));  // NOLINT(google-runtime-int)
+
+// Whether every value is at least -bound and below bound, which is a power of two.
 template <class T>
-bool cannot_overflow(const Slice<T>& values) {
-  constexpr std::uint64_t kBound = (std::uint64_t{1} << 62) / abi::kChunkRows;
+bool all_within(const Slice<T>& values, std::uint64_t bound) {
   std::uint64_t bits = 0;
-  for (std::size_t row = 0; row < values.size(); ++row)
-    bits |= static_cast<std::uint64_t>(to_int(values[row])) + kBound;
-  return bits < 2 * kBound;
+#pragma clang loop interleave_count(8)
+  for (std::size_t row = 0; row < values.size(); ++row) bits |= static_cast<std::uint64_t>(to_int(values[row])) + bound;
+  return bits < 2 * bound;
 }
 
 }  // namespace detail
@@ -89,7 +91,7 @@ class Count : public detail::Addable<Count> {
   void add_one(const Given& /*value*/) {
     ++count_;
   }
-  void merge(const Count& other) { count_ += other.count_; }
+  void add_rows(std::int64_t count, std::int64_t /*sum*/) { count_ += count; }
   abi::Wide cell() const { return {count_}; }
   void set_cell(abi::Wide cell) { count_ = cell.low; }
 
@@ -123,14 +125,9 @@ class Sum : public detail::Addable<Sum<T>> {
   void add_one(const Given& value) {
     sum_.add(detail::to_int(value));
   }
-  // For a caller who knows that 64 bits are enough.
-  template <detail::Fits<T> Given>
-  void add_small(const Given& value) {
-    sum_.low += detail::to_int(value);
-  }
   template <detail::Fits<T> Given>
   void add_all(const Slice<Given>& values) {
-    if (!detail::cannot_overflow(values)) {
+    if (!detail::all_within(values, (std::uint64_t{1} << 62) / abi::kChunkRows)) {
       for (const Given value : values) add_one(value);
       return;
     }
@@ -138,7 +135,7 @@ class Sum : public detail::Addable<Sum<T>> {
     for (std::size_t row = 0; row < values.size(); ++row) total += detail::to_int(values[row]);
     sum_.add(total);
   }
-  void merge(const Sum& other) { sum_.add(other.sum_); }
+  void add_rows(std::int64_t /*count*/, std::int64_t sum) { sum_.add(sum); }
   abi::Wide cell() const { return sum_; }
   void set_cell(abi::Wide cell) { sum_ = cell; }
 
@@ -165,15 +162,20 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   }
   template <Fits<T> Given>
   void add_all(const Slice<Given>& values) {
-    // After the first chunks a new extreme is rare, so a branch that is almost never taken beats a chain of selects.
+    // A new extreme soon becomes rare, and testing a block for one is much faster than a chain of selects.
+    constexpr std::size_t kBlock = 32;
     std::int64_t best = best_;
-    for (std::size_t row = 0; row < values.size(); ++row) best = better(best, ordered(values[row]));
+    std::size_t row = 0;
+    for (; row + kBlock <= values.size(); row += kBlock) {
+      if constexpr (detail::Countable<Given> && sizeof(Given) == 8) {
+        if (!any_beyond<kBlock>(values.data() + row, best)) continue;
+      }
+#pragma clang loop vectorize(disable) unroll_count(4)
+      for (std::size_t i = 0; i < kBlock; ++i) best = better(best, ordered(values[row + i]));
+    }
+    for (; row < values.size(); ++row) best = better(best, ordered(values[row]));
     best_ = best;
     seen_ = seen_ || values.size() != 0;
-  }
-  void merge(const Extreme& other) {
-    best_ = better(best_, other.best_);
-    seen_ = seen_ || other.seen_;
   }
   // Nothing is a value beyond 64 bits that loses to every other.
   abi::Wide cell() const { return seen_ ? abi::Wide{best_} : abi::Wide{0, kLowest ? 1 : -1}; }
@@ -188,6 +190,17 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   template <class Given>
   static std::int64_t ordered(const Given& value) {
     return to_ordered(static_cast<std::conditional_t<std::floating_point<T>, double, Given>>(value));
+  }
+
+  template <std::size_t Count>
+  static bool any_beyond(const void* values, std::int64_t best) {
+    const Pair bar{best, best};
+    Pair beyond{};
+    for (std::size_t i = 0; i < Count / 2; ++i) {
+      const Pair pair = static_cast<const Pair*>(values)[i];
+      beyond |= kLowest ? pair < bar : pair > bar;
+    }
+    return (beyond[0] | beyond[1]) != 0;
   }
 
   std::int64_t best_ = kLowest ? INT64_MAX : INT64_MIN;

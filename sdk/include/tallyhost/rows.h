@@ -207,7 +207,7 @@ class Lookup {
 
   explicit Lookup(Reader& reader) {
     for (const auto& row : Rows<Key, Columns...>(reader)) {
-      std::apply([this](const auto& key, const auto&... cells) { keep(key, cells...); }, row);
+      std::apply([this](const auto& key, const auto&... cells) { this->keep(key, cells...); }, row);
     }
   }
 

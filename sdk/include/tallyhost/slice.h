@@ -43,6 +43,7 @@ class Slice : public detail::Indexed<Slice<T>> {
 
   std::size_t size() const { return rows_; }
   T operator[](std::size_t row) const { return values_[row]; }
+  const T* data() const { return values_; }
 
  private:
   const T* values_ = nullptr;
@@ -67,7 +68,7 @@ class Slice<std::string> : public detail::Indexed<Slice<std::string>> {
 
   // Codes are below distinct(). Some may have no row.
   std::uint32_t distinct() const { return distinct_; }
-  std::uint16_t code(std::size_t row) const { return codes_[row]; }
+  const std::uint16_t* codes() const { return codes_; }
   Text text(std::size_t code) const {
     return {{chunk_ + bounds_[code], bounds_[code + 1] - bounds_[code]}, first_text_id_ + code};
   }

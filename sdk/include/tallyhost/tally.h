@@ -4,29 +4,63 @@
 #include <string>
 #include <vector>
 
+#include "tallyhost/detail/code_sums.h"
 #include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/dense_sums.h"
 #include "tallyhost/map.h"
 
 namespace tallyhost {
 
 // Measures by key, like SQL's GROUP BY. The reducer gets every key, in ascending order.
-template <class Key, class Value>
-class Tally : public Map<Key, Value> {
+template <class Key, class Value, class Front = detail::DenseSums>
+class Tally : protected Map<Key, Value> {
+  using Base = Map<Key, Value>;
+
  public:
+  using key_type = Key;
+  using mapped_type = Value;
+
+  Tally() = default;
+  Tally(const Tally&) = delete;
+  Tally& operator=(const Tally&) = delete;
+
+  // These are as in Map.
+  template <class Given>
+  Value& operator[](const Given& key) {
+    return whole()[key];
+  }
+  template <class Given>
+  const Value* find(const Given& key) const {
+    return whole().find(key);
+  }
+  std::size_t size() const { return whole().size(); }
+  bool empty() const { return whole().empty(); }
+  auto begin() const { return whole().begin(); }
+  auto end() const { return whole().end(); }
+  std::vector<Key> keys() const { return whole().keys(); }
+
   // Adds each value to every measure of the key in the same row. Much faster than a loop over the rows.
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
     if constexpr (Tally::kIntegerKey) {
-      return add_by_integer(keys, values);
-    } else if constexpr (std::is_same_v<K, std::string> && kSmallValue && detail::Countable<V>) {
-      if (keys.distinct() <= kFewCodes && keys.size() >= kLanes * keys.distinct() && detail::cannot_overflow(values)) {
-        return add_by_code(keys, values);
+      if constexpr (kLoneSum && detail::Countable<V>) {
+        if (add_in_front(keys, values)) return;
       }
+      return add_by_integer(keys, values);
+    } else if constexpr (std::is_same_v<K, std::string> && detail::only_sums<Value>() && detail::Countable<V>) {
+      const auto total = [&](std::size_t code, std::int64_t count, std::int64_t sum) {
+        Value& value = (*this)[keys.text(code).view()];
+        detail::each_measure<Value>([&](auto pick) { pick(value).add_rows(count, sum); });
+      };
+      if (detail::sum_by_code(keys, values, total)) return;
     }
     for (std::size_t row = 0; row < keys.size(); ++row) detail::feed((*this)[keys[row]], values[row]);
   }
 
-  void write(detail::Writer& out, abi::TallyHeader header) const {
+  void write(detail::Writer& out, abi::TallyHeader header) {
+    if constexpr (kLoneSum && std::is_same_v<Front, detail::DenseSums>) {
+      if (front_.open()) return write_densely(out, header);
+    }
     const auto& index = this->index_;
     const std::size_t columns = detail::count_columns<Value>();
     if constexpr (Tally::kIntegerKey) {
@@ -51,10 +85,59 @@ class Tally : public Map<Key, Value> {
     detail::read_columns(tally, this->values_.data());
   }
 
+ protected:
+  // One integer sum by an integer key is the common large tally, and gets a faster table in front of the map.
+  static constexpr bool kLoneSum = Base::kIntegerKey && detail::Measure<Value> && detail::only_sums<Value>();
+
+  // The map with everything in it.
+  Base& whole() const {
+    auto& self =
+        const_cast<Tally&>(*this);  // NOLINT(cppcoreguidelines-pro-type-const-cast): the contents stay the same
+    if constexpr (kLoneSum) self.front_.drain(self.spill());
+    return self;
+  }
+
+  Front front_;
+
  private:
-  static constexpr std::size_t kFewCodes = 64;
-  static constexpr std::size_t kLanes = 4;
-  static constexpr bool kSmallValue = std::is_trivially_copyable_v<Value> && sizeof(Value) <= 128;
+  auto spill() {
+    return [this](std::int64_t key, std::int64_t amount) {
+      Base::operator[](detail::from_ordered<Key>(key)).add_rows(amount, amount);
+    };
+  }
+
+  template <class K, class V>
+  bool add_in_front(const Slice<K> keys, const Slice<V> values) {
+    const auto amount = [values](std::size_t i) {
+      Value one;
+      detail::feed(one, values[i]);
+      return one.cell().low;
+    };
+    return front_.add(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, amount, spill());
+  }
+
+  // The map's keys, then those that are only in front of it.
+  void write_densely(detail::Writer& out, const abi::TallyHeader& header) {
+    const std::size_t mapped = Base::size();
+    abi::Magnitudes keys;
+    abi::Magnitudes sums{INT32_MAX};
+    for (std::size_t row = 0; row < mapped; ++row) {
+      const std::int64_t amount = front_.take(this->index_.key(row));
+      this->values_[row].add_rows(amount, amount);
+      keys.note({this->index_.key(row)});
+      sums.note(this->values_[row].cell());
+    }
+    keys.note(front_.widest_key());
+    const std::size_t rows = mapped + front_.list();
+    const auto key = [=, this, front = front_](std::size_t i) {
+      return i < mapped ? this->index_.key(i) : front.key(i - mapped);
+    };
+    const auto sum = [=, values = this->values_.data(), front = front_](std::size_t i) {
+      return i < mapped ? values[i].cell() : abi::Wide{front.sum(i - mapped)};
+    };
+    out.tally(header, 1, rows, key, {}, keys);
+    out.column(abi::Merge::sum, rows, sum, sums);
+  }
 
   template <class K, class V>
   void add_by_integer(const Slice<K> keys, const Slice<V> values) {
@@ -65,43 +148,6 @@ class Tally : public Map<Key, Value> {
 #pragma clang loop unroll_count(4)
     for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(targets[rows[i]], values[i]);
   }
-
-  // Sums into scratch values by code, and looks each string up once. Neighbouring rows use different copies of the
-  // scratch values, so that a run of one key does not wait on its own stores.
-  template <class V>
-  void add_by_code(const Slice<std::string> keys, const Slice<V> values) {
-    lanes_.assign(keys.distinct() * kLanes, Value{});
-    Value* const lanes = lanes_.data();
-    std::uint64_t used = 0;
-    const auto add_row = [&](std::size_t row, std::size_t lane) {
-      const std::size_t code = keys.code(row);
-      const V value = values[row];
-      used |= std::uint64_t{1} << code;
-      detail::each_measure<Value>([&](auto pick) {
-        auto& measure = pick(lanes[code * kLanes + lane]);
-        if constexpr (requires { measure.add_small(value); }) {
-          measure.add_small(value);
-        } else {
-          detail::feed(measure, value);
-        }
-      });
-    };
-    std::size_t row = 0;
-    for (; row + kLanes <= keys.size(); row += kLanes) {
-#pragma clang loop unroll(full)
-      for (std::size_t lane = 0; lane < kLanes; ++lane) add_row(row + lane, lane);
-    }
-    for (; row < keys.size(); ++row) add_row(row, 0);
-    for (; used != 0; used &= used - 1) {
-      const auto code = static_cast<std::size_t>(std::countr_zero(used));
-      Value& total = (*this)[keys.text(code).view()];
-      for (std::size_t lane = 0; lane < kLanes; ++lane) {
-        detail::each_measure<Value>([&](auto pick) { pick(total).merge(pick(lanes[code * kLanes + lane])); });
-      }
-    }
-  }
-
-  std::vector<Value> lanes_;
 };
 
 // Small items for a reducer that does its own merging, such as one struct from each partition. The reducer gets them
@@ -119,7 +165,7 @@ class List {
     return all;
   }
 
-  void write(detail::Writer& out, const abi::TallyHeader& header) const { items_.write(out, header); }
+  void write(detail::Writer& out, const abi::TallyHeader& header) { items_.write(out, header); }
   void read(const abi::TallyView& tally) { items_.read(tally); }
 
  private:

@@ -3,9 +3,9 @@
 // Exact top K. Keys rank by their first measure, highest first, and ties go to the smaller key.
 
 #include <algorithm>
-#include <numeric>
 #include <vector>
 
+#include "tallyhost/detail/partition_sums.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/tally.h"
 
@@ -22,8 +22,8 @@ abi::Wide score(const Value& value) {
   }
 }
 
-template <class Key, class Value, abi::Ranking Kind>
-class Ranked : public Tally<Key, Value> {
+template <class Key, class Value, abi::Ranking Kind, class Front = DenseSums>
+class Ranked : public Tally<Key, Value, Front> {
  public:
   // How many keys the reducer gets. Every partition must give the same number. Without this call it gets them all.
   void keep(std::int64_t count) {
@@ -31,30 +31,32 @@ class Ranked : public Tally<Key, Value> {
     keep_ = static_cast<std::uint32_t>(std::min<std::int64_t>(count, abi::kKeepAll));
   }
 
-  void write(Writer& out, abi::TallyHeader header) const {
+  void write(Writer& out, abi::TallyHeader header) {
     // The runtime ranks integers, and across partitions only their sums. Other tallies reach the reducer whole.
     constexpr abi::ColumnHeader kFirst = std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
     constexpr bool kNative = !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum);
     header.ranking = kNative && keep_ != abi::kKeepAll ? Kind : abi::Ranking::none;
     header.keep = keep_;
-    Tally<Key, Value>::write(out, header);
+    Tally<Key, Value, Front>::write(out, header);
   }
 
   void read(const abi::TallyView& tally) {
-    Tally<Key, Value>::read(tally);
+    Tally<Key, Value, Front>::read(tally);
     keep_ = tally.header.keep;
     trim();
   }
 
  protected:
   // Leaves the best keys, in order of rank.
-  void trim() {
+  [[gnu::noinline]] void trim() {
     std::vector<std::pair<abi::Wide, std::uint32_t>> order;
     for (std::uint32_t row = 0; row < this->size(); ++row) order.emplace_back(score(this->values_[row]), row);
-    std::ranges::sort(order, [this](const auto& a, const auto& b) {
-      return a.first != b.first ? b.first < a.first : this->index_.key(a.second) < this->index_.key(b.second);
-    });
-    order.resize(std::min<std::size_t>(order.size(), keep_));
+    const std::size_t kept = std::min<std::size_t>(order.size(), keep_);
+    std::ranges::partial_sort(
+        order, order.begin() + static_cast<std::ptrdiff_t>(kept), [this](const auto& a, const auto& b) {
+          return a.first != b.first ? b.first < a.first : this->index_.key(a.second) < this->index_.key(b.second);
+        });
+    order.resize(kept);
     const auto index = this->index_;
     std::vector<Value> values = std::exchange(this->values_, {});
     this->clear();
@@ -80,23 +82,27 @@ template <class Key, class Value = Sum<>>
 using Top = detail::Ranked<Key, Value, abi::Ranking::spanning>;
 
 // The top values of the partition column. Each has all its rows in one partition, so losers are dropped at once.
-template <auto Column, class Value = Sum<>>
-class LocalTop : public detail::Ranked<typename decltype(Column)::Type, Value, abi::Ranking::local> {
+template <auto Column, class Value = Sum<>, class Key = typename decltype(Column)::Type>
+class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::PartitionSums> {
   static_assert(Column.kPartition, "LocalTop needs a PartitionColumn: use Top for any other key");
-  using Base = detail::Ranked<typename decltype(Column)::Type, Value, abi::Ranking::local>;
 
  public:
-  // Moves the keys that can still win aside, and leaves the table empty for the next partition.
+  // Moves the keys that can still win aside, and leaves the tally empty for the next partition.
   void end_partition() {
     leaders_.keep(this->keep_);
-    const Value* const values = this->values_.data();
-    for (std::size_t row = 0, rows = this->size(); row < rows; ++row) {
-      if (detail::score(values[row]) < leaders_.bar) [[likely]] {
-        continue;
-      }
-      leaders_.admit(this->index_.key(row), std::move(this->values_[row]));
+    if (!this->values_.empty()) this->whole();
+    for (std::size_t row = 0; row < this->values_.size(); ++row) {
+      leaders_.offer(this->index_.key(row), std::move(this->values_[row]));
     }
     this->clear();
+    if constexpr (LocalTop::kLoneSum) {
+      this->front_.end_partition([this](std::int64_t key, std::int64_t sum) {
+        Value value;
+        value.set_cell({sum});
+        leaders_.offer(key, std::move(value));
+      });
+      this->front_.set_bar(leaders_.bar.carry == 0 ? leaders_.bar.low : 0);
+    }
   }
 
   void write(detail::Writer& out, const abi::TallyHeader& header) {
@@ -105,11 +111,16 @@ class LocalTop : public detail::Ranked<typename decltype(Column)::Type, Value, a
   }
 
  private:
-  struct Leaders : Base {
-    using Base::trim;
+  struct Leaders : detail::Ranked<Key, Value, abi::Ranking::local> {
+    using detail::Ranked<Key, Value, abi::Ranking::local>::trim;
 
     template <class Encoded>
-    void admit(const Encoded& key, Value&& value) {
+    void offer(const Encoded& key, Value&& value) {
+      if (!(detail::score(value) < bar)) admit(key, std::move(value));
+    }
+
+    template <class Encoded>
+    [[gnu::noinline]] void admit(const Encoded& key, Value&& value) {
       this->append(key, std::move(value));
       if (this->size() / 2 < this->keep_) return;
       trim();

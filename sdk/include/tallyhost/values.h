@@ -3,6 +3,7 @@
 // The types of cells and arguments, beside int32_t, int64_t, double, bool, std::string and std::optional.
 
 #include <chrono>
+#include <cmath>
 #include <compare>
 #include <concepts>
 #include <cstdint>
@@ -80,7 +81,7 @@ class Keys {
   }
 
   const List& list() const {
-    if (withheld_) fail("a partition function cannot read Keys: use a std::vector for a list that it needs");
+    if (withheld_) fail("Keys are only for making a plan: use a std::vector for a list that other code reads");
     return list_;
   }
 
@@ -144,7 +145,7 @@ T from_int(std::int64_t value) {
 template <class T>
 std::int64_t to_ordered(const T& value) {
   if constexpr (std::floating_point<T>) {
-    if (value != value) return INT64_MAX;
+    if (std::isnan(value)) return INT64_MAX;
     const auto bits = std::bit_cast<std::int64_t>(value + 0.0);
     return bits < 0 ? bits ^ INT64_MAX : bits;
   } else {

@@ -146,25 +146,38 @@ struct TallyView {
   }
 };
 
+// Finds how many bytes a set of values needs.
+struct Magnitudes {
+  std::int64_t lows = 0;
+  std::int64_t carries = 0;
+
+  void note(Wide value) {
+    lows |= value.low ^ (value.low >> 63);
+    carries |= value.carry;
+  }
+};
+
 // Streams a partial to `Sink`, a function of a string_view. Call tally() for each tally, then column() for each of its
-// columns. Values come from functions of an index, which return an int64 or a Wide.
+// columns. Values come from functions of an index, which return an int64 or a Wide. Knowing their Magnitudes saves a
+// pass.
 template <class Sink>
 class PartialWriter {
  public:
   PartialWriter(std::size_t tallies, Sink sink) : sink_(std::move(sink)) { small(kPartialVersion, tallies); }
 
   template <class Key>
-  void tally(const TallyHeader& header, std::size_t columns, std::size_t rows, Key key, std::string_view key_bytes) {
+  void tally(const TallyHeader& header, std::size_t columns, std::size_t rows, Key key, std::string_view key_bytes,
+             std::optional<Magnitudes> known = {}) {
     small(header.name, header.key_kind, header.ranking, header.keep, columns);
-    ints(rows, key);
+    ints(rows, key, known);
     small(key_bytes.size());
     if (!key_bytes.empty()) sink_(key_bytes);
   }
 
   template <class Value>
-  void column(Merge merge, std::size_t rows, Value value) {
+  void column(Merge merge, std::size_t rows, Value value, std::optional<Magnitudes> known = {}) {
     small(merge, false);
-    ints(rows, value);
+    ints(rows, value, known);
   }
 
   // `entries(row, emit)` calls emit(index, value) for each entry of that key.
@@ -184,25 +197,21 @@ class PartialWriter {
 
  private:
   template <class... Values>
-  void small(const Values&... values) {
+  [[gnu::noinline]] void small(const Values&... values) {
     scratch_.clear();
     (Writer(scratch_).put(values), ...);
     sink_(scratch_);
   }
 
   template <class Get>
-  void ints(std::size_t count, Get get) {
-    std::uint64_t magnitudes = 0;
-    std::int64_t carries = 0;
-    for (std::size_t i = 0; i < count; ++i) {
-      const Wide value{get(i)};
-      magnitudes |= static_cast<std::uint64_t>(value.low ^ (value.low >> 63));
-      carries |= value.carry;
-    }
-    if (carries != 0) return pack<Wide>(count, get);
-    if (magnitudes > INT32_MAX) return pack<std::int64_t>(count, get);
-    if (magnitudes > INT16_MAX) return pack<std::int32_t>(count, get);
-    return magnitudes > INT8_MAX ? pack<std::int16_t>(count, get) : pack<std::int8_t>(count, get);
+  void ints(std::size_t count, Get get, std::optional<Magnitudes> known = {}) {
+    Magnitudes seen = known.value_or(Magnitudes{});
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (std::size_t i = known ? count : 0; i < count; ++i) seen.note(Wide{get(i)});
+    if (seen.carries != 0) return pack<Wide>(count, get);
+    if (seen.lows > INT32_MAX) return pack<std::int64_t>(count, get);
+    if (seen.lows > INT16_MAX) return pack<std::int32_t>(count, get);
+    return seen.lows > INT8_MAX ? pack<std::int16_t>(count, get) : pack<std::int8_t>(count, get);
   }
 
   template <class Stored, class Get>
@@ -212,6 +221,7 @@ class PartialWriter {
     std::array<char, kPieceBytes> piece;
     for (std::size_t done = 0; done < count;) {
       const std::size_t size = std::min(count - done, kPieceBytes / sizeof(Stored));
+#pragma clang loop vectorize(disable) unroll(disable)
       for (std::size_t i = 0; i < size; ++i) {
         const Wide value{get(done + i)};
         std::memcpy(&piece[i * sizeof(Stored)], &value, sizeof(Stored));  // The low bytes come first.

@@ -33,6 +33,17 @@ template <class Value, class Visit, class Pick = std::identity>
   }
 }
 
+// Whether the count and the sum of some rows are all that a Value needs of them.
+template <class Value>
+constexpr bool only_sums() {
+  if constexpr (Record<Value>) {
+    return []<class... Members>(std::type_identity<std::tuple<Members&...>> /*members*/) {
+      return (only_sums<Members>() && ...);
+    }(std::type_identity<decltype(std::declval<Value&>().th_fields())>{});
+  }
+  return requires(Value value) { value.add_rows(0, 0); };
+}
+
 template <class Value>
 const auto& first_measure(const Value& value) {
   if constexpr (Measure<Value>) {

@@ -19,10 +19,7 @@ namespace tallyhost::detail {
 struct QuickHash {
   static constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
 
-  std::uint64_t operator()(std::int64_t key) const {
-    const auto bits = static_cast<std::uint64_t>(key);
-    return (bits ^ (bits >> 29)) * kOdd;
-  }
+  std::uint64_t operator()(std::int64_t key) const { return static_cast<std::uint64_t>(key) * kOdd; }
   std::uint64_t operator()(std::string_view key) const {
     std::uint64_t hash = key.size() * kOdd;
     for (; key.size() >= 8; key.remove_prefix(8)) {
@@ -37,7 +34,9 @@ struct QuickHash {
 };
 
 // A table of this many slots holds `keys`. Small tables stay sparse, as a collision costs more than their memory.
-inline std::size_t slots_for(std::size_t keys) { return std::bit_ceil(keys * (keys <= 16384 ? 4 : 2) + 1); }
+inline std::size_t slots_for(std::size_t keys) {
+  return std::bit_ceil(keys + std::max(keys / 2, std::min<std::size_t>(3 * keys, 49152)));
+}
 
 // Indexes by the key itself while the keys lie close together, and by open addressing otherwise.
 template <class Hash = QuickHash>
@@ -52,37 +51,36 @@ class IntIndex {
     return row;
   }
 
-  // Sets rows[i] to the row of key(i). The loops do not branch on whether a key is new, which no processor can predict.
+  // Sets rows[i] to the row of key(i).
   template <class Key>
   void insert_all(std::size_t count, Key key, std::uint32_t* rows) {
-    if (size_ + count > keys_.size()) [[unlikely]] {
-      keys_.resize(std::max<std::size_t>(size_ + count, keys_.size() * 2));
-    }
-    std::size_t done = 0;
-    while (true) {
+    const std::uint32_t before = size_;
+    for (std::size_t done = 0; done < count;) {
       if (direct_) {
-        done = insert_direct(done, count, key, rows);
-        if (done == count) return;
+        done = number_direct(done, count, key, rows);
       } else if (size_ + count - done <= room_) {
-        return insert_hashed(done, count, key, rows);
+        done = number_hashed(done, count, key, rows);
       }
-      rebuild(done, count, key);
+      if (done < count) [[unlikely]] {
+        record_keys(done, key, rows);
+        rebuild(done, count, key);
+      }
     }
+    if (size_ != before) record_keys(count, key, rows);
   }
 
   std::optional<std::uint32_t> find(std::int64_t key) const {
     if (size_ == 0 || (direct_ && offset(key) >= slots_.size())) return std::nullopt;
-    const std::uint32_t entry = slots_[direct_ ? static_cast<std::size_t>(offset(key)) : probe(key)];
+    const std::uint32_t entry = slots_[slot_of(key)];
     return entry == 0 ? std::nullopt : std::optional(entry - 1);
   }
 
-  // Keeps the memory, unless it is far more than the last use needed.
+  // Keeps the table, unless it is far larger than the last use needed.
   void clear() {
-    if (!direct_ && slots_.size() > 16 * slots_for(size_ + 256)) {
+    if (slots_.size() > 64 * (std::size_t{size_} + 256)) {
       slots_.clear();
+      direct_ = false;
       room_ = 0;
-    } else if (direct_ && slots_.size() > 32 * std::size_t{size_}) {
-      for (std::size_t row = 0; row < size_; ++row) slots_[static_cast<std::size_t>(offset(keys_[row]))] = 0;
     } else if (size_ != 0) {
       std::memset(slots_.data(), 0, slots_.size() * sizeof slots_[0]);
     }
@@ -93,30 +91,29 @@ class IntIndex {
   std::uint64_t offset(std::int64_t key) const { return static_cast<std::uint64_t>(key) - base_; }
 
   // The slot that holds `key`, or the empty one where it belongs.
-  std::size_t probe(std::int64_t key) const {
+  std::size_t slot_of(std::int64_t key) const {
+    if (direct_) return static_cast<std::size_t>(offset(key));
     auto slot = static_cast<std::size_t>(Hash{}(key) >> shift_);
-    while (slots_[slot] != 0 && keys_[slots_[slot] - 1] != key) slot = (slot + 1) & (slots_.size() - 1);
+    while (slots_[slot] != 0 && slot_keys_[slot] != key) slot = (slot + 1) & (slots_.size() - 1);
     return slot;
   }
 
+  // The next two loops do not branch on whether a key is new, which no processor can predict. Nor does any address that
+  // they store to depend on a slot's content: with hot keys, each load would then wait for the row before it.
+
   // Stops at the first key outside the table and returns its position.
   template <class Key>
-  std::size_t insert_direct(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
+  std::size_t number_direct(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
     std::uint32_t* const slots = slots_.data();
-    std::int64_t* const keys = keys_.data();
     const std::uint64_t base = base_;
     const std::uint64_t span = slots_.size();
     std::uint32_t size = size_;
     for (; i < count; ++i) {
-      const std::int64_t wanted = key(i);
-      const std::uint64_t slot = static_cast<std::uint64_t>(wanted) - base;
-      if (slot >= span) [[unlikely]] {
-        break;
-      }
+      const std::uint64_t slot = static_cast<std::uint64_t>(key(i)) - base;
+      if (slot >= span) break;
       const std::uint32_t found = slots[slot];
-      const std::uint32_t entry = found == 0 ? size + 1 : found;
-      keys[size] = wanted;
       size += found == 0 ? 1 : 0;
+      const std::uint32_t entry = found == 0 ? size : found;
       slots[slot] = entry;
       rows[i] = entry - 1;
     }
@@ -125,28 +122,37 @@ class IntIndex {
   }
 
   template <class Key>
-  void insert_hashed(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
+  std::size_t number_hashed(std::size_t i, std::size_t count, Key key, std::uint32_t* rows) {
     std::uint32_t* const slots = slots_.data();
-    std::int64_t* const keys = keys_.data();
+    std::int64_t* const slot_keys = slot_keys_.data();
     const std::uint64_t shift = shift_;
+    const std::uint64_t sign_shift = shift | 32;  // At least 32, but not a constant.
     const std::size_t mask = slots_.size() - 1;
     std::uint32_t size = size_;
     for (; i < count; ++i) {
       const std::int64_t wanted = key(i);
-      keys[size] = wanted;  // So an empty slot matches too.
       auto slot = static_cast<std::size_t>(Hash{}(wanted) >> shift);
-      std::uint32_t found = slots[slot];
-      std::uint32_t row = found == 0 ? size : found - 1;
-      while (keys[row] != wanted) [[unlikely]] {
+      // Whether the slot is in use for another key, as one test: the compiler would split a plain && into two branches.
+      while (((slot_keys[slot] ^ wanted) & (-std::int64_t{slots[slot]} >> sign_shift)) != 0) [[unlikely]] {
         slot = (slot + 1) & mask;
-        found = slots[slot];
-        row = found == 0 ? size : found - 1;
       }
+      const std::uint32_t found = slots[slot];
       size += found == 0 ? 1 : 0;
-      slots[slot] = row + 1;
-      rows[i] = row;
+      const std::uint32_t entry = found == 0 ? size : found;
+      slots[slot] = entry;
+      slot_keys[slot] = wanted;
+      rows[i] = entry - 1;
     }
     size_ = size;
+    return i;
+  }
+
+  template <class Key>
+  void record_keys(std::size_t count, Key key, const std::uint32_t* rows) {
+    if (keys_.size() < size_) keys_.resize(size_);
+    std::int64_t* const keys = keys_.data();
+#pragma clang loop unroll_count(4)
+    for (std::size_t i = 0; i < count; ++i) keys[rows[i]] = key(i);
   }
 
   // Makes room for the keys from position `first` on.
@@ -165,22 +171,29 @@ class IntIndex {
 
   void lay_out(std::size_t keys, std::uint64_t lowest, std::uint64_t spread) {
     const std::size_t hashed = slots_for(keys);
-    // A table that was hashed or too narrow becomes direct with a margin, so that rebuilds stay few.
-    direct_ = spread < 4 * std::uint64_t{hashed};
-    const auto margin = static_cast<std::size_t>(direct_ ? spread / 8 + 8 : 0);
+    direct_ = spread < 3 * std::uint64_t{hashed};  // It then takes no more memory.
+    // With a margin, so that keys that creep outwards cause few rebuilds.
+    const auto margin = static_cast<std::size_t>(direct_ ? spread / (slots_.size() > spread / 2 ? 4 : 32) + 8 : 0);
+    const std::size_t slots = direct_ ? static_cast<std::size_t>(spread) + 1 + 2 * margin : hashed;
     base_ = lowest - margin;
     shift_ = static_cast<std::uint8_t>(64 - std::countr_zero(hashed));
-    room_ = std::max(keys, hashed / (hashed <= 65536 ? 4 : 2));
-    slots_.assign(direct_ ? static_cast<std::size_t>(spread) + 1 + 2 * margin : hashed, 0);
+    room_ = std::max({keys, hashed / 3, hashed > 65536 ? hashed / 2 : 0});
+    slots_ = std::vector<std::uint32_t>();  // Freed first, for the new table to reuse.
+    slot_keys_ = std::vector<std::int64_t>();
+    slots_.resize(slots);
+    slot_keys_.resize(direct_ ? 0 : slots);
     for (std::uint32_t row = 0; row < size_; ++row) {
-      slots_[direct_ ? static_cast<std::size_t>(offset(keys_[row])) : probe(keys_[row])] = row + 1;
+      const std::size_t slot = slot_of(keys_[row]);
+      slots_[slot] = row + 1;
+      if (!direct_) slot_keys_[slot] = keys_[row];
     }
   }
 
-  std::vector<std::uint32_t> slots_;  // A row plus one, or zero.
-  std::vector<std::int64_t> keys_;    // By row, then spare room.
-  std::uint64_t base_ = 0;            // Direct: the key of slot 0.
-  std::size_t room_ = 0;              // Hashed: the most keys that the slots take.
+  std::vector<std::uint32_t> slots_;     // A row plus one, or zero.
+  std::vector<std::int64_t> slot_keys_;  // Hashed: the key of each slot in use.
+  std::vector<std::int64_t> keys_;       // By row.
+  std::uint64_t base_ = 0;               // Direct: the key of slot 0.
+  std::size_t room_ = 0;                 // Hashed: the most keys that the slots take.
   std::uint32_t size_ = 0;
   std::uint8_t shift_ = 0;
   bool direct_ = false;

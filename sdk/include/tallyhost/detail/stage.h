@@ -95,20 +95,19 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static void partition(std::string_view encoded) {
     if (host::next_partition() == 0) return;
     const auto args = from_sortable<Args>(encoded);
-    // On the heap, which is larger than the stack, and never freed: the instance is wiped.
-    Partial& partial = *new Partial();
+    const auto partial = std::make_unique<Partial>();  // The stack is small.
     std::uint32_t input = 0;
     std::tuple<typename Inputs::Reader...> readers{typename Inputs::Reader(input++)...};
     do {
       std::apply(
           [&](auto&... reader) {
             (reader.start_partition(), ...);
-            Stage::partition(args, Inputs(reader)..., partial);
+            Stage::partition(args, Inputs(reader)..., *partial);
           },
           readers);
-      end_partition(partial);
+      end_partition(*partial);
     } while (host::next_partition() != 0);
-    write_partial(partial);
+    write_partial(*partial);
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
@@ -124,7 +123,9 @@ template <class Stage>
 StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
   put_sortable<typename Stage::Args>(call.args, args, false);
-  put_sortable<typename Stage::Args>(call.state, args, true);
+  // Only a reducer that can start another round has a use for the keys.
+  using Outcome = decltype(Stage::reduce(args, std::declval<const typename Stage::Partial&>()));
+  put_sortable<typename Stage::Args>(call.state, args, !std::is_same_v<Outcome, Response>);
   return call;
 }
 

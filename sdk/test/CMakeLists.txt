@@ -1,0 +1,2 @@
+th_module(sdk DEPS th_partial)
+th_fuzzer(arguments th_sdk)
