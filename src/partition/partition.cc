@@ -14,10 +14,11 @@ namespace {
 
 // A merged block of this size is worth a checkpoint, to take it out of memory.
 constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
+constexpr std::uint64_t kSealedTextBytes = 32_KiB;
 
 // A scan searches all of the memory table, so a node that has time to spare seals it long before it is full.
 bool worth_sealing(const rows::Table& table, const Limits& limits) {
-  return table.version().memory_rows > limits.memory_table_rows / 8;
+  return table.version().memory_rows > limits.memory_table_rows / 8 || table.memory_text_bytes() > kSealedTextBytes;
 }
 
 // Spares the scans that were reading the sources from having to decode their successor.

@@ -75,6 +75,7 @@ class Bench {
     load();
     restart();
     trickle();
+    time_history();
     fmt::print("{:30} {:>14} {:>10} {:>10} {:>10} {:>10}\n", "CPU a partition", "50 from cold", "no hint", "hinted",
                "rows", "a row");
     for (const Query& query : queries()) {
@@ -168,6 +169,17 @@ class Bench {
     const double spent_s = write_all(1, end_us_, rows::Effort::tidy);
     fmt::print("single-row writes: {:.0f} ns each with compaction\n",
                spent_s * 1e9 / (total(&PartitionVersion::stored_rows) - rows_before));
+  }
+
+  // One key's rows of all time, with nothing in the row cache.
+  void time_history() {
+    const ScanSpec spec{kTable, {Ledger::kTime, Ledger::kAmount, Ledger::kKind}};
+    const std::uint32_t at = options_.partitions / 2;
+    fake::Random random(1);
+    const abi::Values keys = std::vector{ledgers_[at].ordinary_account(random).value_or(0)};
+    const double start_s = thread_seconds();
+    const std::size_t rows = scan(*replicas_[at].partition().version(), spec, Ledger::schema(), &keys).value().size();
+    fmt::print("one key's history: {} rows in {:.1f} ms\n", rows, (thread_seconds() - start_s) * 1e3);
   }
 
   struct Work {

@@ -29,11 +29,12 @@ class Block::Source {
     return buffer_;
   }
 
-  Result<ColumnValues> read_column(const BlockSummary& summary, std::uint32_t position, ColumnType type) {
+  Result<ColumnValues> read_column(const BlockSummary& summary, std::uint32_t position, ColumnType type,
+                                   OnlyRows only) {
     const Section section = TH_TRY(parse_head(TH_TRY(read(0, summary.head_bytes)), summary))[position];
     const std::string_view bytes = TH_TRY(read(section.offset, section.size_bytes));
     if (checksum(bytes) != section.sum) return fail(Code::corrupt, "checksum", "column {} is damaged", position + 1);
-    return decode_column(bytes, summary.rows, type);
+    return decode_column(bytes, summary.rows, type, only);
   }
 
   Result<Bytes> read_filter(const BlockSummary& summary, Run lines) {
@@ -106,9 +107,10 @@ auto Block::with_source(Read read) const {
   return result;
 }
 
-Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type) const {
-  if (position >= summary_.columns) return ColumnValues::of(null_column(), summary_.rows, type);
-  return with_source([&](Source& source) { return source.read_column(summary_, position, type); });
+Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type, OnlyRows only) const {
+  if (position >= summary_.columns)
+    return ColumnValues::of(null_column(), only ? static_cast<std::uint32_t>(only->size()) : summary_.rows, type);
+  return with_source([&](Source& source) { return source.read_column(summary_, position, type, only); });
 }
 
 Result<Bytes> Block::read_filter(Run lines) const {
@@ -144,6 +146,7 @@ void Block::evict() const {
   std::shared_ptr<CachedBlock> freed_after_unlock;
   const std::lock_guard lock(mutex_);
   freed_after_unlock.swap(cached_);
+  key_misses_ = 0;
 }
 
 std::shared_ptr<const Bytes> Block::image() const {

@@ -33,7 +33,7 @@ class Block : public std::enable_shared_from_this<Block> {
   BlockCache& cache() const { return *home_->cache; }
 
   // These bypass the cache. A column that was added to the table later is all null.
-  Result<ColumnValues> read_column(std::uint32_t position, ColumnType type) const;
+  Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
   Result<Bytes> read_filter(Run lines) const;
   // Reads the whole file and checks it.
   Result<> verify() const;
@@ -43,6 +43,8 @@ class Block : public std::enable_shared_from_this<Block> {
   // Null if nothing of the block is cached.
   std::shared_ptr<CachedBlock> cached() const;
   void evict() const;
+  // Counts a scan that found no key index, and returns how many there were since the last eviction.
+  std::uint32_t count_key_miss() const { return ++key_misses_; }
   // Hints to the CPU, ahead of pin(). The second reads what the first fetches.
   void prefetch() const { rows::prefetch(&mutex_, sizeof mutex_ + sizeof cached_ + sizeof cached_hint_); }
   void prefetch_cached() const;
@@ -70,6 +72,7 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::shared_ptr<const Bytes> image_;
   mutable std::string file_name_;
   mutable std::shared_ptr<File> kept_open_;
+  mutable std::atomic<std::uint32_t> key_misses_ = 0;
   mutable bool retired_ = false;
   mutable std::optional<Instant> missing_since_;
   std::shared_ptr<const BlockHome> home_;

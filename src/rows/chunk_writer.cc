@@ -142,7 +142,7 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
   auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
   auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
   *bounds++ = end;
-  for (const std::string_view text : std::span(texts_.keys()).first(known)) {
+  for (const std::string_view text : texts_.keys().first(known)) {
     std::ranges::copy(text, array_at<char>(buffer_, end));
     end += static_cast<std::uint32_t>(text.size());
     *bounds++ = end;

@@ -33,6 +33,9 @@ const ColumnView& null_column();
 // Floats are the same only if their bits are.
 bool same_value(const Value& left, const Value& right);
 
+// Ascending rows to read, or nothing for all.
+using OnlyRows = std::optional<std::span<const std::uint32_t>>;
+
 // One column as plain arrays: the form in which it is sorted, merged and encoded.
 struct ColumnValues {
   std::vector<std::int64_t> numbers;    // As ColumnView::values.

@@ -36,17 +36,29 @@ void pack_bits(std::span<const std::int64_t> values, std::int64_t base, unsigned
   }
 }
 
-// Reads up to 8 bytes past the packed values.
-void unpack_bits(const char* in, std::int64_t base, unsigned bits, std::span<std::int64_t> values) {
-  const std::uint64_t mask = bits == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << bits) - 1;
-  std::size_t bit = 0;
-  for (std::int64_t& value : values) {
+// The values of one frame. Reads up to 8 bytes past them.
+struct Frame {
+  const char* packed;
+  std::int64_t base;
+  unsigned bits;
+  std::uint64_t mask = bits == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << bits) - 1;
+
+  std::int64_t operator[](std::size_t at) const {
     std::uint64_t word = 0;
-    std::memcpy(&word, in + bit / 8, sizeof word);
-    value = wrapping_add(base, (word >> (bit % 8)) & mask);
-    bit += bits;
+    std::memcpy(&word, packed + at * bits / 8, sizeof word);
+    return wrapping_add(base, (word >> (at * bits % 8)) & mask);
   }
-}
+
+  // Eight values fill whole bytes, so each group of eight has the same shifts.
+  void unpack(std::span<std::int64_t> out) const {
+    Frame group = *this;
+    std::size_t done = 0;
+    for (; done + 8 <= out.size(); done += 8, group.packed += bits) {
+      for (std::size_t at = 0; at < 8; ++at) out[done + at] = group[at];
+    }
+    for (std::size_t at = 0; done + at < out.size(); ++at) out[done + at] = group[at];
+  }
+};
 
 using FrameBytes = std::array<char, (kFrameRows + 1) * sizeof(std::int64_t)>;
 
@@ -67,19 +79,24 @@ void put_frames(std::span<const std::int64_t> values, Bytes& out) {
   }
 }
 
-bool get_frames(abi::Reader& reader, std::size_t count, Numbers& values) {
-  values.resize(count);
+bool get_frames(abi::Reader& reader, std::size_t count, Numbers& values, OnlyRows only = std::nullopt) {
+  values.resize(only ? only->size() : count);
+  std::size_t picked = 0;
   std::int64_t base = 0;
   FrameBytes padded{};
   for (std::size_t start = 0; start < count; start += kFrameRows) {
-    const auto frame = std::span(values).subspan(start, std::min(kFrameRows, count - start));
+    const std::size_t size = std::min(kFrameRows, count - start);
     base = wrapping_add(base, static_cast<std::uint64_t>(reader.get<std::int64_t>()));
     const auto bits = reader.get<unsigned>();
     if (bits > kWidestShiftedBits && bits != 64) return false;
-    const std::string_view packed = reader.bytes((frame.size() * bits + 7) / 8);
+    const std::string_view packed = reader.bytes((size * bits + 7) / 8);
     if (!reader.ok()) return false;
-    std::ranges::copy(packed, padded.begin());
-    unpack_bits(padded.data(), base, bits, frame);
+    const bool near_end = reader.rest().size() < sizeof(std::uint64_t);
+    if (near_end) std::ranges::copy(packed, padded.begin());
+    const Frame frame{near_end ? padded.data() : packed.data(), base, bits};
+    if (!only) frame.unpack(std::span(values).subspan(start, size));
+    for (; only && picked < only->size() && (*only)[picked] < start + size; ++picked)
+      values[picked] = frame[(*only)[picked] - start];
   }
   return true;
 }
@@ -113,13 +130,13 @@ void put_numbers(const Numbers& values, Bytes& out) {
   if (!dictionary.empty() && dictionary.size() < framed_bytes) out.replace(start, framed_bytes, dictionary);
 }
 
-bool get_numbers(abi::Reader& reader, std::uint32_t rows, Numbers& values) {
+bool get_numbers(abi::Reader& reader, std::uint32_t rows, OnlyRows only, Numbers& values) {
   const auto encoding = reader.get<Encoding>();
-  if (encoding == Encoding::frames) return get_frames(reader, rows, values);
+  if (encoding == Encoding::frames) return get_frames(reader, rows, values, only);
   const auto count = reader.get<std::uint32_t>();
   Numbers distinct;
   if (encoding != Encoding::dictionary || count > rows || !get_frames(reader, count, distinct) ||
-      !get_frames(reader, rows, values) || !all_within(values, {0, std::int64_t{count} - 1})) {
+      !get_frames(reader, rows, values, only) || !all_within(values, {0, std::int64_t{count} - 1})) {
     return false;
   }
   for (std::int64_t& value : values) value = distinct[value];
@@ -164,7 +181,7 @@ void put_strings(const ColumnValues& column, Bytes& out) {
   put_frames(codes, out);
 }
 
-bool get_strings(abi::Reader& reader, std::uint32_t rows, ColumnValues& column) {
+bool get_strings(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnValues& column) {
   const auto count = reader.get<std::uint32_t>();
   Numbers lengths;
   if (count > rows || !get_frames(reader, count, lengths) || !all_within(lengths, {0, abi::kMaxStringBytes}))
@@ -177,7 +194,7 @@ bool get_strings(abi::Reader& reader, std::uint32_t rows, ColumnValues& column) 
   column.texts.reserve(count);
   const char* next = text->data();
   for (const std::int64_t length : lengths) column.texts.emplace_back(std::exchange(next, next + length), length);
-  return get_frames(reader, rows, column.numbers) && all_within(column.numbers, {0, std::int64_t{count} - 1});
+  return get_frames(reader, rows, column.numbers, only) && all_within(column.numbers, {0, std::int64_t{count} - 1});
 }
 
 Range allowed_numbers(ColumnType type) {
@@ -187,10 +204,11 @@ Range allowed_numbers(ColumnType type) {
   return Range::all();
 }
 
-bool get_column(abi::Reader& reader, std::uint32_t rows, ColumnType type, ColumnValues& column) {
-  if (reader.get<bool>() && !(get_frames(reader, rows, column.nulls) && all_within(column.nulls, {0, 1}))) return false;
-  if (type == ColumnType::string) return get_strings(reader, rows, column);
-  return get_numbers(reader, rows, column.numbers) && all_within(column.numbers, allowed_numbers(type));
+bool get_column(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnType type, ColumnValues& column) {
+  if (reader.get<bool>() && !(get_frames(reader, rows, column.nulls, only) && all_within(column.nulls, {0, 1})))
+    return false;
+  if (type == ColumnType::string) return get_strings(reader, rows, only, column);
+  return get_numbers(reader, rows, only, column.numbers) && all_within(column.numbers, allowed_numbers(type));
 }
 
 }  // namespace
@@ -206,10 +224,10 @@ void encode_column(const ColumnValues& column, ColumnType type, Bytes& out) {
   }
 }
 
-Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type) {
+Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type, OnlyRows only) {
   abi::Reader reader(bytes);
   ColumnValues column;
-  if (get_column(reader, rows, type, column) && reader.ok() && reader.rest().empty()) return column;
+  if (get_column(reader, rows, only, type, column) && reader.ok() && reader.rest().empty()) return column;
   return fail(Code::corrupt, "bad_column", "a column of a block cannot be decoded");
 }
 

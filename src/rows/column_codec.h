@@ -8,6 +8,7 @@ namespace th::rows {
 
 void encode_column(const ColumnValues& column, ColumnType type, Bytes& out);
 // Safe on any bytes. The result keeps what it needs of them.
-Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type);
+Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type,
+                                   OnlyRows only = std::nullopt);
 
 }  // namespace th::rows

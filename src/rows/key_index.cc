@@ -9,7 +9,7 @@ KeyIndex::KeyIndex(std::span<const std::int64_t> tokens) : rows_(tokens.size()) 
   numbering.clear(static_cast<std::uint32_t>(tokens.size() / 4));
   std::vector<std::uint32_t> key_of_row(tokens.size());
   std::ranges::transform(tokens, key_of_row.begin(), [&](std::int64_t token) { return numbering.number_of(token); });
-  const std::vector<std::int64_t>& keys = numbering.keys();
+  const auto keys = numbering.keys();
 
   std::vector<std::uint32_t> next_place(keys.size());
   for (const std::uint32_t key : key_of_row) ++next_place[key];

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
-#include "rows/hash_index.h"
 #include "rows/shape.h"
 
 namespace th::rows {
@@ -12,42 +12,59 @@ namespace th::rows {
 template <class Key>
 class Numbering {
  public:
+  // Whether a key is new is as good as random, so for integers no branch depends on it.
   std::uint32_t number_of(Key key) {
-    if (keys_.size() == capacity_) grow();
-    const auto next = static_cast<std::uint32_t>(keys_.size());
-    const std::uint32_t number =
-        index_.find_or_add(hash(key), next, [&](std::uint32_t at) { return keys_[at] == key; });
-    if (number == next) keys_.push_back(key);
-    return number;
+    if (count_ == keys_.size()) grow();
+    Slot& slot = find(key);
+    const bool fresh = slot.ordinal == 0;
+    keys_[count_] = key;
+    count_ += static_cast<std::uint32_t>(fresh);
+    slot = {key, slot.ordinal | (count_ * static_cast<std::uint32_t>(fresh))};
+    return slot.ordinal - 1;
   }
 
-  const std::vector<Key>& keys() const { return keys_; }
+  std::span<const Key> keys() const { return {keys_.data(), count_}; }
 
   // Forgets the keys, and makes room for about this many.
   void clear(std::uint32_t expected) {
-    keys_.clear();
-    capacity_ = std::bit_ceil(expected);
-    index_.reset(capacity_);
+    count_ = 0;
+    reserve(expected);
   }
 
  private:
-  static std::uint64_t hash(Key key) {
+  struct Slot {
+    Key key{};
+    std::uint32_t ordinal = 0;  // The number plus one; 0 in a free slot.
+  };
+
+  Slot& find(Key key) {
+    std::uint64_t hash = 0;
     if constexpr (std::is_integral_v<Key>) {
-      return mix_key(0, key);
+      hash = mix_key(0, key);
     } else {
-      return static_cast<std::uint64_t>(token_of(key));
+      hash = static_cast<std::uint64_t>(token_of(key));
+    }
+    for (;; ++hash) {
+      Slot& slot = slots_[hash & mask_];
+      if (std::min(slot.ordinal, static_cast<std::uint32_t>(slot.key != key)) == 0) return slot;
     }
   }
 
+  void reserve(std::uint32_t keys) {
+    keys_.resize(std::bit_ceil(keys));
+    slots_.assign(keys_.size() * 2, {});
+    mask_ = slots_.size() - 1;
+  }
+
   void grow() {
-    capacity_ = std::max(64U, capacity_ * 4);
-    index_.reset(capacity_);
-    for (std::uint32_t number = 0; number < keys_.size(); ++number) index_.add(hash(keys_[number]), number);
+    reserve(std::max(64U, count_ * 4));
+    for (std::uint32_t number = 0; number < count_; ++number) find(keys_[number]) = {keys_[number], number + 1};
   }
 
   std::vector<Key> keys_;
-  std::uint32_t capacity_ = 0;
-  HashIndex index_;
+  std::uint32_t count_ = 0;
+  std::vector<Slot> slots_;
+  std::size_t mask_ = 0;
 };
 
 }  // namespace th::rows

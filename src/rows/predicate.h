@@ -3,6 +3,8 @@
 #include <bitset>
 
 #include "rows/column.h"
+#include "rows/kernels.h"
+#include "rows/row_set.h"
 #include "rows/shape.h"
 #include "tallyhost/abi/chunk.h"
 
@@ -14,6 +16,21 @@ using Mask = std::array<std::uint64_t, kMaskRows / 64>;
 
 // Clears the bits of the rows whose value is not among `sorted`, which are of the column's kind and not floats.
 void keep_listed(const ColumnView& column, Run run, const abi::Values& sorted, std::uint64_t* mask);
+
+// The live rows, of this many, whose bits `keep(run, mask)` leaves set.
+template <class Keep>
+std::vector<std::uint32_t> select_rows(std::uint32_t rows, const DeadRows& dead, Keep keep) {
+  std::vector<std::uint32_t> selected;
+  Mask mask;
+  for (std::uint32_t begin = 0; begin < rows; begin += kMaskRows) {
+    const Run run = Run{begin, rows}.first(kMaskRows);
+    fill_mask(run.size(), mask.data());
+    if (dead) dead->clear_from(run, mask.data());
+    keep(run, mask.data());
+    for_each_set(run.size(), mask.data(), [&](std::uint32_t at) { selected.push_back(begin + at); });
+  }
+  return selected;
+}
 
 // One filter on one column, prepared for many runs. One thread.
 class Predicate {

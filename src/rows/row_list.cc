@@ -18,7 +18,7 @@ void RowList::clear() {
 void RowList::add(const RowSelector& selector, const Piece& piece) {
   if (std::exchange(last_source_, selector.source()) != selector.source()) {
     for (const ColumnView* view : selector.columns()) views_.push_back(*view);
-    pins_.push_back(selector.pinned());
+    pins_.push_back(selector.owner());
   }
   const auto first_view = static_cast<std::uint32_t>(views_.size() - selector.columns().size());
   entries_.resize(entries_.size() + piece.selected);
@@ -56,25 +56,40 @@ bool RowList::before(Entry left, Entry right, std::span<const std::size_t> colum
   return false;
 }
 
+// Moves the entries into their groups, and notes the groups in which the column `leading` does not strictly ascend.
+void RowList::scatter(std::optional<std::size_t> leading) {
+  grouped_.resize(entries_.size());
+  unsorted_.assign(group_ends_.size(), leading ? 0 : 1);
+  last_in_group_.assign(group_ends_.size(), Range::all().min);
+  // Sources were added from the newest, each mostly in order. Taking them from the oldest leaves little to sort.
+  for (std::size_t end = entries_.size(); end > 0;) {
+    const std::size_t begin =
+        std::ranges::lower_bound(entries_, entries_[end - 1].first_view, {}, &Entry::first_view) - entries_.begin();
+    const Packed values = leading ? view(entries_[begin], *leading).values : Packed();
+    for (std::size_t at = begin; at < end; ++at) {
+      const std::uint32_t group = group_of_[at];
+      const std::int64_t value = values[entries_[at].row];
+      if (std::exchange(last_in_group_[group], value) >= value) unsorted_[group] = 1;
+      grouped_[group_ends_[group]++] = entries_[at];
+    }
+    end = begin;
+  }
+  entries_.swap(grouped_);
+}
+
 void RowList::group(std::size_t key, std::span<const std::size_t> then_by) {
   if (entries_.empty()) return;
   group_ends_.assign(number_groups(key), 0);
   for (const std::uint32_t group : group_of_) ++group_ends_[group];
   std::exclusive_scan(group_ends_.begin(), group_ends_.end(), group_ends_.begin(), 0U);
-
-  // Sources were added from the newest, each mostly in order. Taking them from the oldest leaves little to sort.
-  grouped_.resize(entries_.size());
-  for (std::size_t end = entries_.size(), begin = end; end > 0; end = begin) {
-    while (begin > 0 && entries_[begin - 1].first_view == entries_[end - 1].first_view) --begin;
-    for (std::size_t at = begin; at < end; ++at) grouped_[group_ends_[group_of_[at]]++] = entries_[at];
-  }
-  entries_.swap(grouped_);
+  const bool by_number = !then_by.empty() && views_[then_by[0]].bounds == nullptr;
+  scatter(by_number ? std::optional(then_by[0]) : std::nullopt);
 
   const auto less = [&](Entry left, Entry right) { return before(left, right, then_by); };
-  std::uint32_t begin = 0;
-  for (const std::uint32_t end : group_ends_) {
-    if (end - begin > 1) sort_nearly_sorted(std::span(entries_).subspan(begin, end - begin), grouped_, less);
-    begin = end;
+  for (std::size_t group = 0; group < group_ends_.size(); ++group) {
+    if (unsorted_[group] == 0) continue;
+    const std::uint32_t begin = group == 0 ? 0 : group_ends_[group - 1];
+    sort_nearly_sorted(std::span(entries_).subspan(begin, group_ends_[group] - begin), grouped_, less);
   }
 }
 

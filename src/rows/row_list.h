@@ -27,12 +27,13 @@ class RowList {
 
  private:
   std::uint32_t number_groups(std::size_t key);
+  void scatter(std::optional<std::size_t> leading);
   bool before(Entry left, Entry right, std::span<const std::size_t> columns) const;
 
   std::vector<Entry> entries_;
   std::size_t taken_ = 0;
   std::vector<ColumnView> views_;
-  std::vector<std::shared_ptr<CachedBlock>> pins_;
+  std::vector<std::shared_ptr<const void>> pins_;
   std::uint64_t last_source_ = 0;
 
   // Scratch space of group().
@@ -41,6 +42,8 @@ class RowList {
   std::vector<std::uint32_t> group_of_;
   std::vector<std::uint32_t> group_ends_;
   std::vector<Entry> grouped_;
+  std::vector<std::int64_t> last_in_group_;
+  std::vector<std::uint8_t> unsorted_;
 };
 
 }  // namespace th::rows

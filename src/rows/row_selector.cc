@@ -1,9 +1,17 @@
 #include "rows/row_selector.h"
 
+#include "base/check.h"
 #include "rows/kernels.h"
 #include "rows/search.h"
 
 namespace th::rows {
+namespace {
+
+// The newest blocks get a key index at once. An older one earns it, at about the point where the index would have paid.
+constexpr std::size_t kRecentSegments = 4;
+constexpr std::uint32_t kExcerptsBeforeIndex = 6;
+
+}  // namespace
 
 RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
                          std::span<const BoundFilter> filters)
@@ -72,30 +80,53 @@ Result<bool> RowSelector::next_run() {
     if (!runs_.empty()) return true;
   }
   segments_due_ = 0;
-  pinned_ = nullptr;
+  leave();
   return false;
 }
 
-void RowSelector::enter_memory() {
-  const MemoryTable& memory = *version_->memory;
+void RowSelector::leave() {
   ++source_;
   pinned_ = nullptr;
-  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &memory.column(positions_[at]);
+  excerpt_ = nullptr;
   key_index_ = nullptr;
-  key_column_ = keys_ != nullptr ? &memory.column(shape_->partition) : nullptr;
-  order_column_ =
-      shape_->order && !window_.contains(version_->memory_order) ? &memory.column(*shape_->order).values : nullptr;
+  key_column_ = nullptr;
+  order_column_ = nullptr;
+  dead_ = nullptr;
+}
+
+std::shared_ptr<const void> RowSelector::owner() const {
+  if (excerpt_) return excerpt_;
+  return pinned_;
+}
+
+void RowSelector::enter_memory() {
+  leave();
+  const MemoryTable& memory = *version_->memory;
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &memory.column(positions_[at]);
+  if (keys_ != nullptr) key_column_ = &memory.column(shape_->partition);
+  if (shape_->order && !window_.contains(version_->memory_order)) order_column_ = &memory.column(*shape_->order).values;
   dead_ = version_->memory_dead.get();
   runs_.push_back({0, version_->memory_rows});
 }
 
+Result<> RowSelector::enter_excerpt(const Segment& segment) {
+  TH_PROBE("rows_excerpt");
+  excerpt_ = std::make_shared<const Excerpt>(TH_TRY(Excerpt::read(segment, *shape_, *keys_, window_, positions_)));
+  for (std::size_t at = 0; at < excerpt_->columns.size(); ++at) views_[at] = &excerpt_->columns[at].view();
+  if (excerpt_->rows > 0) runs_.push_back({0, excerpt_->rows});
+  return {};
+}
+
 Result<> RowSelector::enter_block(const Segment& segment) {
-  ++source_;
-  pinned_ = segment.block->pin();
+  leave();
+  const Block& block = *segment.block;
+  pinned_ = block.cached();
+  if (keys_ != nullptr && (!pinned_ || pinned_->loaded_key_index() == nullptr)) {
+    const bool recent = segments_due_ + kRecentSegments >= version_->layout->segments.size();
+    if (!recent && block.count_key_miss() <= kExcerptsBeforeIndex) return enter_excerpt(segment);
+  }
+  if (!pinned_) pinned_ = block.pin();
   pinned_->mark_scanned();
-  key_index_ = nullptr;
-  key_column_ = nullptr;
-  order_column_ = nullptr;
   dead_ = segment.dead.get();
 
   const RowOrder order = keys_ != nullptr ? RowOrder::by_key : RowOrder::stored;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rows/cached_block.h"
+#include "rows/excerpt.h"
 #include "rows/predicate.h"
 #include "rows/scan_spec.h"
 #include "rows/table_version.h"
@@ -38,7 +39,7 @@ class RowSelector {
 
   // These describe where the last piece lies.
   std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }
-  const std::shared_ptr<CachedBlock>& pinned() const { return pinned_; }
+  std::shared_ptr<const void> owner() const;  // Keeps the columns alive.
   // Changes whenever the other two do.
   std::uint64_t source() const { return source_; }
 
@@ -46,7 +47,9 @@ class RowSelector {
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
   void enter_memory();
+  void leave();
   Result<> enter_block(const Segment& segment);
+  Result<> enter_excerpt(const Segment& segment);
   Result<> find_key_runs();
   Result<> load_columns(RowOrder order);
   bool apply_filters(Run run);
@@ -65,6 +68,7 @@ class RowSelector {
   std::size_t segments_due_ = 0;
 
   std::shared_ptr<CachedBlock> pinned_;
+  std::shared_ptr<const Excerpt> excerpt_;
   std::uint64_t source_ = 0;
   std::vector<const ColumnView*> views_;  // For positions_.
   const KeyIndex* key_index_ = nullptr;

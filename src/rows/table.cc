@@ -53,14 +53,8 @@ Result<Effect> plan_write(const TableVersion& version, const RowBatch& batch, co
 // Adds the live rows that pass.
 void select(Predicate& predicate, const ColumnView& column, std::uint32_t segment, std::uint32_t rows,
             const DeadRows& dead, std::vector<Place>& places) {
-  Mask mask;
-  for (std::uint32_t begin = 0; begin < rows; begin += kMaskRows) {
-    const Run run{begin, std::min(rows, begin + kMaskRows)};
-    fill_mask(run.size(), mask.data());
-    if (dead) dead->clear_from(run, mask.data());
-    predicate.keep(column, run, mask.data());
-    for_each_set(run.size(), mask.data(), [&](std::uint32_t at) { places.push_back({segment, begin + at}); });
-  }
+  const auto keep = [&](Run run, std::uint64_t* mask) { predicate.keep(column, run, mask); };
+  for (const std::uint32_t row : select_rows(rows, dead, keep)) places.push_back({segment, row});
 }
 
 // The live rows, of the memory table and of the blocks that `wanted` accepts, whose column passes. It leaves the cache

@@ -40,6 +40,7 @@ class Table {
   // Whether rows were deleted, or deleted rows purged, since clear_shed().
   bool has_shed() const { return shed_; }
   void clear_shed() { shed_ = false; }
+  std::size_t memory_text_bytes() const { return memory_ ? memory_->text_bytes() : 0; }
   // The memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
 
