@@ -36,7 +36,8 @@ The lease's failure in `G6` could be mended by giving up the lease before a hand
 | All of a leader's groups share one follower | 541, p50 2.66 ms | 679, p50 0.80 ms |
 
 A fixed spacing would also delay a lone client's next call, which is why it applies only under overlap. The last row is a
-matter of placement: one peer then confirms everything, and a round is two messages.
+matter of placement: one peer then confirms everything, and a round is two messages. The benchmark places its
+groups that way; a cluster gains it only where its placement does.
 
 Which voters confirm which claims is worked out when that changes, so a fence reads two short rows a group.
 Under leases, where that walk is all there is, 200,000 groups a second cost 3.2 ms, or 16 ns each with the simulator's

@@ -82,7 +82,7 @@ class Bench {
   }
 
  private:
-  // On three neighbours in a ring, as the catalog places them.
+  // On three neighbours in a ring, such that all of a leader's groups share one follower.
   void found_groups() {
     for (std::uint32_t ordinal = 0; ordinal < shape_.groups; ++ordinal) {
       std::vector copyset{ordinal % shape_.nodes, (ordinal + 1) % shape_.nodes, (ordinal + 2) % shape_.nodes};
