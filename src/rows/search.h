@@ -13,7 +13,7 @@ struct Search {
   Range bounds;             // Of the values in the run.
   std::int64_t target = 0;  // Above bounds.min, and at most bounds.max.
 
-  bool worth_a_guess() const { return run.size() > 8; }
+  bool worth_a_guess() const { return run.size() > 16; }
   // The run is not empty.
   std::uint32_t guess() const {
     const double share = static_cast<double>(Range{bounds.min, target}.spread()) / static_cast<double>(bounds.spread());
@@ -23,11 +23,11 @@ struct Search {
   bool split_at(const Packed& sorted, std::uint32_t row) {
     const std::int64_t value = sorted[row];
     const bool below = value < target;
-    (below ? run.begin : run.end) = below ? row + 1 : row;
-    (below ? bounds.min : bounds.max) = value;
+    run = {below ? row + 1 : run.begin, below ? run.end : row};
+    bounds = {below ? value : bounds.min, below ? bounds.max : value};
     return below;
   }
-  std::uint32_t finish(const Packed& sorted);
+  std::uint32_t finish(const Packed& sorted) const;
 };
 
 // The part of an ascending run whose values are in `wanted`. All of the run's values are in `bounds`.
