@@ -32,7 +32,8 @@ T = TypeVar("T")
 def tallyhost(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs the command line. Further options go to subprocess.run."""
     command = [str(TALLYHOST), *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=4 * PATIENCE_S, check=False, **options)
+    options.setdefault("timeout", 3 * PATIENCE_S)
+    done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert not check or done.returncode == 0, f"{command} exited with {done.returncode}: {done.stderr}"
     return done
 

@@ -95,6 +95,17 @@ def test_gateways_coordinate_and_zones_are_apart(start_cluster):
         assert len({zones[node] for node in partition["replicas"]}) == 3
 
 
+def test_a_second_node_with_the_same_id_stops_and_does_no_harm(start_cluster, tmp_path):
+    cluster = start_cluster()
+    before = cluster.status()
+    with contextlib.closing(Ports()) as ports:
+        arguments = ["--id=3", f"--data-dir={tmp_path}/twin", f"--secret-file={cluster.dir}/secret", "--cores=1"]
+        arguments += [f"--listen=127.0.0.1:{ports.first}", f"--peer-listen=127.0.0.1:{ports.first + 1}"]
+        twin = tallyhost("node", *arguments, f"--seeds={before['nodes'][0]['address']}", check=False)
+    assert "node 3 is already running at" in twin.stderr
+    assert cluster.await_healthy()["version"] == before["version"]
+
+
 def test_init_forms_nodes_that_were_started_by_hand(tmp_path):
     for name in ("secret", "wrong"):
         (tmp_path / name).touch(0o600)

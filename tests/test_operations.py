@@ -3,7 +3,7 @@
 import shutil
 
 from harness import eventually
-from traffic import Ledger, Traffic
+from traffic import Ledger, Traffic, activity_row
 
 
 def replica_counts(cluster):
@@ -70,6 +70,38 @@ def test_status_names_the_nodes_that_a_lost_majority_needs(start_cluster):
     assert "Bring back nodes 2, 3" in cluster.cli("status", check=False).stdout
     cluster.start(3)
     eventually(lambda: cluster.cli("status", check=False).returncode == 0)
+
+
+def test_a_lost_majority_comes_back_from_one_survivor_and_an_old_copy(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    ledger = Ledger(cluster)
+    ledger.write(500)
+    cluster.stop(2)
+    shutil.copytree(cluster.data_dir(2), tmp_path / "copy")
+    ledger.write(500)  # Node 1 must have these, since node 2 is away.
+    cluster.kill(3)
+    cluster.wipe(2)
+    cluster.wipe(3)
+
+    shutil.move(tmp_path / "copy", cluster.data_dir(2))
+    cluster.start(2)
+    cluster.cli("declare-lost", 3, "--yes")
+    cluster.start(3)
+    cluster.await_healthy()
+    ledger.check()
+
+
+def test_a_full_cluster_refuses_writes_and_still_answers_calls(start_cluster):
+    cluster = start_cluster(nodes=3)
+    ledger = Ledger(cluster)
+    ledger.write()
+    cluster.down()
+    cluster.up(limits={"disk_reserve_bytes": "1000000GiB"})
+    assert "disk is free" in cluster.cli("status").stdout
+    refusal = cluster.request("POST", "/v1/tables/activity/rows", [activity_row(101)])
+    assert (refusal.status, refusal.json()["reason"]) == (503, "disk_full")
+    ledger.check()
+    cluster.request("DELETE", "/v1/tables/activity").ok()
 
 
 def test_declaring_a_node_lost_ends_the_wait_after_a_power_loss(start_cluster, tmp_path, monkeypatch):

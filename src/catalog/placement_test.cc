@@ -110,14 +110,18 @@ TEST(Placement, LargeClustersCoordinatorsLeadNoPartitions) {
     EXPECT_FALSE(coordinators.contains(id));
 }
 
-TEST(Placement, ANodesLeadershipsFallToAllItsPeers) {
+TEST(Placement, ANodesLeadershipsFallEvenlyToThreePeersOfWhichOneIsInAll) {
   const Catalog catalog = planned(12, 1200);
   Counts heirs;
+  Counts followers;
   for (const auto& group : std::span(catalog.placement).subspan(kFirstPartitionGroup)) {
-    if (group[0] == NodeId(5)) ++heirs[group[1]];
+    if (group[0] != NodeId(5)) continue;
+    ++heirs[group[1]];
+    for (const NodeId id : group) ++followers[id];
   }
-  EXPECT_EQ(heirs.size(), 4);
-  EXPECT_LE(spread(heirs), 18);
+  EXPECT_EQ(heirs.size(), 3);
+  EXPECT_LE(spread(heirs), 2);
+  EXPECT_EQ(followers[NodeId(6)], 100);
 }
 
 TEST(Placement, GatewaysLeadAllResultGroupsAndHoldNoRows) {

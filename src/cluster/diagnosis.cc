@@ -11,7 +11,7 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMostListed = 10;
-constexpr std::uint64_t kLowDiskBytes = 1_GiB;
+constexpr std::uint64_t kLowDiskBytes = 1_GiB;  // Above the reserve.
 
 template <class Ids>
 std::string listed(std::string_view noun, const Ids& ids) {
@@ -123,9 +123,12 @@ class Examiner {
   }
 
   void strained() {
-    about_nodes("warning", "Less than 1 GiB of disk is free",
-                "Writes are refused when it runs out. Free some space, drop a table or add nodes.",
-                [](const NodeReport& node, NodeState) { return node.reachable && node.free_bytes < kLowDiskBytes; });
+    about_nodes("warning", "Little disk is free",
+                fmt::format("Writes are refused below {} MiB. Free some space, drop a table or add nodes.",
+                            limits_.disk_reserve_bytes / 1_MiB),
+                [&](const NodeReport& node, NodeState) {
+                  return node.reachable && node.free_bytes < limits_.disk_reserve_bytes + kLowDiskBytes;
+                });
     about_nodes("warning", "Much slower than the others, and so not leading",
                 "Check its CPU, disk and network. It leads again once it has kept up for a while.",
                 [](const NodeReport& node, NodeState) { return node.slow; });

@@ -35,10 +35,21 @@ bool Joiner::joined() const {
 void Joiner::check() {
   if (std::exchange(swept_, false) && joined()) return rest();
   busy_ = true;
+  const NodeInfo* known = context_.catalog->find(context_.env.self);
+  if (known == nullptr || known->profile.address == profile_.address) return refresh();
+  // Two running nodes with one id would replace each other's replicas for ever.
+  context_.env.network.find_twin(known->profile.address, [this, address = known->profile.address](bool found) {
+    if (!found) return refresh();
+    context_.env.halt(
+        {Code::conflict, "id_in_use", fmt::format("node {} is already running at {}", context_.env.self, address)});
+  });
+}
+
+void Joiner::refresh() {
   refresher_.refresh(kStepTimeout, [this](const Result<>& refreshed) {
     if (!refreshed) search();
     if (!refreshed || joined()) return rest();
-    check_for_twin();
+    join();
   });
 }
 
@@ -50,19 +61,6 @@ void Joiner::search() {
   nodes.push_back(std::next(known.begin(), pick)->first);
   for (const NodeId node : nodes) context_.catalog.fetch(node, false, kStepTimeout, [](const Result<Fetched>&) {});
   enrolment_.greet_seeds();
-}
-
-// Two running nodes with one id would replace each other's replicas for ever.
-void Joiner::check_for_twin() {
-  const NodeInfo* known = context_.catalog->find(context_.env.self);
-  if (known == nullptr || known->profile.address == profile_.address ||
-      context_.catalog->names(context_.replicas.self())) {
-    return join();
-  }
-  context_.env.network.identify(known->profile.address, [this, address = known->profile.address](NodeId there) {
-    if (there != context_.env.self) return join();
-    context_.env.halt({Code::conflict, "id_in_use", fmt::format("node {} is already running at {}", there, address)});
-  });
 }
 
 void Joiner::join() {

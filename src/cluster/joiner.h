@@ -17,8 +17,8 @@ class Joiner {
 
  private:
   void check();
+  void refresh();
   void search();
-  void check_for_twin();
   void join();
   void rest();
 

@@ -11,12 +11,14 @@ ProposalHost::ProposalHost(Context context) : context_(context) {
 void ProposalHost::on_propose(NodeId from, const Propose& message) {
   for (const Propose::Entry& entry : message.entries) {
     if (!running_.emplace(from, entry.id).second) continue;
-    context_.replicas.propose(entry.group, Bytes(entry.command),
-                              [this, from, id = entry.id, group = entry.group](Result<Bytes> outcome) {
-                                running_.erase({from, id});
-                                const LeaderHint hint = outcome ? LeaderHint{} : context_.replicas.hint(group);
-                                answer(from, {id, std::move(outcome), hint});
-                              });
+    context_.replicas.propose(
+        entry.group, Bytes(entry.command),
+        [this, from, id = entry.id, group = entry.group](Result<Bytes> outcome) {
+          running_.erase({from, id});
+          const LeaderHint hint = outcome ? LeaderHint{} : context_.replicas.hint(group);
+          answer(from, {id, std::move(outcome), hint});
+        },
+        entry.from_reserve);
   }
   for (const std::uint64_t id : message.overdue) {
     if (running_.contains({from, id})) continue;

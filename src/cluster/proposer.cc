@@ -91,7 +91,7 @@ void Proposer::flush() {
       context_.bus.send(host, std::exchange(message, {}));
       size_bytes = 0;
     }
-    message.entries.push_back({attempt, item.proposal.group, command});
+    message.entries.push_back({attempt, item.proposal.group, command, item.proposal.from_reserve});
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;

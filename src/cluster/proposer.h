@@ -13,6 +13,7 @@ class Router;
 struct Proposal {
   GroupId group;
   Bytes command;
+  bool from_reserve = false;  // As in Replicas::propose().
 };
 
 // Gets commands committed wherever their groups' leaders are, in one message a host. It resends across changes of

@@ -131,6 +131,7 @@ struct Propose {
     std::uint64_t id = 0;
     GroupId group;
     std::string_view command;
+    bool from_reserve = false;
   };
   std::vector<Entry> entries;
   std::vector<std::uint64_t> overdue;  // Sent earlier. The receiver fails those that it is not working on.

@@ -7,6 +7,7 @@ namespace th::cluster {
 namespace {
 
 constexpr Duration kInspectTimeout = 1s;
+constexpr Duration kSecondLook = 100ms;
 constexpr Duration kDiskInterval = 2s;
 
 void add_new(std::vector<NodeId>& nodes, NodeId node) {
@@ -81,13 +82,36 @@ void Reporter::report(Fn<void(ClusterReport)> done) {
 void Reporter::ask_nodes() {
   std::vector<NodeId> nodes = ids_of(context_.catalog->nodes);
   std::erase_if(nodes, [&](NodeId id) { return context_.catalog->find(id)->state == NodeState::removed; });
-  ask_all(context_.bus, nodes, Inspect{}, kInspectTimeout,
-          [this, askers = std::exchange(waiting_, {})](const Replies<Inspect>& inspections) mutable {
-            const ClusterReport report = assemble(inspections);
-            for (auto& done : askers) done(report);
-            asking_ = !waiting_.empty();
-            if (asking_) ask_nodes();
+  served_ = std::exchange(waiting_, {});
+  ask_all(context_.bus, nodes, Inspect{}, kInspectTimeout, [this](Replies<Inspect> first) {
+    const ClusterReport report = assemble(first);
+    if (std::ranges::all_of(report.groups, [](const GroupReport& group) { return bool(group.hint.leader); })) {
+      return deliver(report);
+    }
+    context_.env.loop.start_timer(kSecondLook,
+                                  [this, first = std::move(first)]() mutable { ask_again(std::move(first)); });
+  });
+}
+
+// A group that is being handed over has no leader for a moment, which is no cause for alarm.
+void Reporter::ask_again(Replies<Inspect> first) {
+  std::erase_if(first, [](const auto& inspection) { return !inspection.second; });
+  ask_all(context_.bus, ids_of(first), Inspect{}, kInspectTimeout,
+          [this, earlier = assemble(first)](const Replies<Inspect>& second) {
+            ClusterReport report = assemble(second);
+            for (std::size_t group = 0; group < earlier.groups.size(); ++group) {
+              const NodeId leader = earlier.groups[group].hint.leader;
+              const bool still_there = second.contains(leader) && second.at(leader);
+              if (still_there && !report.groups[group].hint.leader) report.groups[group] = earlier.groups[group];
+            }
+            deliver(report);
           });
+}
+
+void Reporter::deliver(const ClusterReport& report) {
+  for (auto& done : std::exchange(served_, {})) done(report);
+  asking_ = !waiting_.empty();
+  if (asking_) ask_nodes();
 }
 
 ClusterReport Reporter::assemble(const Replies<Inspect>& inspections) const {

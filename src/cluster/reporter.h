@@ -19,6 +19,8 @@ class Reporter {
   void measure_disk();
   Inspection inspect();
   void ask_nodes();
+  void ask_again(Replies<Inspect> first);
+  void deliver(const ClusterReport& report);
   ClusterReport assemble(const Replies<Inspect>& inspections) const;
 
   Context context_;
@@ -27,6 +29,7 @@ class Reporter {
   bool caught_up_ = false;  // It stays true, so that an election does not take the node out of a load balancer.
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;
+  std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
   bool asking_ = false;
   Timer disk_timer_;
 };

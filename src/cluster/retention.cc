@@ -37,7 +37,8 @@ void Retention::expire() {
     const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us}));
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
-      context_.replicas.propose(group, command, [](const Result<Bytes>& /*the next round makes up for it*/) {});
+      // The next round makes up for a failure.
+      context_.replicas.propose(group, command, [](const Result<Bytes>& /*outcome*/) {}, /*from_reserve=*/true);
     }
   }
 }

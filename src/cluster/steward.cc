@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/metrics.h"
 #include "partition/partition.h"
 
 namespace th::cluster {
@@ -20,10 +21,27 @@ constexpr Duration kLongestSample = 250ms;
 
 void add_sample(Duration& average, Duration sample) { average += (std::min(sample, kLongestSample) - average) / 8; }
 
+void publish(const Catalog& catalog, Metrics& metrics) {
+  metrics.gauge("catalog_version", "The version of this node's copy of the catalog.")
+      .Set(static_cast<double>(catalog.version));
+  metrics.gauge("moving_groups", "Groups whose replicas are moving between nodes.")
+      .Set(static_cast<double>(catalog.moving.size()));
+  for (const NodeState state : {NodeState::active, NodeState::absent, NodeState::draining, NodeState::dead}) {
+    const auto count = std::ranges::count(catalog.nodes, state, [](const auto& node) { return node.second.state; });
+    metrics
+        .gauge("nodes", "The cluster's nodes, by their state in the catalog.",
+               {{"state", std::string(to_string(state))}})
+        .Set(static_cast<double>(count));
+  }
+}
+
 }  // namespace
 
 Steward::Steward(Context context) : context_(context), mover_(context), reclaimer_(context), timer_(context.env.loop) {
-  context.catalog.on_change([this] { update_lost(); });
+  context.catalog.on_change([this] {
+    update_lost();
+    publish(*context_.catalog, context_.env.metrics);
+  });
   timer_.start(0ms, [this] { tick(); });
 }
 

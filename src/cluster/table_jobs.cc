@@ -35,7 +35,7 @@ void TableJobs::deliver(const std::string& name, const TableJob& job, const std:
   const Bytes command =
       encode(job.drop ? PartitionCommand(DropTable{table.id}) : PutTable{table.id, table.version, table.schema});
   std::vector<Proposal> proposals;
-  for (const GroupId group : groups) proposals.push_back({group, command});
+  for (const GroupId group : groups) proposals.push_back({group, command, /*from_reserve=*/true});
   proposer_.submit(std::move(proposals), kAttemptTimeout, [=, this](const std::vector<Result<Bytes>>& outcomes) {
     std::vector<GroupId> missed;
     for (std::size_t i = 0; i < groups.size(); ++i) {

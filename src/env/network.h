@@ -35,6 +35,8 @@ class Network {
   virtual void set_address(NodeId node, const std::string& address) = 0;
   // Connects to a seed and learns which node is there. Reports none on failure.
   virtual void identify(const std::string& address, Fn<void(NodeId)> done) = 0;
+  // Whether another process answers at the address under this node's id. Only a real network can have one.
+  virtual void find_twin(const std::string& /*address*/, Fn<void(bool)> done) { done(false); }
   // Once set, peers that belong to another cluster are refused. Peers that belong to none yet are let in.
   virtual void set_cluster(ClusterId cluster) = 0;
 };

@@ -193,6 +193,12 @@ void PeerNetwork::identify(const std::string& address, Fn<void(NodeId)> done) {
   });
 }
 
+void PeerNetwork::find_twin(const std::string& address, Fn<void(bool)> done) {
+  greeter_.dial(address, hello(std::nullopt), [this, done = std::move(done)](const Result<Greeted>& greeted) mutable {
+    done(greeted && greeted->peer.node == self_ && greeted->peer.run != run_);
+  });
+}
+
 Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
   if (cluster_ && hello.cluster && hello.cluster != cluster_) {
     return fail(Code::failed, "cluster", "node {} there belongs to another cluster", hello.node);

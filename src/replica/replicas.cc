@@ -43,7 +43,7 @@ void Replicas::found(GroupId group, const std::vector<Member>& voters) {
   parts_->steward.schedule_first_election(replica);
 }
 
-void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done) {
+void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve) {
   Parts& parts = *parts_;
   const auto refuse = [&](std::unexpected<Error> error) {
     parts.env.loop.post([error = std::move(error), done = std::move(done)]() mutable { done(std::move(error)); });
@@ -55,7 +55,7 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done) {
   if (command.size() + 64_KiB > parts.env.limits.message_bytes - parts.env.limits.transfer_chunk_bytes * 2) {
     return refuse(fail(Code::too_large, "command", "a command of {} bytes does not fit in a message", command.size()));
   }
-  const bool rows = kind_of(group) == GroupKind::partition;
+  const bool rows = kind_of(group) == GroupKind::partition && !from_reserve;
   if (parts.store.waiting_for_room() || (rows && (parts.disk_full() || parts.shipper.quorum_is_full(*replica)))) {
     TH_PROBE("replica.disk_full");
     return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));
