@@ -1,4 +1,6 @@
 th_service(risk risk/risk.cc)
+th_service(payments payments/payments.cc)
+th_service(sensors sensors/sensors.cc)
 
 set(risk_native ${CMAKE_CURRENT_BINARY_DIR}/risk.so)
 th_compile_native(${CMAKE_BINARY_DIR}/services/risk.wasm ${risk_native} risk_wasm)

@@ -1,4 +1,4 @@
-th_module(cli DEPS th_os th_node z zstd)
+th_module(cli DEPS th_fake th_os th_node z zstd)
 
 add_executable(tallyhost main.cc)
 target_link_libraries(tallyhost PRIVATE th_cli)

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <map>
 
 #include "base/result.h"
 
@@ -14,12 +15,18 @@ struct ClientOptions;
 // Adds --dir, --url, --token, --token-file and --ca.
 void add_client_options(CLI::App& command, ClientOptions& options);
 
+// Adds the flags that settle how a file is read. `options` lives as long as the command.
+void add_read_options(CLI::App& command, std::map<std::string, std::string>& options);
+
 // One file a command, named <name>_command.cc.
 void add_cluster_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_declare_lost_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
+void add_new_command(CLI::App& app);
+void add_build_command(CLI::App& app);
+void add_test_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_load_command(CLI::App& app);
 void add_table_command(CLI::App& app);

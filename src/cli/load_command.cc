@@ -153,6 +153,17 @@ Result<> run_load(const LoadOptions& options) {
 
 }  // namespace
 
+void add_read_options(CLI::App& command, std::map<std::string, std::string>& options) {
+  for (const ReadOptionName& option : read_option_names()) {
+    command
+        .add_option_function<std::string>(
+            flag_of(option.name), [&options, &option](const std::string& value) { options[option.name] = value; },
+            option.help)
+        ->type_name(option.values)
+        ->group("Reading");
+  }
+}
+
 void add_load_command(CLI::App& app) {
   const auto options = std::make_shared<LoadOptions>();
   CLI::App& command = *app.add_subcommand("load", "Insert the rows of CSV, TSV, JSON or Parquet files into a table");
@@ -166,14 +177,7 @@ void add_load_command(CLI::App& app) {
   command.add_option("--jobs", options->jobs, "Requests at a time; one with skip or replace")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  for (const ReadOptionName& option : read_option_names()) {
-    command
-        .add_option_function<std::string>(
-            flag_of(option.name), [options, &option](const std::string& value) { options->read[option.name] = value; },
-            option.help)
-        ->type_name(option.values)
-        ->group("Reading");
-  }
+  add_read_options(command, options->read);
   add_client_options(command, options->client);
   on_run(command, [options] { return run_load(*options); });
 }

@@ -11,6 +11,9 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
 
   // Commands, in the order that --help lists them.
+  th::add_new_command(app);
+  th::add_build_command(app);
+  th::add_test_command(app);
   th::add_deploy_command(app);
   th::add_load_command(app);
   th::add_table_command(app);

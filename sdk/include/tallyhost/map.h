@@ -65,8 +65,7 @@ class Map {
   template <class Given>
   auto encode(const Given& key) const {
     if constexpr (kIntegerKey) {
-      const Key converted = key;
-      return detail::to_ordered(converted);
+      return detail::to_ordered(detail::widen<Key>(key));
     } else if constexpr (std::is_same_v<Key, std::string>) {
       return std::string_view(key);
     } else {

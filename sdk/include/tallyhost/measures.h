@@ -58,8 +58,9 @@ class Addable {
 
 // Whether a Given is a T without loss.
 template <class Given, class T>
-concept Fits = std::is_same_v<Given, T> || (std::integral<T> && (std::integral<Given> || AnyInt<Given>)) ||
-               (std::floating_point<T> && std::is_arithmetic_v<Given>);
+concept Fits =
+    std::is_same_v<Given, T> || (std::integral<T> && std::integral<Given> && sizeof(Given) <= sizeof(T)) ||
+    (std::is_same_v<T, std::int64_t> && AnyInt<Given>) || (std::floating_point<T> && std::is_arithmetic_v<Given>);
 
 // Two 64-bit cells in one vector register.
 using Pair = long long __attribute__((vector_size(16), may_alias));  // NOLINT(google-runtime-int)
@@ -74,6 +75,12 @@ bool all_within(const Slice<T>& values, std::uint64_t bound) {
 }
 
 }  // namespace detail
+
+// Adds one value to every measure of a struct.
+template <detail::Record Measures, class Given>
+void add_to_each(Measures& measures, const Given& value) {
+  detail::feed(measures, value);
+}
 
 // Counts the values that it is given. `++count` counts one.
 class Count : public detail::Addable<Count> {

@@ -165,6 +165,15 @@ T from_ordered(std::int64_t value) {
 template <class T>
 concept Ordered = Countable<T> || std::floating_point<T>;
 
+// Converts a key, but never so that two keys could become one.
+template <class T, class Given>
+T widen(const Given& value) {
+  static_assert(
+      !std::integral<T> || (!std::floating_point<Given> && (!std::integral<Given> || sizeof(Given) <= sizeof(T))),
+      "this value may not fit the type of the key: widen the key or cast the value");
+  return value;
+}
+
 constexpr std::int64_t power_of_ten(int exponent) { return exponent == 0 ? 1 : 10 * power_of_ten(exponent - 1); }
 
 // A cell as a value of type T that outlives the chunk.

@@ -27,8 +27,7 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
       put_sortable<typename T::value_type>(out += '\1', value, with_keys);
     }
   } else if constexpr (Ordered<T>) {
-    const T converted = value;
-    const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(converted) ^ INT64_MIN));
+    const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
     out.append(std::bit_cast<std::array<char, 8>>(bits).data(), 8);
   } else if constexpr (std::is_same_v<T, std::string>) {
     for (const char byte : std::string_view(value)) {

@@ -6,7 +6,9 @@
 #include <string_view>
 #include <tuple>
 
+#include "tallyhost/abi/show.h"
 #include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/show.h"
 #include "tallyhost/detail/sortable.h"
 #include "tallyhost/plan.h"
 #include "tallyhost/rows.h"
@@ -113,6 +115,9 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static Decision reduce(std::string_view state, std::string_view merged) {
     const auto partial = std::make_unique<Partial>();
     read_partial(merged, *partial);
+#ifdef TH_SHOW_PARTIALS
+    if (state == abi::kShowPartial) return json(shown(*partial));
+#endif
     return Stage::reduce(from_sortable<Args>(state), std::as_const(*partial));
   }
 

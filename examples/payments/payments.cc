@@ -1,0 +1,182 @@
+// Four questions over payments and the accounts that made them. Both tables are partitioned by account.
+
+#include <tallyhost/service.h>
+
+using namespace tallyhost;
+using Money = Decimal<2>;
+
+namespace payments {
+constexpr PartitionColumn<"payments.account_id", std::int64_t> account_id;
+constexpr Column<"payments.ts", Time> ts;
+constexpr Column<"payments.merchant", std::string> merchant;
+constexpr Column<"payments.amount", Money> amount;
+constexpr Column<"payments.currency", std::string> currency;
+constexpr Column<"payments.country", std::optional<std::string>> country;
+}  // namespace payments
+
+namespace accounts {
+constexpr PartitionColumn<"accounts.account_id", std::int64_t> account_id;
+constexpr Column<"accounts.segment", std::string> segment;
+}  // namespace accounts
+
+struct Period {
+  std::optional<Time> from, to;
+  TH_FIELDS(from, to)
+
+  Filter filter() const { return payments::ts.between(from, to); }
+};
+
+struct OverPeriod {
+  static constexpr bool combine = true;
+  static Plan handle(const Request& /*request*/, const Period& args) { return scan(args.filter()); }
+};
+
+struct Totals {
+  Count count;
+  Sum<Money> sum;
+  TH_FIELDS(count, sum)
+};
+
+// ---- Several measures under a tuple key
+
+struct Spend : OverPeriod {
+  using Args = Period;
+  struct Partial {
+    Tally<std::tuple<std::string, std::optional<std::string>>, Totals> spend;
+    TH_FIELDS(spend)
+  };
+
+  static void partition(const Args& /*args*/, Rows<payments::currency, payments::country, payments::amount> rows,
+                        Partial& out) {
+    for (auto [currency, country, amount] : rows) add_to_each(out.spend[std::tuple(currency, country)], amount);
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    return json(table(all.spend, "currency", "country"));
+  }
+};
+TH_ROUTE("POST /spend", Spend);
+
+// ---- A sketch, and a second round that makes its answer exact
+
+// The `rank`-th smallest of the amounts that the plan selects.
+struct ExactRank {
+  static constexpr bool combine = true;
+  struct Args {
+    std::int64_t rank = 1;
+    TH_FIELDS(rank)
+  };
+  struct Partial {
+    Tally<Money, Count> counts;
+    TH_FIELDS(counts)
+  };
+
+  static void partition(const Args& /*args*/, Rows<payments::amount> rows, Partial& out) {
+    for (auto [amount] : rows) ++out.counts[amount];
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    std::int64_t seen = 0;
+    for (const auto& [amount, count] : all.counts) {
+      seen += count.value();
+      if (seen >= args.rank) return json({{"amount", amount}, {"approximate", false}});
+    }
+    return problem(409, "conflict", "rows_changed", "payments were deleted between the two rounds");
+  }
+};
+
+struct Percentile : OverPeriod {
+  struct Args : Period {
+    Int<0, 100> p = 99;
+    std::optional<bool> exact = false;
+    TH_MORE_FIELDS(Period, p, exact)
+  };
+  struct Partial {
+    ApproxQuantiles<Money> amounts;
+    TH_FIELDS(amounts)
+  };
+
+  static void partition(const Args& /*args*/, Rows<payments::amount> rows, Partial& out) {
+    for (auto [amounts] : rows.chunks()) out.amounts.add(amounts);
+  }
+
+  static Decision reduce(const Args& args, const Partial& all) {
+    const double fraction = static_cast<double>(args.p) / 100;
+    const auto near = all.amounts.bracket(fraction);
+    if (!near || args.exact != true) return json({{"amount", all.amounts.quantile(fraction)}, {"approximate", true}});
+    return scan(args.filter(), payments::amount >= near->lowest, payments::amount <= near->highest)
+        .run<ExactRank>({near->rank});
+  }
+};
+TH_ROUTE("POST /percentile", Percentile);
+
+// ---- A join
+
+struct Exposure : OverPeriod {
+  using Args = Period;
+  struct Partial {
+    Tally<std::string, Sum<Money>> by_segment;
+    Count orphans;
+    TH_FIELDS(by_segment, orphans)
+  };
+
+  static void partition(const Args& /*args*/, Rows<payments::account_id, payments::amount> rows,
+                        Lookup<accounts::account_id, accounts::segment> owners, Partial& out) {
+    for (auto [account, amount] : rows) {
+      if (const auto* owner = owners.find(account)) {
+        const auto& [segment] = *owner;
+        out.by_segment[segment] += amount;
+      } else {
+        ++out.orphans;
+      }
+    }
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) {
+    if (all.orphans.value() != 0) log_line(all.orphans, " payments have no account");
+    return json(all);
+  }
+};
+TH_ROUTE("POST /exposure", Exposure);
+
+// ---- One ranking that picks the keys of another
+
+struct Favourites : Period {
+  Int<1, 1000> accounts = 100;
+  Int<1, 1000> k = 20;
+  TH_MORE_FIELDS(Period, accounts, k)
+};
+
+struct TheirMerchants {
+  static constexpr bool combine = true;
+  using Args = Favourites;
+  struct Partial {
+    Top<std::string, Sum<Money>> spend;
+    TH_FIELDS(spend)
+  };
+
+  static void partition(const Args& args, Rows<payments::merchant, payments::amount> rows, Partial& out) {
+    out.spend.keep(args.k);
+    for (auto [merchants, amounts] : rows.chunks()) out.spend.add(merchants, amounts);
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(table(all.spend, "merchant", "sum")); }
+};
+
+struct BigSpenders : OverPeriod {
+  using Args = Favourites;
+  struct Partial {
+    LocalTop<payments::account_id, Sum<Money>> spend;
+    TH_FIELDS(spend)
+  };
+
+  static void partition(const Args& args, Rows<payments::account_id, payments::amount> rows, Partial& out) {
+    out.spend.keep(args.accounts);
+    for (auto [accounts, amounts] : rows.chunks()) out.spend.add(accounts, amounts);
+  }
+
+  static Plan reduce(const Args& args, const Partial& all) {
+    return scan(args.filter()).keys(all.spend.keys()).run<TheirMerchants>(args);
+  }
+};
+TH_ROUTE("POST /favourite-merchants", BigSpenders);

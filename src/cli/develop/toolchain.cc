@@ -1,0 +1,70 @@
+#include "cli/develop/toolchain.h"
+
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "os/posix_files.h"
+
+namespace th::develop {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path install_folder() { return fs::read_symlink("/proc/self/exe").parent_path().parent_path(); }
+
+std::string compiler() {
+  const fs::path bundled = install_folder() / "toolchain/bin/clang++-19";
+  return fs::exists(bundled) ? bundled.string() : "clang++-19";
+}
+
+Result<std::vector<std::string>> sources_in(const fs::path& folder) {
+  if (!fs::is_directory(folder)) {
+    return fail(Code::bad_request, "usage", "{} is not a folder; `tallyhost new NAME` makes one", folder.string());
+  }
+  std::vector<std::string> sources;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    // The leading "./" keeps a name that starts with "-" or "@" from being read as a flag.
+    if (file.extension() == ".cc" || file.extension() == ".cpp") sources.push_back(fs::path(".") / file);
+  }
+  if (sources.empty()) return fail(Code::bad_request, "usage", "{} holds no .cc file", folder.string());
+  std::ranges::sort(sources);
+  return sources;
+}
+
+Result<> run(std::vector<std::string> command) {
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  pid_t child = 0;
+  const int refusal = posix_spawnp(&child, arguments[0], nullptr, nullptr, arguments.data(), environ);
+  if (refusal != 0) return system_failure("run the compiler", command[0], refusal);
+  int status = -1;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
+  return {};
+}
+
+}  // namespace
+
+Result<fs::path> sdk_folder() {
+  fs::path sdk = install_folder() / "sdk";
+  if (!fs::exists(sdk / "flags.txt")) return fail(Code::not_found, "no_sdk", "the SDK is not at {}", sdk.string());
+  return sdk;
+}
+
+std::string service_name(const fs::path& folder) { return fs::canonical(folder).filename(); }
+
+Result<> build_service(const fs::path& folder, const fs::path& output, const std::vector<std::string>& more_flags) {
+  const fs::path sdk = TH_TRY(sdk_folder());
+  const std::vector<std::string> sources = TH_TRY(sources_in(folder));
+  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-isystem", sdk / "include", "-o",
+                                   output};
+  command.insert(command.end(), more_flags.begin(), more_flags.end());
+  command.insert(command.end(), sources.begin(), sources.end());
+  return run(std::move(command));
+}
+
+}  // namespace th::develop

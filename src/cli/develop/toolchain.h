@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+
+namespace th::develop {
+
+// sdk/ beside the folder of the running program, in a checkout's build folder and in the bundle alike.
+Result<std::filesystem::path> sdk_folder();
+
+// A service is named after its folder.
+std::string service_name(const std::filesystem::path& folder);
+
+// Compiles the .cc and .cpp files of `folder` with the SDK's flags. The compiler's messages go to standard error.
+Result<> build_service(const std::filesystem::path& folder, const std::filesystem::path& output,
+                       const std::vector<std::string>& more_flags = {});
+
+}  // namespace th::develop
