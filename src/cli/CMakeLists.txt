@@ -4,7 +4,6 @@ add_executable(tallyhost main.cc)
 target_link_libraries(tallyhost PRIVATE th_cli)
 target_compile_definitions(tallyhost PRIVATE TH_VERSION="${PROJECT_VERSION}")
 add_dependencies(tallyhost tallyhost-compile tallyhost-parquet)
-add_dependencies(tallyhost tallyhost-compile)
 # Sanitizers bring their own allocator.
 if(NOT TH_SANITIZE)
   target_sources(tallyhost PRIVATE allocator_main.cc)

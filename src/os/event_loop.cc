@@ -9,6 +9,10 @@
 namespace th {
 namespace {
 
+constexpr Duration kNap = 1ms;
+
+thread_local bool patient_thread = false;
+
 void run_all(std::deque<Task>& tasks) {
   while (!tasks.empty()) {
     Task task = std::move(tasks.front());
@@ -38,7 +42,18 @@ std::uint64_t EventLoop::random() {
 
 void EventLoop::post(Task task) {
   inbox_.push(std::move(task));
-  if (sleeping_.load() && sleeping_.exchange(false)) poller_.wake();
+  if (patient_thread) nap_wanted_.store(true, std::memory_order_relaxed);
+  if (!patient_thread || rest_.load() == Rest::asleep) wake();
+}
+
+void EventLoop::post_patiently() { patient_thread = true; }
+
+void EventLoop::hurry_patient_posts() {
+  if (!inbox_.empty()) wake();
+}
+
+void EventLoop::wake() {
+  if (rest_.load() != Rest::awake && rest_.exchange(Rest::awake) != Rest::awake) poller_.wake();
 }
 
 void EventLoop::hand_to(EventLoop& other, Task task) {
@@ -69,11 +84,13 @@ Instant EventLoop::wait() {
   const Instant before = now();
   std::optional<Duration> timeout;
   if (const auto due = timers_.next_due()) timeout = std::clamp<Duration>(*due - before, 0us, 1h);
-  // Set before the inbox is checked: a post() either is seen here or sees the flag.
-  if (timeout != 0us) sleeping_.store(true);
+  const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed);
+  if (nap) timeout = std::min(timeout.value_or(kNap), kNap);
+  // Set before the inbox is checked: a post() either is seen here or sees that the loop rests.
+  if (timeout != 0us) rest_.store(nap ? Rest::napping : Rest::asleep);
   if (!inbox_.empty()) timeout = 0us;
   const Poller::Outcome outcome = poller_.wait(timeout);
-  sleeping_.store(false);
+  rest_.store(Rest::awake);
   if (outcome == Poller::Outcome::interrupted) return Instant::min();  // As after SIGCONT: nothing was looked at.
   return outcome == Poller::Outcome::timed_out ? before + timeout.value_or(0us) : before;
 }

@@ -36,6 +36,12 @@ class EventLoop final : public Loop {
   // is this loop, the task runs at once.
   void hand_to(EventLoop& other, Task task);
 
+  // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So after
+  // a post from a thread that has called this, the loop naps for a millisecond, and such posts wait for the nap's end.
+  static void post_patiently();
+  // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
+  void hurry_patient_posts();
+
   Poller& poller() { return poller_; }
   // A buffer to receive into, shared by this thread's sockets so that an idle one holds no memory.
   std::span<char> scratch() { return {scratch_.get(), kScratchBytes}; }
@@ -54,6 +60,9 @@ class EventLoop final : public Loop {
     std::vector<Task> tasks;
   };
 
+  enum class Rest : std::uint8_t { awake, napping, asleep };
+
+  void wake();
   Instant wait();
   void finish_turn();
 
@@ -66,7 +75,8 @@ class EventLoop final : public Loop {
   std::deque<Task> end_of_turn_;
   std::deque<Task> flushes_;
   std::vector<Handover> handovers_;
-  std::atomic<bool> sleeping_ = false;
+  std::atomic<Rest> rest_ = Rest::awake;
+  std::atomic<bool> nap_wanted_ = false;
   bool stopped_ = false;
 };
 

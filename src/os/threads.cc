@@ -26,22 +26,39 @@ void leave_stop_signals_to_others() {
 
 WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness)
     : loop_(loop), name_(std::move(name)), most_threads_(most_threads), niceness_(niceness) {
-  sem_init(&waiting_tasks_, 0, 0);
+  sem_init(&wake_ups_, 0, 0);
 }
 
 WorkerPool::~WorkerPool() {
   stop();
-  sem_destroy(&waiting_tasks_);
+  sem_destroy(&wake_ups_);
+}
+
+// Changes the state atomically, and calls for workers until `most_waking` are on their way or each task has one.
+template <class Change>
+void WorkerPool::update(unsigned most_waking, Change change) {
+  unsigned to_signal = 0;
+  unsigned to_start = 0;
+  State next;
+  for (State seen = state_.load();;) {
+    next = seen;
+    change(next);
+    const unsigned wanted = std::min<unsigned>(next.queued, most_waking);
+    const unsigned missing = wanted - std::min<unsigned>(next.waking, wanted);
+    to_signal = std::min<unsigned>(missing, next.sleeping);
+    to_start = std::min<unsigned>(missing - to_signal, most_threads_ - next.threads);
+    next.sleeping -= to_signal;
+    next.threads += to_start;
+    next.waking += to_signal + to_start;
+    if (state_.compare_exchange_weak(seen, next)) break;
+  }
+  for (; to_signal > 0; --to_signal) sem_post(&wake_ups_);
+  for (; to_start > 0; --to_start) lowered_priority ? loop_.post([this] { start_thread(); }) : start_thread();
 }
 
 void WorkerPool::post(Task task) {
-  const unsigned wanted = std::min(++unfinished_, most_threads_);
   inbox_.push(std::move(task));
-  sem_post(&waiting_tasks_);
-  for (unsigned count = thread_count_.load(); count < wanted;) {
-    if (!thread_count_.compare_exchange_weak(count, count + 1)) continue;
-    return lowered_priority ? loop_.post([this] { start_thread(); }) : start_thread();
-  }
+  update(1, [](State& state) { ++state.queued; });
 }
 
 void WorkerPool::start_thread() {
@@ -55,15 +72,30 @@ void WorkerPool::work() {
   lowered_priority = niceness_ > 0;
   // On Linux each thread has a niceness of its own.
   if (lowered_priority) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_);
-  while (TEMP_FAILURE_RETRY(sem_wait(&waiting_tasks_)) == 0 && !stopping_) {
-    std::unique_lock lock(queue_mutex_);
-    if (queue_.empty()) inbox_.move_to(queue_);
-    Task task = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    task();
-    --unfinished_;
+  if (lowered_priority) EventLoop::post_patiently();
+  for (bool woken = true; !stopping_;) {
+    bool claimed = false;
+    update(3, [&](State& state) {
+      if (woken) --state.waking;
+      claimed = state.queued > 0;
+      claimed ? --state.queued : ++state.sleeping;
+    });
+    woken = !claimed;
+    if (claimed) {
+      take()();
+    } else {
+      loop_.hurry_patient_posts();
+      TEMP_FAILURE_RETRY(sem_wait(&wake_ups_));
+    }
   }
+}
+
+Task WorkerPool::take() {
+  const std::lock_guard lock(queue_mutex_);
+  if (queue_.empty()) inbox_.move_to(queue_);
+  Task task = std::move(queue_.front());
+  queue_.pop_front();
+  return task;
 }
 
 void WorkerPool::stop() {
@@ -71,7 +103,7 @@ void WorkerPool::stop() {
   stopping_ = true;
   std::vector<std::thread> threads = std::exchange(threads_, {});
   lock.unlock();
-  for (std::size_t i = 0; i < threads.size(); ++i) sem_post(&waiting_tasks_);
+  for (std::size_t i = 0; i < threads.size(); ++i) sem_post(&wake_ups_);
   for (std::thread& thread : threads) thread.join();
   inbox_.move_to(queue_);
   queue_.clear();

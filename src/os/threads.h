@@ -15,6 +15,9 @@
 namespace th {
 
 // Threads that take tasks in order. One is started only when the others are busy. Safe from any thread.
+//
+// Waking a thread costs more than most tasks, and the loop is the scarce thread. So post() wakes a worker only if none
+// is already on its way, and workers wake each other for what is still queued.
 class WorkerPool {
  public:
   // `niceness` is added to the process's. Threads inherit their starter's priority and cannot raise it, so `loop`
@@ -27,8 +30,18 @@ class WorkerPool {
   void stop();
 
  private:
+  struct alignas(8) State {
+    std::uint64_t queued : 28 = 0;
+    std::uint64_t threads : 12 = 0;
+    std::uint64_t sleeping : 12 = 0;
+    std::uint64_t waking : 12 = 0;  // Signalled or started, and not yet running.
+  };
+
+  template <class Change>
+  void update(unsigned most_waking, Change change);
   void start_thread();
   void work();
+  Task take();
 
   EventLoop& loop_;
   const std::string name_;
@@ -36,9 +49,8 @@ class WorkerPool {
   const int niceness_;
 
   TaskInbox inbox_;
-  sem_t waiting_tasks_{};
-  std::atomic<unsigned> unfinished_ = 0;
-  std::atomic<unsigned> thread_count_ = 0;
+  sem_t wake_ups_{};
+  std::atomic<State> state_;
   std::atomic<bool> stopping_ = false;
 
   std::mutex queue_mutex_;  // Taken by this pool's workers only.

@@ -41,6 +41,30 @@ TEST_F(Pools, ATaskThatNeverYieldsDoesNotBlockANodeWithOneCore) {
   pools.stop();
 }
 
+TEST_F(Pools, EveryTaskRunsAndAsManyAtOnceAsThereAreThreads) {
+  for (int round = 0; round < 500; ++round) {
+    const auto arrived = std::make_shared<std::atomic<int>>(0);
+    const auto all_there = [arrived] { return test::eventually([&] { return *arrived == 3; }); };
+    for (int i = 0; i < 3; ++i) {
+      pools.post(Pool::apply, [=] {
+        ++*arrived;
+        all_there();
+      });
+    }
+    ASSERT_TRUE(all_there());
+  }
+}
+
+TEST_F(Pools, ABusyWorkersPostsReachALoopThatHasNothingElseToWakeIt) {
+  std::promise<void> done;
+  pools.post(Pool::scan, [&] {
+    for (int i = 0; i < 100; ++i) runner.call([] {});
+    done.set_value();
+  });
+  EXPECT_EQ(done.get_future().wait_for(60s), std::future_status::ready);
+  pools.stop();
+}
+
 TEST_F(Pools, AThreadAskedForByALowPriorityWorkerStillGetsItsOwnPriority) {
   std::promise<int> scan;
   std::promise<int> apply;
