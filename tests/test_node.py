@@ -87,7 +87,8 @@ def test_a_tls_cluster_serves_only_tls_and_survives_a_crash(start_cluster):
     with pytest.raises(ssl.SSLCertVerificationError):
         send(cluster.url(), "GET", "/healthz")
     cluster.kill(1)
-    cluster.start(1)
+    cluster.up()
+    assert cluster.url(1).startswith("https://")
     cluster.await_healthy()
     assert cluster.insert("t", [{"id": n} for n in range(50_000)])["duplicates"] == 50_000
 
