@@ -5,9 +5,23 @@
 #include "base/limits.h"
 
 namespace th {
+namespace {
+
+constexpr Duration kSpan = 250ms;
+
+}  // namespace
+
+Admission::Reports& Admission::reports_of(FlowId flow) {
+  Reports& reports = reports_[flow];
+  const Instant now = env_.loop.now();
+  const Duration age = now - reports.span_start;
+  if (age >= 2 * kSpan) return reports = {now};
+  if (age >= kSpan) reports = {reports.span_start + kSpan, {}, reports.busy_until};
+  return reports;
+}
 
 void Admission::note_backlog(FlowId flow, Duration wait) {
-  Instant& until = busy_until_[flow];
+  Instant& until = reports_of(flow).busy_until;
   until = std::max(until, env_.loop.now() + wait);
 }
 
@@ -15,10 +29,13 @@ Result<> Admission::admit(FlowId flow, Duration time_left, std::size_t running_c
   if (running_calls >= env_.limits.running_calls) {
     return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
   }
-  const auto busy = busy_until_.find(flow);
-  if (busy == busy_until_.end()) return {};
-  const Duration wait = busy->second - env_.loop.now();
-  if (wait <= Duration{}) busy_until_.erase(busy);
+  if (!reports_.contains(flow)) return {};
+  const Reports& reports = reports_of(flow);
+  const Duration wait = std::max(reports.busy_until, reports.earlier_busy_until) - env_.loop.now();
+  if (wait <= Duration{}) {
+    reports_.erase(flow);
+    return {};
+  }
   if (wait * 100 <= time_left * static_cast<std::int64_t>(env_.limits.backlog_percent)) return {};
   return fail(Code::unavailable, "overloaded", "this route has {} ms of work queued, too much for a deadline of {} ms",
               wait / 1ms, time_left / 1ms);

@@ -20,6 +20,18 @@ TEST(Admission, RefusesOnlyTheBackloggedFlowAndOnlyUntilItHasDrained) {
   EXPECT_TRUE(admission.admit(FlowId(1), 800ms, 0));
 }
 
+TEST(Admission, AReportCountsOnlyWhileItIsRepeated) {
+  fake::World world;
+  Admission admission(world.boot(NodeId(1)));
+  for (int report = 0; report < 20; ++report) {
+    admission.note_backlog(FlowId(1), 16s);
+    world.run_for(200ms);
+    EXPECT_FALSE(admission.admit(FlowId(1), 800ms, 0));
+  }
+  world.run_for(300ms);
+  EXPECT_TRUE(admission.admit(FlowId(1), 800ms, 0));
+}
+
 TEST(Admission, BoundsTheRunningCalls) {
   fake::World world;
   Admission admission(world.boot(NodeId(1)));

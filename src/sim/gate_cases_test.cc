@@ -189,6 +189,7 @@ TEST_P(Gate, G7_ACoordinatorWithAnOldMemberListGetsNoStalePartial) {
   blind_gateways();
   strand(voters[0]);
   const NodeId leader = await_other_leader(voters[0]);
+  world.run_for(300ms);  // The new leader first compares its members with the catalog's, and would undo the change.
   std::vector<Member> members{bed.node(leader)->replicas().self()};
   for (const NodeId node : bed.nodes()) {
     const bool outsider = !is_gateway(node) && std::ranges::count(voters, node) == 0;

@@ -43,7 +43,6 @@ class Script : public testing::TestWithParam<std::uint64_t> {
 
   Script() {
     if (std::getenv("TALLYSIM_VERBOSE") != nullptr) world.print_log();  // NOLINT(concurrency-mt-unsafe)
-    world.limits().steady_after = 1h;                                   // Leaders stay where a case puts them.
     net.intercept([this](const fake::Packet& packet) {
       auto verdict = fake::Verdict::deliver;
       for (const auto& [name, rule] : rules_) {
@@ -52,7 +51,10 @@ class Script : public testing::TestWithParam<std::uint64_t> {
       return verdict;
     });
   }
-  void SetUp() override { ASSERT_TRUE(stage.set_up()); }
+  void SetUp() override {
+    ASSERT_TRUE(stage.set_up());
+    drop("reclaim", is<cluster::Reclaim>);  // Leaders stay where a case puts them.
+  }
   void TearDown() override { EXPECT_EQ(bed.verdict().violation(), ""); }
 
   void hold(const std::string& name, Match match) { rules_[name] = {std::move(match), fake::Verdict::hold}; }

@@ -40,9 +40,9 @@ Result<std::unique_ptr<SegmentFiles>> SegmentFiles::open(FileSystem& disk, Proof
 }
 
 Result<> SegmentFiles::write(Batch& batch) {
+  if (planted(PlantedFault::ack_before_sync) && tail_.file) TH_TRY(tail_.file->sync());  // One batch late.
   if (batch.start.segment != newest_) TH_TRY(start_segment(batch.start.segment, batch.salt));
   seal_batch(batch.bytes, tail_.salt, batch.start.offset, batch.oldest_segment);
-  if (planted(PlantedFault::ack_before_sync)) TH_TRY(tail_.file->sync());
   TH_TRY(tail_.file->write(batch.start.offset, batch.bytes));
   if (!planted(PlantedFault::ack_before_sync)) TH_TRY(tail_.file->sync());
   tail_end_ = batch.start.offset + batch.bytes.size();
