@@ -5,6 +5,7 @@
 #include "cluster/protocol.h"
 #include "deploy/protocol.h"
 #include "fake/world.h"
+#include "ingest/key_reader.h"
 #include "replica/protocol.h"
 #include "shard/protocol.h"
 
@@ -41,7 +42,7 @@ void deliver(std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace th;
-  deliver<ToCoordinator, Wave, Replies, FetchSlice, cluster::Announce, cluster::Gather, cluster::Claim,
+  deliver<ReadKey, ToCoordinator, Wave, Replies, FetchSlice, cluster::Announce, cluster::Gather, cluster::Claim,
           cluster::Install, cluster::Summon, cluster::FetchCatalog, cluster::Sweep, cluster::WhoLeads, cluster::Leaders,
           cluster::Reclaim, cluster::Propose, cluster::Proposed, cluster::Inspect, deploy::Fetch, deploy::Keep,
           deploy::Warm, replica::Batch, replica::Cargo, replica::OpenSnapshot, replica::ReadSnapshot,
