@@ -12,7 +12,7 @@ of it in the CPU's cache (12 partitions), the same scan takes 1.1 µs.
 
 ## 1. The chain of pointers
 
-The first version took 6.3 µs for that scan and 4.2 µs for one key's day. Under 40% of the profile was in the vector loops.
+The first version took 6.3 µs for that scan and 4.2 µs for one key's day. Under 40% of a filtered scan's profile was in the vector loops.
 The rest was some twenty misses, each waiting for the last: version, layout, segments, block, cache entry, column, three or four
 probes of the time column.
 
