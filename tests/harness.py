@@ -13,7 +13,7 @@ import socket
 import ssl
 import subprocess
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -96,6 +96,11 @@ def connect(url: str, ca: str | None = None) -> http.client.HTTPConnection:
     return http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=ssl.create_default_context(cafile=ca))
 
 
+def receive(connection: http.client.HTTPConnection) -> Response:
+    answer = connection.getresponse()
+    return Response(answer.status, {name.lower(): value for name, value in answer.getheaders()}, answer.read())
+
+
 def send(
     url: str, method: str, path: str, body: Any = None, headers: Mapping[str, str] | None = None, ca: str | None = None
 ) -> Response:
@@ -106,8 +111,7 @@ def send(
         headers.setdefault("Content-Type", "application/json")
     with contextlib.closing(connect(url, ca)) as connection:
         connection.request(method, path, body.encode() if isinstance(body, str) else body, headers)
-        answer = connection.getresponse()
-        return Response(answer.status, {name.lower(): value for name, value in answer.getheaders()}, answer.read())
+        return receive(connection)
 
 
 class Cluster:
@@ -232,6 +236,14 @@ class Cluster:
         token = self.token if token is None else token
         authorization = {"Authorization": f"Bearer {token}"} if token else {}
         return send(self.url(node), method, path, body, {**authorization, **(headers or {})}, self._file().get("ca"))
+
+    @contextlib.contextmanager
+    def queued(self, node: int, method: str, path: str, body: Any = None) -> Iterator[Callable[[], Response]]:
+        """Sends a request, even to a paused node, and gives a function that waits for its answer."""
+        with contextlib.closing(connect(self.url(node), self._file().get("ca"))) as connection:
+            headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            yield lambda: receive(connection)
 
     def retrying(self, method: str, path: str, body: Any = None, **options: Any) -> Response:
         """Sends the request again after a broken connection, 503 or 504."""

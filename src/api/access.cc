@@ -21,7 +21,9 @@ Result<Digest> token_hash(const HttpRequest& request) {
 
 bool Caller::may(Need need, std::string_view subject) const {
   const Rights& rights = principal->rights;
-  const auto listed = [&](const std::vector<std::string>& names) { return contains(names, "*") || contains(names, subject); };
+  const auto listed = [&](const std::vector<std::string>& names) {
+    return contains(names, "*") || contains(names, subject);
+  };
   return rights.admin || need == Need::any_token || (need == Need::call && listed(rights.call)) ||
          (need == Need::write && listed(rights.write)) || (need == Need::read && listed(rights.read)) ||
          (need == Need::deploy && listed(rights.deploy));

@@ -65,10 +65,11 @@ Result<> make_token(ApiParts& parts, Exchange& exchange) {
   std::string token;
   for (int word = 0; word < 4; ++word) token += fmt::format("{:016x}", parts.env.loop.random());
   const Digest hash = sha256(token);
-  parts.cluster.change(AddToken{exchange.parameters[0], {hash, parts.env.loop.wall_us()}},
-                       [token, hash, respond = std::move(exchange.respond)](Result<> added) mutable {
-                         respond(added ? json_response({{"id", token_id(hash)}, {"token", token}}) : problem(added.error()));
-                       });
+  parts.cluster.change(
+      AddToken{exchange.parameters[0], {hash, parts.env.loop.wall_us()}},
+      [token, hash, respond = std::move(exchange.respond)](Result<> added) mutable {
+        respond(added ? json_response({{"id", token_id(hash)}, {"token", token}}) : problem(added.error()));
+      });
   return {};
 }
 

@@ -1,5 +1,6 @@
 #include "api/api.h"
 
+#include "api/audit.h"
 #include "api/endpoints.h"
 #include "base/log.h"
 #include "base/path.h"
@@ -43,14 +44,8 @@ Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Li
   return fail(Code::too_large, "body_bytes", "the body may have {} bytes", limits.*endpoint.body_limit);
 }
 
-// Logs who asked for a deploy or an administrative change, and how it ended.
-Fn<void(HttpResponse)> audited(const Caller& caller, const HttpRequest& request, Fn<void(HttpResponse)> respond) {
-  return [what = fmt::format("{} {} by {}", request.method, request.target, caller.name),
-          respond = std::move(respond)](HttpResponse response) mutable {
-    log::info("audit: {}: {}", what, response.status);
-    respond(std::move(response));
-  };
-}
+// The token or right may be newer than this node's copy of the catalog.
+bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_token" || refusal.code == Code::forbidden; }
 
 }  // namespace
 
@@ -60,9 +55,13 @@ struct Api::Parts {
 };
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
-    : parts_(new Parts{{env, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster),
+    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster),
                         CallMetrics(env.metrics)},
-                       Access(options.formation_token)}) {}
+                       Access(options.formation_token)}) {
+  bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
+    done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
+  });
+}
 
 Api::~Api() = default;
 
@@ -75,6 +74,10 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
     return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts_->shared.env.limits);
   }();
   if (allowed) return std::nullopt;
+  // There is no waiting for a fresh catalog here, with the body on its way.
+  if (may_be_stale(allowed.error()) && !parts_->shared.cluster.ready()) {
+    return problem({Code::unavailable, "not_ready", "this node is catching up, and cannot check the token yet"});
+  }
   return problem(allowed.error());
 }
 
@@ -97,21 +100,19 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
-    // The token or right may be newer than this node's copy of the catalog.
-    const bool may_be_stale = caller.error().reason == "unknown_token" || caller.error().code == Code::forbidden;
-    if (catalog_is_fresh || !may_be_stale) return respond(problem(caller.error()));
-    return retry_when_fresh(std::move(request), std::move(respond));
+    if (!catalog_is_fresh && may_be_stale(caller.error())) return retry_when_fresh(std::move(request), std::move(respond));
+    if (caller.error().code == Code::forbidden) log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
+    return respond(problem(caller.error()));
   }
 
-  if (request.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy)) {
-    respond = audited(*caller, request, std::move(respond));
-  }
   Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),
                     std::move(respond)};
+  const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
   Result<> handled = check_size(exchange.request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
+  if (audit_line) audit_line->clear();  // The second try writes its own.
   retry_when_fresh(std::move(exchange.request), std::move(exchange.respond));
 }
 

@@ -6,9 +6,10 @@ namespace th {
 namespace {
 
 HttpResponse render_result(StoredResult result) {
-  HttpResponse response{result.response.status, {{"Tallyhost-Artifact", to_hex(result.artifact)}},
-                        std::move(result.response.body)};
-  if (!result.response.content_type.empty()) response.headers.emplace_back("Content-Type", result.response.content_type);
+  HttpResponse response{
+      result.response.status, {{"Tallyhost-Artifact", to_hex(result.artifact)}}, std::move(result.response.body)};
+  if (!result.response.content_type.empty())
+    response.headers.emplace_back("Content-Type", result.response.content_type);
   // A service shares the console's origin, so a page that it returns must not run there.
   response.headers.emplace_back("Content-Security-Policy", "sandbox");
   return response;
@@ -49,8 +50,9 @@ HttpResponse render_receipt(const StoredResult& result) {
                           {"run_us", one.run_us},
                           {"round", one.round}});
   }
-  return json_response(
-      {{"call_id", to_string(result.id)}, {"artifact", to_hex(result.artifact)}, {"partitions", std::move(partitions)}});
+  return json_response({{"call_id", to_string(result.id)},
+                        {"artifact", to_hex(result.artifact)},
+                        {"partitions", std::move(partitions)}});
 }
 
 // Another principal's call looks like no call at all.
@@ -90,7 +92,8 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
     parts.call_metrics.record(service, outcome, took);
     if (!outcome.result && outcome.result.error().reason != "overloaded") {
       const Error& error = outcome.result.error();
-      log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason, error.detail);
+      log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason,
+                error.detail);
     }
     respond(render_outcome(std::move(outcome), took));
   });

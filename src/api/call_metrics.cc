@@ -26,6 +26,7 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
   std::string code = outcome.replayed ? "replayed" : "published";
   std::string reason;
   if (!outcome.result) {
+    ++route.refused;
     code = public_code(outcome.result.error().code);
     reason = outcome.result.error().reason;
   }
@@ -41,7 +42,20 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
   route.latency->Observe(std::chrono::duration<double>(took).count());
   route.rows->Increment(static_cast<double>(outcome.timing.rows));
   route.network_bytes->Increment(static_cast<double>(outcome.timing.network_bytes));
-  for (std::size_t i = 0; i < kCallStages.size(); ++i) route.stages[i]->Increment(outcome.timing.*kCallStages[i].time_us / 1e6);
+  for (std::size_t i = 0; i < kCallStages.size(); ++i)
+    route.stages[i]->Increment(outcome.timing.*kCallStages[i].time_us / 1e6);
+}
+
+std::vector<RouteActivity> CallMetrics::activity() const {
+  std::vector<RouteActivity> all;
+  for (const auto& [name, series] : routes_) {
+    RouteActivity& route = all.emplace_back(name.first, name.second, series.refused);
+    std::uint64_t faster = 0;
+    for (const auto& bucket : series.latency->Collect().histogram.bucket) {
+      route.buckets.push_back(bucket.cumulative_count - std::exchange(faster, bucket.cumulative_count));
+    }
+  }
+  return all;
 }
 
 }  // namespace th

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 
+#include "api/activity.h"
 #include "base/metrics.h"
 #include "call/call.h"
 
@@ -14,6 +15,7 @@ class CallMetrics {
   explicit CallMetrics(Metrics& metrics) : metrics_(metrics) {}
 
   void record(const std::string& service, const CallOutcome& outcome, Duration took);
+  std::vector<RouteActivity> activity() const;
 
  private:
   struct RouteSeries {
@@ -23,6 +25,7 @@ class CallMetrics {
     prometheus::Counter* network_bytes;
     std::vector<prometheus::Counter*> stages;
     std::map<std::string, prometheus::Counter*> outcomes;
+    std::uint64_t refused = 0;
   };
 
   RouteSeries& series(const std::string& service, const std::string& route);

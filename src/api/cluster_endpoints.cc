@@ -63,28 +63,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"partitions", std::move(partitions)}};
 }
 
-HttpResponse plain_text(std::string text, std::string type = "text/plain") {
-  return {200, {{"Content-Type", std::move(type)}}, std::move(text)};
-}
-
 }  // namespace
-
-Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
-  exchange.respond(plain_text("ok\n"));
-  return {};
-}
-
-Result<> get_ready(ApiParts& parts, Exchange& exchange) {
-  if (!parts.cluster.ready())
-    return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
-  exchange.respond(plain_text("ready\n"));
-  return {};
-}
-
-Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
-  exchange.respond(plain_text(parts.env.metrics.text(), "text/plain; version=0.0.4"));
-  return {};
-}
 
 Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
   parts.cluster.report([&parts, respond = std::move(exchange.respond)](ClusterReport report) mutable {

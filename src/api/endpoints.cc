@@ -32,10 +32,16 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/healthz", Need::nothing, get_health},
       {"GET", "/readyz", Need::nothing, get_ready},
       {"GET", "/metrics", Need::any_token, get_metrics},
+      {"GET", "/v1/activity", Need::any_token, get_activity},
       {"GET", "/v1/cluster", Need::any_token, get_cluster},
       {"POST", "/v1/cluster/init", Need::formation_token, form_cluster},
       {"POST", "/v1/nodes/{id}/drain", Need::admin, drain_node},
       {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
+
+      {"GET", "/", Need::nothing, get_console},
+      {"GET", "/console.js", Need::nothing, get_console_script},
+      {"GET", "/console.css", Need::nothing, get_console_style},
+      {"GET", "/v1/openapi.json", Need::any_token, get_openapi},
   };
   return kAll;
 }

@@ -14,6 +14,8 @@ namespace th {
 // What the endpoints work on.
 struct ApiParts {
   Env& env;
+  Bus& bus;
+  Replicas& replicas;
   Cluster& cluster;
   Calls& calls;
   Deployer& deployer;
@@ -44,6 +46,8 @@ Handler list_tables, get_table, put_table, drop_table;                          
 Handler insert_rows, delete_rows, delete_key, read_key;                                        // row_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;            // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;            // access_endpoints.cc
-Handler get_health, get_ready, get_metrics, get_cluster, form_cluster, drain_node, lose_node;  // cluster_endpoints.cc
+Handler get_health, get_ready, get_metrics, get_activity;  // monitoring_endpoints.cc
+Handler get_console, get_console_script, get_console_style, get_openapi;  // console_endpoints.cc
+Handler get_cluster, form_cluster, drain_node, lose_node;  // cluster_endpoints.cc
 
 }  // namespace th

@@ -5,7 +5,8 @@
 namespace th {
 
 HttpResponse json_response(const Json& body, unsigned status) {
-  return {status, {{"Content-Type", "application/json"}}, body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
+  return {
+      status, {{"Content-Type", "application/json"}}, body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
 }
 
 Result<Json> parse_object(std::string_view body, std::initializer_list<std::string_view> fields) {
@@ -20,7 +21,8 @@ Result<Json> parse_object(std::string_view body, std::initializer_list<std::stri
       false);
   if (too_deep || !object.is_object()) return fail(Code::bad_request, "bad_json", "the body must be a JSON object");
   for (const auto& field : object.items()) {
-    if (!contains(fields, field.key())) return fail(Code::bad_request, "unknown_field", "unknown field {}", field.key());
+    if (!contains(fields, field.key()))
+      return fail(Code::bad_request, "unknown_field", "unknown field {}", field.key());
   }
   return object;
 }
@@ -36,7 +38,8 @@ Result<std::uint32_t> count_field(const Json& object, const char* name, std::opt
 
 Result<std::string> text_field(const Json& object, const char* name) {
   const auto field = object.find(name);
-  if (field == object.end() || !field->is_string()) return fail(Code::bad_request, "bad_field", "{} must be a string", name);
+  if (field == object.end() || !field->is_string())
+    return fail(Code::bad_request, "bad_field", "{} must be a string", name);
   return field->get<std::string>();
 }
 

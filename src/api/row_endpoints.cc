@@ -17,14 +17,16 @@ HttpResponse render_inserted(const WriteOutcome& outcome) {
 HttpResponse render_deleted(const WriteOutcome& outcome) { return json_response({{"deleted", outcome.deleted}}); }
 
 HttpResponse render_rows(const KeyRows& rows) {
-  return {200, {{"Content-Type", "application/json"}},
-          fmt::format("{{\"partition\":{},\"node\":{},\"epoch\":{},\"index\":{},\"more\":{},\"rows\":{}}}\n", rows.partition,
-                      rows.leader.leader, rows.leader.term, rows.index, rows.more, rows.json)};
+  return {200,
+          {{"Content-Type", "application/json"}},
+          fmt::format("{{\"partition\":{},\"node\":{},\"epoch\":{},\"index\":{},\"more\":{},\"rows\":{}}}\n",
+                      rows.partition, rows.leader.leader, rows.leader.term, rows.index, rows.more, rows.json)};
 }
 
 Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
   if (exchange.request.header("content-encoding").value_or("identity") != "identity") {
-    return fail(Code::unsupported_media_type, "content_encoding", "send the rows uncompressed, or use `tallyhost load`");
+    return fail(Code::unsupported_media_type, "content_encoding",
+                "send the rows uncompressed, or use `tallyhost load`");
   }
   WriteRequest request{.table = exchange.parameters[0],
                        .content_type = std::string(exchange.request.header("content-type").value_or("")),
@@ -34,7 +36,8 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
   request.options = TH_TRY(exchange.options());
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
   request.deadline = TH_TRY(exchange.deadline(parts.env.limits));
-  parts.ingest.write(std::move(request), exchange.answer<WriteOutcome>(kind == WriteKind::insert ? render_inserted : render_deleted));
+  parts.ingest.write(std::move(request),
+                     exchange.answer<WriteOutcome>(kind == WriteKind::insert ? render_inserted : render_deleted));
   return {};
 }
 
@@ -51,7 +54,8 @@ Result<> read_key(ApiParts& parts, Exchange& exchange) {
   options.try_emplace("limit", "1000");
   const std::uint32_t limit = TH_TRY(parse_count(options["limit"], "limit"));
   if (!options.contains("key") || options.size() != 2 || limit > kMostRowsRead) {
-    return fail(Code::bad_request, "bad_option", "give ?key= with one value of the partition column, and perhaps a limit up to {}", kMostRowsRead);
+    return fail(Code::bad_request, "bad_option",
+                "give ?key= with one value of the partition column, and perhaps a limit up to {}", kMostRowsRead);
   }
   const Duration timeout = TH_TRY(exchange.deadline(parts.env.limits)).value_or(kReadTimeout);
   parts.key_reader.read(exchange.parameters[0], options["key"], limit, timeout, exchange.answer<KeyRows>(render_rows));

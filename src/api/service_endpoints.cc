@@ -36,7 +36,8 @@ Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
   }
   Json versions = Json::array();
   for (const ServiceVersion& version : service->second.versions) versions.push_back(describe(version));
-  exchange.respond(json_response({{"name", name}, {"live", service->second.versions.back().number}, {"versions", versions}}));
+  exchange.respond(
+      json_response({{"name", name}, {"live", service->second.versions.back().number}, {"versions", versions}}));
   return {};
 }
 

@@ -14,7 +14,8 @@ bool may_see(const Caller& caller, const std::string& table) {
 Result<> list_tables(ApiParts& /*parts*/, Exchange& exchange) {
   Json tables = Json::array();
   for (const auto& [name, table] : exchange.caller.catalog->tables) {
-    if (may_see(exchange.caller, name)) tables.push_back({{"name", name}, {"schema", Json::parse(schema_to_json(table.schema))}});
+    if (may_see(exchange.caller, name))
+      tables.push_back({{"name", name}, {"schema", Json::parse(schema_to_json(table.schema))}});
   }
   exchange.respond(json_response({{"tables", std::move(tables)}}));
   return {};

@@ -25,9 +25,13 @@ prometheus::Gauge& Metrics::gauge(const std::string& name, const std::string& he
 }
 
 prometheus::Histogram& Metrics::latency(const std::string& name, const std::string& help, const Labels& labels) {
-  static const prometheus::Histogram::BucketBoundaries bounds_s{.0005, .001, .002, .005, .01, .02, .05,
+  return family(prometheus::BuildHistogram(), *registry_, name, help).Add(labels, latency_bounds_s());
+}
+
+const std::vector<double>& Metrics::latency_bounds_s() {
+  static const std::vector<double> bounds_s{.0005, .001, .002, .005, .01, .02, .05,
                                                                 .1,    .2,   .4,   .8,   2,   10};
-  return family(prometheus::BuildHistogram(), *registry_, name, help).Add(labels, bounds_s);
+  return bounds_s;
 }
 
 std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(registry_->Collect()); }

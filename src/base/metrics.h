@@ -28,6 +28,8 @@ class Metrics {
   // A histogram of durations in seconds.
   prometheus::Histogram& latency(const std::string& name, const std::string& help, const Labels& labels = {});
 
+  static const std::vector<double>& latency_bounds_s();
+
   // The text exposition format.
   std::string text() const;
 

@@ -71,7 +71,8 @@ Result<Value> read_time(std::string_view text, const ReadOptions& options) {
 }
 
 std::unexpected<Error> point_in_doubt() {
-  return ambiguous("could have a decimal point or a point between thousands; set decimal_mark=point or decimal_mark=comma");
+  return ambiguous(
+      "could have a decimal point or a point between thousands; set decimal_mark=point or decimal_mark=comma");
 }
 
 std::unexpected<Error> about(std::string_view text, Error error) {
@@ -82,7 +83,8 @@ std::unexpected<Error> about(std::string_view text, Error error) {
 std::string format_decimal(std::int64_t unscaled, int scale) {
   if (scale == 0) return std::to_string(unscaled);
   const std::int64_t unit = power_of_ten(scale);
-  return fmt::format("{}{}.{:0{}}", unscaled < 0 ? "-" : "", std::abs(unscaled / unit), std::abs(unscaled % unit), scale);
+  return fmt::format("{}{}.{:0{}}", unscaled < 0 ? "-" : "", std::abs(unscaled / unit), std::abs(unscaled % unit),
+                     scale);
 }
 
 }  // namespace
@@ -112,12 +114,14 @@ Result<Value> CellReader::convert(const Column& column, std::string_view text, c
   return convert_number(column, text, decimal_mark, line);
 }
 
-Result<Value> CellReader::convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line) {
+Result<Value> CellReader::convert_number(const Column& column, std::string_view text, char decimal_mark,
+                                         std::uint64_t line) {
   const Numeral numeral = TH_TRY(parse_numeral(text, decimal_mark));
   saw_point_ = saw_point_ || numeral.decimal_mark == '.';
   saw_comma_ = saw_comma_ || numeral.decimal_mark == ',';
   if (numeral.doubtful && column.type != ColumnType::float64 && column.scale < 3) return point_in_doubt();
-  if (numeral.doubtful && first_doubt_) first_doubt_ = at_place(line, column.name, about(text, point_in_doubt().error()));
+  if (numeral.doubtful && first_doubt_)
+    first_doubt_ = at_place(line, column.name, about(text, point_in_doubt().error()));
   if (column.type == ColumnType::float64) return TH_TRY(to_double(numeral));
   return in_range(column, TH_TRY(to_scaled(numeral, column.scale)));
 }
@@ -133,10 +137,11 @@ std::string cell_to_json(const Column& column, const Value& value) {
     if (column.type == ColumnType::timestamp) return '"' + format_timestamp(number) + '"';
     return format_decimal(number, column.scale);
   };
-  return std::visit(Overloaded{[](std::monostate) { return std::string("null"); }, integer,
-                               [](double number) { return Json(number).dump(); },
-                               [](std::string_view text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); }},
-                    value);
+  return std::visit(
+      Overloaded{[](std::monostate) { return std::string("null"); }, integer,
+                 [](double number) { return Json(number).dump(); },
+                 [](std::string_view text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); }},
+      value);
 }
 
 }  // namespace th

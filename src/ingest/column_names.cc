@@ -34,7 +34,8 @@ std::optional<std::size_t> ColumnNames::find(std::string_view name) const {
 
 std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name) {
   return at_place(line, quoted_text(name),
-                  fail(Code::bad_request, "unknown_column", "the table has no such column; set unknown_columns=ignore to leave it out"));
+                  fail(Code::bad_request, "unknown_column",
+                       "the table has no such column; set unknown_columns=ignore to leave it out"));
 }
 
 }  // namespace th

@@ -37,7 +37,8 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     if (!named[at] && !schema.columns[at].nullable) found.missing.push_back(schema.columns[at].name);
   }
   const auto rest = records.fields().subspan(1);
-  found.header.padded = !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) { return field.text.starts_with(' '); });
+  found.header.padded =
+      !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) { return field.text.starts_with(' '); });
   found.header.next_line = records.next_line();
   return found;
 }
@@ -45,10 +46,13 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
 std::unexpected<Error> no_header(const Schema& schema, const Candidate& best) {
   if (best.matches == 0) {
     return at_place(1, schema.columns[0].name,
-                    fail(Code::bad_request, "no_header", "no header names the table's columns; the first line must, with commas, semicolons, tabs or | between them"));
+                    fail(Code::bad_request, "no_header",
+                         "no header names the table's columns; the first line must, with commas, semicolons, tabs or | "
+                         "between them"));
   }
   return at_place(best.line, best.missing[0],
-                  fail(Code::bad_request, "missing_column", "the header lacks {}, which every row needs", fmt::join(best.missing, ", ")));
+                  fail(Code::bad_request, "missing_column", "the header lacks {}, which every row needs",
+                       fmt::join(best.missing, ", ")));
 }
 
 }  // namespace
@@ -64,7 +68,8 @@ Result<CsvHeader> find_header(const Schema& schema, const ReadOptions& options, 
   const std::string_view delimiters = options.delimiter != 0 ? std::string_view(&options.delimiter, 1) : kDelimiters;
   Candidate best;
   std::size_t start = 0;
-  for (std::uint64_t line = 1; line <= kMaxHeaderLine && start < text.size(); ++line, start = next_line_start(text, start)) {
+  for (std::uint64_t line = 1; line <= kMaxHeaderLine && start < text.size();
+       ++line, start = next_line_start(text, start)) {
     for (const char delimiter : delimiters) {
       CsvRecords records(text.substr(start, kMaxHeaderBytes), delimiter, line);
       if (!records.next() || records.offset() == kMaxHeaderBytes) continue;

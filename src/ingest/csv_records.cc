@@ -66,7 +66,9 @@ Result<> CsvRecords::read_quoted(std::size_t quote) {
   std::string_view text = text_.substr(quote + 1, close - quote - 1);
   at_ = after_spaces(close + 1);
   if (at_ < text_.size() && !ends_field(text_[at_])) {
-    return at_place(next_line_, column(), bad_value("text follows the closing quote of {}; write a quote inside quotes as \"\"", quoted_text(text)));
+    return at_place(
+        next_line_, column(),
+        bad_value("text follows the closing quote of {}; write a quote inside quotes as \"\"", quoted_text(text)));
   }
   next_line_ += count_line_ends(text);
   if (escaped) text = unescaped_.emplace_back(absl::StrReplaceAll({text.data(), text.size()}, {{"\"\"", "\""}}));

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/limits.h"
-#include "base/metrics.h"
 
 namespace th {
 namespace {
@@ -16,10 +15,14 @@ constexpr std::size_t kJobOverheadBytes = 16_KiB;
 constexpr Duration kRefreshPatience = 2s;
 
 void count(Metrics& metrics, const Result<WriteOutcome>& outcome, Duration took) {
-  metrics.counter("writes_total", "Writes by how they ended", {{"outcome", outcome ? "stored" : outcome.error().retryable() ? "unavailable" : "refused"}}).Increment();
+  metrics
+      .counter("writes_total", "Writes by how they ended",
+               {{"outcome", outcome                       ? "stored"
+                            : outcome.error().retryable() ? "unavailable"
+                                                          : "refused"}})
+      .Increment();
   if (!outcome) return;
   metrics.latency("write_seconds", "Time to a durable write").Observe(std::chrono::duration<double>(took).count());
-  metrics.counter("written_rows_total", "Rows that writes inserted or replaced").Increment(outcome->inserted + outcome->replaced);
 }
 
 }  // namespace
@@ -36,7 +39,7 @@ struct Ingest::Job {
   Error conflict;
 };
 
-Ingest::Ingest(Env& env, Cluster& cluster) : env_(env), cluster_(cluster) {}
+Ingest::Ingest(Env& env, Cluster& cluster) : env_(env), cluster_(cluster), written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
@@ -60,7 +63,8 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   if (!job->write.ignores_unknown_columns()) return look_up(job);
   // An old schema would leave out a new column without a word.
   job->refreshed = true;
-  cluster_.refresh(deadline - now, [this, job](Result<> fresh) { fresh ? look_up(job) : finish(job, std::unexpected(fresh.error())); });
+  cluster_.refresh(deadline - now,
+                   [this, job](Result<> fresh) { fresh ? look_up(job) : finish(job, std::unexpected(fresh.error())); });
 }
 
 void Ingest::look_up(const JobPtr& job) {
@@ -77,7 +81,9 @@ void Ingest::parse(const JobPtr& job) {
     if (!job->proposals) return doubt_catalog(job, job->proposals.error());
     const auto too_large = [this](const Proposal& one) { return one.command.size() > env_.limits.body_bytes; };
     if (std::ranges::any_of(*job->proposals, too_large)) {
-      return finish(job, fail(Code::too_large, "partition_bytes", "the rows for one partition take more than {} bytes when stored; send fewer at a time", env_.limits.body_bytes));
+      return finish(job, fail(Code::too_large, "partition_bytes",
+                              "the rows for one partition take more than {} bytes when stored; send fewer at a time",
+                              env_.limits.body_bytes));
     }
     if (job->proposals->empty()) return finish(job, WriteOutcome{});
     job->write.request().idempotency_key ? claim(job) : commit(job);
@@ -92,17 +98,22 @@ void Ingest::claim(const JobPtr& job) {
 }
 
 void Ingest::commit(const JobPtr& job) {
-  cluster_.proposer().submit(*std::move(job->proposals), job->deadline - env_.loop.now(), [this, job](const auto& outcomes) {
-    const Result<WriteOutcome> total = job->write.total(outcomes);
-    if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
-    if (!total || total->conflicts == 0) return finish(job, total);
-    work_on(job, [job, total] { job->conflict = job->write.explain(*total); }, [this, job] { finish(job, std::unexpected(job->conflict)); });
-  });
+  cluster_.proposer().submit(*std::move(job->proposals), job->deadline - env_.loop.now(),
+                             [this, job](const auto& outcomes) {
+                               const Result<WriteOutcome> total = job->write.total(outcomes);
+                               if (!total && total.error().code == Code::not_found)
+                                 return doubt_catalog(job, total.error());
+                               if (!total || total->conflicts == 0) return finish(job, total);
+                               work_on(
+                                   job, [job, total] { job->conflict = job->write.explain(*total); },
+                                   [this, job] { finish(job, std::unexpected(job->conflict)); });
+                             });
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   held_bytes_ -= job->held_bytes;
   count(env_.metrics, outcome, env_.loop.now() - job->start);
+  if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced);
   job->done(std::move(outcome));
 }
 
@@ -117,7 +128,8 @@ void Ingest::doubt_catalog(const JobPtr& job, Error error) {
   cluster_.refresh(patience, [this, job, &name, error = std::move(error)](Result<> fresh) {
     const auto version_in = [&name](const Catalog& catalog) {
       const auto found = catalog.tables.find(name);
-      return found == catalog.tables.end() ? std::pair<TableId, std::uint64_t>() : std::pair(found->second.id, found->second.version);
+      return found == catalog.tables.end() ? std::pair<TableId, std::uint64_t>()
+                                           : std::pair(found->second.id, found->second.version);
     };
     if (version_in(*cluster_.catalog()) != version_in(*job->catalog)) {
       TH_PROBE("ingest.stale_catalog");
@@ -129,7 +141,8 @@ void Ingest::doubt_catalog(const JobPtr& job, Error error) {
 }
 
 void Ingest::work_on(const JobPtr& job, Task work, Task then) {
-  if (job->write.request().body.size() <= kSmallBodyBytes) return offload(env_, Pool::request, std::move(work), std::move(then));
+  if (job->write.request().body.size() <= kSmallBodyBytes)
+    return offload(env_, Pool::request, std::move(work), std::move(then));
   large_waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
     offload(env_, Pool::storage, std::move(work), [this, then = std::move(then)]() mutable {
       --large_running_;

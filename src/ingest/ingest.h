@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/metrics.h"
 #include "cluster/cluster.h"
 #include "ingest/write.h"
 
@@ -18,6 +19,8 @@ class Ingest {
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
   void write(WriteRequest request, Done<WriteOutcome> done);
+  // Inserted or replaced through this node since it started.
+  std::uint64_t written_rows() const { return static_cast<std::uint64_t>(written_rows_.Value()); }
 
  private:
   struct Job;
@@ -36,6 +39,7 @@ class Ingest {
 
   Env& env_;
   Cluster& cluster_;
+  prometheus::Counter& written_rows_;
   std::uint64_t held_bytes_ = 0;
   std::deque<Task> large_waiting_;
   unsigned large_running_ = 0;

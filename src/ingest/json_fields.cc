@@ -49,7 +49,8 @@ Result<std::span<const JsonField>> JsonFields::parse(std::string_view object, st
   padded_.assign(object).append(simdjson::SIMDJSON_PADDING, ' ');
   const auto here = [&](std::unexpected<Error> error) {
     if (fields_.empty()) return at_place(line, "", std::move(error));
-    return at_place(line + count_line_ends(object.substr(0, fields_.back().offset)), quoted_text(fields_.back().name), std::move(error));
+    return at_place(line + count_line_ends(object.substr(0, fields_.back().offset)), quoted_text(fields_.back().name),
+                    std::move(error));
   };
   try {
     json::document document = parser_->iterate(padded_.data(), object.size(), padded_.size());

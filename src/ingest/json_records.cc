@@ -61,7 +61,8 @@ Result<bool> JsonRecords::read_object() {
     }
     if ((c != '}' && c != ']') || --depth > 0) continue;
     object_ = text_.substr(start, ++at_ - start);
-    if (object_.size() > kMaxObjectBytes) return at_place(line_, "", bad_value("a row may have up to {} bytes", kMaxObjectBytes));
+    if (object_.size() > kMaxObjectBytes)
+      return at_place(line_, "", bad_value("a row may have up to {} bytes", kMaxObjectBytes));
     return true;
   }
   if (at_ < text_.size()) return at_place(next_line_, "", bad_value("a string does not close on this line"));
@@ -69,9 +70,12 @@ Result<bool> JsonRecords::read_object() {
 }
 
 std::unexpected<Error> JsonRecords::expected(std::string_view what) {
-  if (at_ == text_.size()) return at_place(next_line_, "", fail(Code::bad_request, "unfinished", "expected {}, but the input ends", what));
+  if (at_ == text_.size())
+    return at_place(next_line_, "", fail(Code::bad_request, "unfinished", "expected {}, but the input ends", what));
   const std::string_view rest = text_.substr(at_, 20);
-  return at_place(next_line_, "", bad_value("expected {}, but found {}", what, quoted_text(rest.substr(0, rest.find_first_of("\r\n")))));
+  return at_place(
+      next_line_, "",
+      bad_value("expected {}, but found {}", what, quoted_text(rest.substr(0, rest.find_first_of("\r\n")))));
 }
 
 }  // namespace th

@@ -35,7 +35,8 @@ Value cell(std::span<const std::byte> chunk, std::size_t column, ColumnType type
   if (type == ColumnType::int32) return std::int64_t{element<std::int32_t>(chunk, header.values, row)};
   if (type == ColumnType::float64) return element<double>(chunk, header.values, row);
   if (type != ColumnType::string) return element<std::int64_t>(chunk, header.values, row);
-  const auto [begin, end] = element<std::array<std::uint32_t, 2>>(chunk, header.bounds + 4U * element<std::uint16_t>(chunk, header.values, row), 0);
+  const auto [begin, end] = element<std::array<std::uint32_t, 2>>(
+      chunk, header.bounds + 4U * element<std::uint16_t>(chunk, header.values, row), 0);
   return std::string_view(reinterpret_cast<const char*>(chunk.data()) + begin, end - begin);
 }
 
@@ -71,34 +72,40 @@ Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, Le
 
 KeyReader::KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
     : env_(env), bus_(bus), replicas_(replicas), cluster_(cluster) {
-  bus.serve<ReadKey>([this](NodeId /*from*/, ReadKey request, Done<KeyRows> done) { serve(std::move(request), std::move(done)); });
+  bus.serve<ReadKey>(
+      [this](NodeId /*from*/, ReadKey request, Done<KeyRows> done) { serve(std::move(request), std::move(done)); });
 }
 
 void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done) {
   // Without a leader for the catalog, the copy that is here serves: the partition refuses a table that is gone.
-  cluster_.refresh(std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key), limit,
-                                      deadline = env_.loop.now() + timeout, done = std::move(done)](Result<> fresh) mutable {
-    const Catalog& catalog = *cluster_.catalog();
-    const auto found = catalog.tables.find(table);
-    if (found == catalog.tables.end()) return done(fresh ? no_such_table(table) : std::unexpected(fresh.error()));
-    Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
-    if (!parsed) return done(std::unexpected(std::move(parsed).error()));
-    ask({found->second, *std::move(parsed), limit}, deadline, std::move(done));
-  });
+  cluster_.refresh(std::min(timeout / 2, kRefreshPatience),
+                   [this, table = std::move(table), key = std::move(key), limit, deadline = env_.loop.now() + timeout,
+                    done = std::move(done)](Result<> fresh) mutable {
+                     const Catalog& catalog = *cluster_.catalog();
+                     const auto found = catalog.tables.find(table);
+                     if (found == catalog.tables.end())
+                       return done(fresh ? no_such_table(table) : std::unexpected(fresh.error()));
+                     Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
+                     if (!parsed) return done(std::unexpected(std::move(parsed).error()));
+                     ask({found->second, *std::move(parsed), limit}, deadline, std::move(done));
+                   });
 }
 
 void KeyReader::ask(ReadKey request, Instant deadline, Done<KeyRows> done) {
   const GroupId group = group_of(request.key.partition);
   const Duration left = deadline - env_.loop.now();
-  if (left <= 0s) return done(fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.key.partition));
+  if (left <= 0s)
+    return done(
+        fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.key.partition));
   bus_.ask(cluster_.router().leader(group), request, std::min(left, kAskPatience),
            Done<KeyRows>([this, request, group, deadline, done = std::move(done)](Result<KeyRows> rows) mutable {
              if (rows ? !rows->json.empty() : !rows.error().retryable()) return done(std::move(rows));
              if (rows) cluster_.router().learn(group, rows->leader);
              cluster_.router().doubt(group);
-             env_.loop.start_timer(kRetryGap, [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
-               ask(std::move(request), deadline, std::move(done));
-             });
+             env_.loop.start_timer(kRetryGap,
+                                   [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
+                                     ask(std::move(request), deadline, std::move(done));
+                                   });
            }));
 }
 
@@ -110,14 +117,17 @@ void KeyReader::serve(ReadKey request, Done<KeyRows> done) {
     --serving_;
     done(std::move(rows));
   };
-  replicas_.fence({group}, env_.limits.fence_patience,
-                  [this, group, request = std::move(request), reply = std::move(reply)](std::vector<Fenced> fenced) mutable {
-    const LeaderHint hint = fenced.front().hint;
-    const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
-    const auto version = partition ? partition->version() : nullptr;
-    if (!fenced.front().passed || !version) return reply(KeyRows{.leader = hint});
-    offload(env_, Pool::storage, [version, hint, request = std::move(request)] { return scan(*version, request, hint); }, std::move(reply));
-  });
+  replicas_.fence(
+      {group}, env_.limits.fence_patience,
+      [this, group, request = std::move(request), reply = std::move(reply)](std::vector<Fenced> fenced) mutable {
+        const LeaderHint hint = fenced.front().hint;
+        const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
+        const auto version = partition ? partition->version() : nullptr;
+        if (!fenced.front().passed || !version) return reply(KeyRows{.leader = hint});
+        offload(
+            env_, Pool::storage,
+            [version, hint, request = std::move(request)] { return scan(*version, request, hint); }, std::move(reply));
+      });
 }
 
 }  // namespace th

@@ -60,7 +60,9 @@ Result<char> find_decimal_mark(std::string_view text, Numeral& numeral) {
   const char other = mark == '.' ? ',' : '.';
   if (text.find(mark) != last) return numeral.decimal_mark = other;
   if (numeral.scientific || !could_be_thousands(text, last) || text.contains(other)) return numeral.decimal_mark = mark;
-  if (mark == ',') return ambiguous("could have a decimal comma or a comma between thousands; set decimal_mark=comma or decimal_mark=point");
+  if (mark == ',')
+    return ambiguous(
+        "could have a decimal comma or a comma between thousands; set decimal_mark=comma or decimal_mark=point");
   numeral.doubtful = true;
   return mark;
 }
@@ -93,7 +95,8 @@ Result<Numeral> parse_numeral(std::string_view text, char decimal_mark) {
   const std::string_view fraction = text.substr(std::min(mark + 1, text.size()));
   if (!read_whole_part(text.substr(0, mark), numeral.digits) || !std::ranges::all_of(fraction, is_digit) ||
       numeral.digits.size() + fraction.size() == 0) {
-    if (given && text.contains(decimal_mark == '.' ? ',' : '.')) return bad_value("is not a number with '{}' as its decimal mark", decimal_mark);
+    if (given && text.contains(decimal_mark == '.' ? ',' : '.'))
+      return bad_value("is not a number with '{}' as its decimal mark", decimal_mark);
     return bad_value("is not a number");
   }
   numeral.digits.append(fraction);
@@ -112,7 +115,8 @@ Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_dow
     return scale > 0 ? bad_value("has more than {} digits after the point", scale) : bad_value("is not a whole number");
   }
   if (kept + static_cast<std::size_t>(std::max(shift, 0)) > 19) return bad_value("is out of range");
-  if (numeral.scientific && numeral.exponent > 0 && kept + static_cast<std::size_t>(numeral.exponent) > kSpreadsheetDigits) {
+  if (numeral.scientific && numeral.exponent > 0 &&
+      kept + static_cast<std::size_t>(numeral.exponent) > kSpreadsheetDigits) {
     return bad_value("may have lost digits, as in a spreadsheet; write it in full");
   }
   __int128 value = 0;
@@ -127,7 +131,8 @@ Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_dow
 Result<double> to_double(const Numeral& numeral) {
   const std::string text = numeral.digits + 'e' + std::to_string(numeral.exponent);
   double value = 0;
-  if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc()) return bad_value("is out of range");
+  if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc())
+    return bad_value("is out of range");
   return numeral.negative ? -value : value;
 }
 

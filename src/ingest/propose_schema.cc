@@ -53,7 +53,8 @@ std::string column_name(std::string_view written) {
 Result<Sample> sample_csv(std::string_view text, const ReadOptions& options, bool whole) {
   const auto [delimiter, width] = guess_layout(text, options.delimiter);
   Sample sample;
-  for (CsvRecords records(text, delimiter); records.next().value_or(false) && (whole || records.offset() < text.size());) {
+  for (CsvRecords records(text, delimiter);
+       records.next().value_or(false) && (whole || records.offset() < text.size());) {
     const auto fields = records.fields();
     if (fields.size() != width || records.blank()) continue;
     if (sample.columns.empty()) {
@@ -65,7 +66,8 @@ Result<Sample> sample_csv(std::string_view text, const ReadOptions& options, boo
     ++sample.rows;
     for (std::size_t at = 0; at < width; ++at) {
       const std::string_view cell = trimmed(fields[at].text);
-      if (!cell.empty() && cell != options.null_text && !usually_means_null(cell)) sample.columns[at].texts.emplace_back(cell);
+      if (!cell.empty() && cell != options.null_text && !usually_means_null(cell))
+        sample.columns[at].texts.emplace_back(cell);
     }
   }
   std::erase_if(sample.columns, [](const Sample::Values& column) { return column.name.empty(); });
@@ -90,7 +92,8 @@ Result<Sample> sample_json(std::string_view text, bool whole) {
 
 // Such as 007 or +4420: as a number it would lose something.
 bool is_code(std::string_view text) {
-  return text.size() > 1 && (text[0] == '0' || text[0] == '+') && text.find_first_not_of("0123456789", 1) == std::string_view::npos;
+  return text.size() > 1 && (text[0] == '0' || text[0] == '+') &&
+         text.find_first_not_of("0123456789", 1) == std::string_view::npos;
 }
 
 Column guess_type(const Sample::Values& values, ReadOptions options) {
@@ -104,15 +107,17 @@ Column guess_type(const Sample::Values& values, ReadOptions options) {
     return std::ranges::all_of(values.texts, [&](const std::string& text) {
       const Result<Value> value = reader.read(column, text);
       if (value || value.error().reason != "ambiguous") return value.has_value();
-      return column.type == timestamp ? text.find_first_of("/-", 1) != std::string::npos : column.type == float64 || column.scale >= 3;
+      return column.type == timestamp ? text.find_first_of("/-", 1) != std::string::npos
+                                      : column.type == float64 || column.scale >= 3;
     });
   };
   const auto any = [&](auto test) { return std::ranges::any_of(values.texts, test); };
   if (values.texts.empty() || any(is_code)) return {.type = string};
   const bool marks = any([](const std::string& text) { return text.contains('.') || text.contains(','); });
   if (const Column whole{.type = int64}; !marks && fits(whole)) return whole;
-  for (const Column& column : {Column{.type = boolean}, Column{.type = timestamp}, Column{.type = decimal, .precision = 18, .scale = 2},
-                               Column{.type = decimal, .precision = 18, .scale = 4}, Column{.type = float64}}) {
+  for (const Column& column :
+       {Column{.type = boolean}, Column{.type = timestamp}, Column{.type = decimal, .precision = 18, .scale = 2},
+        Column{.type = decimal, .precision = 18, .scale = 4}, Column{.type = float64}}) {
     if ((marks || column.type != float64) && fits(column)) return column;
   }
   return {.type = string};

@@ -22,7 +22,8 @@ class CsvRows {
         row_[*index] = *value;
       } else if (!options_.ignore_unknown_columns && !trimmed(fields[at].text).empty()) {
         return at_place(records.line(), column_name(at),
-                        bad_value("{} has no name in the header; set unknown_columns=ignore to leave it out", quoted_text(fields[at].text)));
+                        bad_value("{} has no name in the header; set unknown_columns=ignore to leave it out",
+                                  quoted_text(fields[at].text)));
       }
     }
     return row_;
@@ -56,7 +57,8 @@ class CsvRows {
     const std::size_t found = records.fields().size();
     const std::size_t expected = header_.columns.size();
     return at_place(records.line(), column_name(std::min(found, expected)),
-                    bad_value("the header has {} fields but this row, which starts {}, has {}{}", expected, quoted_text(records.fields()[0].text), found,
+                    bad_value("the header has {} fields but this row, which starts {}, has {}{}", expected,
+                              quoted_text(records.fields()[0].text), found,
                               found > expected ? "; put quotes around values that hold the delimiter" : ""));
   }
 

@@ -15,7 +15,12 @@ namespace {
 class JsonRows {
  public:
   JsonRows(const Schema& schema, const ReadOptions& options)
-      : schema_(schema), options_(options), names_(schema), cells_(options), row_(schema.columns.size()), named_(schema.columns.size()) {}
+      : schema_(schema),
+        options_(options),
+        names_(schema),
+        cells_(options),
+        row_(schema.columns.size()),
+        named_(schema.columns.size()) {}
 
   Result<std::span<const Value>> read(std::string_view object, std::uint64_t line) {
     std::ranges::fill(row_, Value());
@@ -27,7 +32,8 @@ class JsonRows {
       if (!index && options_.ignore_unknown_columns) continue;
       if (!index) return unknown_column(field_line(), field.name);
       const Column& column = schema_.columns[*index];
-      if (std::exchange(named_[*index], 1) != 0) return at_place(field_line(), column.name, bad_value("the row names it twice"));
+      if (std::exchange(named_[*index], 1) != 0)
+        return at_place(field_line(), column.name, bad_value("the row names it twice"));
       Result<Value> value = read_field(column, field, line);
       if (!value) return at_place(field_line(), column.name, std::unexpected(std::move(value).error()));
       row_[*index] = *value;
@@ -56,7 +62,8 @@ class JsonRows {
     if (field.kind == null || (field.kind == string && field.text == options_.null_text)) return Value();
     if (field.kind == string) return cells_.read(column, field.text, line);
     if (field.kind == nested) return bad_value("an object or array cannot be stored as {}", spell_type(column));
-    if (column.type == ColumnType::string) return bad_value("{} is not a string; put it in quotes", quoted_text(field.text));
+    if (column.type == ColumnType::string)
+      return bad_value("{} is not a string; put it in quotes", quoted_text(field.text));
     return cells_.read_number(column, field.text);
   }
 

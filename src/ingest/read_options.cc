@@ -26,7 +26,8 @@ constexpr std::array<ReadOptionName, 9> kNames{{
 }};
 
 template <class Target, class Choice>
-bool choose(Target& target, std::string_view value, std::initializer_list<std::pair<std::string_view, Choice>> choices) {
+bool choose(Target& target, std::string_view value,
+            std::initializer_list<std::pair<std::string_view, Choice>> choices) {
   const auto* found = std::ranges::find(choices, value, &std::pair<std::string_view, Choice>::first);
   if (found != choices.end()) target = found->second;
   return found != choices.end();
@@ -35,27 +36,44 @@ bool choose(Target& target, std::string_view value, std::initializer_list<std::p
 std::optional<absl::TimeZone> find_zone(const std::string& name) {
   if (const auto offset_s = parse_offset(name)) return absl::FixedTimeZone(*offset_s);
   // Abseil would open any path, and remembers every name that it is asked for.
-  const auto plain = [](char c) { return absl::ascii_isalnum(static_cast<unsigned char>(c)) || std::string_view("/_+-").contains(c); };
-  if (!std::ranges::all_of(name, plain) || !name.contains('/') || name.starts_with('/') || name.contains("//")) return std::nullopt;
+  const auto plain = [](char c) {
+    return absl::ascii_isalnum(static_cast<unsigned char>(c)) || std::string_view("/_+-").contains(c);
+  };
+  if (!std::ranges::all_of(name, plain) || !name.contains('/') || name.starts_with('/') || name.contains("//"))
+    return std::nullopt;
   std::error_code ignored;
   absl::TimeZone zone;
-  if (!std::filesystem::is_regular_file("/usr/share/zoneinfo/" + name, ignored) || !absl::LoadTimeZone(name, &zone)) return std::nullopt;
+  if (!std::filesystem::is_regular_file("/usr/share/zoneinfo/" + name, ignored) || !absl::LoadTimeZone(name, &zone))
+    return std::nullopt;
   return zone;
 }
 
 bool set(ReadOptions& options, const std::string& name, const std::string& value) {
   if (name == "delimiter") {
-    return choose<char, char>(options.delimiter, value, {{"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"pipe", '|'}, {",", ','}, {";", ';'}, {"\t", '\t'}, {"|", '|'}});
+    return choose<char, char>(options.delimiter, value,
+                              {{"comma", ','},
+                               {"semicolon", ';'},
+                               {"tab", '\t'},
+                               {"pipe", '|'},
+                               {",", ','},
+                               {";", ';'},
+                               {"\t", '\t'},
+                               {"|", '|'}});
   }
-  if (name == "decimal_mark") return choose<char, char>(options.decimal_mark, value, {{"point", '.'}, {"comma", ','}, {".", '.'}, {",", ','}});
+  if (name == "decimal_mark")
+    return choose<char, char>(options.decimal_mark, value, {{"point", '.'}, {"comma", ','}, {".", '.'}, {",", ','}});
   if (name == "date_order") {
-    return choose<DateOrder, DateOrder>(options.date_order, value, {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}});
+    return choose<DateOrder, DateOrder>(options.date_order, value,
+                                        {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}});
   }
   if (name == "timezone") return (options.timezone = find_zone(value)).has_value();
-  if (name == "epoch") return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
-  if (name == "nanoseconds") return choose<bool, bool>(options.truncate_nanoseconds, value, {{"reject", false}, {"truncate", true}});
+  if (name == "epoch")
+    return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
+  if (name == "nanoseconds")
+    return choose<bool, bool>(options.truncate_nanoseconds, value, {{"reject", false}, {"truncate", true}});
   if (name == "spaces") return choose<bool, bool>(options.trim_spaces, value, {{"keep", false}, {"trim", true}});
-  if (name == "unknown_columns") return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
+  if (name == "unknown_columns")
+    return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
   if (name == "null") options.null_text = value;
   return name == "null" || (name == "skipped_lines" && absl::SimpleAtoi(value, &options.skipped_lines));
 }
@@ -70,7 +88,8 @@ Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>&
     if (set(parsed, name, value)) continue;
     const auto* known = std::ranges::find(kNames, std::string_view(name), &ReadOptionName::name);
     if (known == kNames.end()) return fail(Code::bad_request, "bad_option", "there is no option {}", quoted_text(name));
-    return fail(Code::bad_request, "bad_option", "{} cannot be {}; it takes {}", name, quoted_text(value), known->values);
+    return fail(Code::bad_request, "bad_option", "{} cannot be {}; it takes {}", name, quoted_text(value),
+                known->values);
   }
   return parsed;
 }

@@ -21,11 +21,13 @@ Result<std::string_view> text_of(std::string_view body) {
     if (body.starts_with(signature)) return at_place(1, "", bad_value("{}", advice));
   }
   if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
-  if (body.find_first_not_of(" \t\r\n") == std::string_view::npos) return at_place(1, "", bad_value("the input is empty"));
+  if (body.find_first_not_of(" \t\r\n") == std::string_view::npos)
+    return at_place(1, "", bad_value("the input is empty"));
   return body;
 }
 
-Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body, RowSink& sink) {
+Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
+                   RowSink& sink) {
   const std::string_view text = TH_TRY(text_of(body));
   return format == Format::csv ? read_csv(schema, options, text, sink) : read_json(schema, options, text, sink);
 }

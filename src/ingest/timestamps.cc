@@ -13,8 +13,11 @@
 namespace th {
 namespace {
 
-constexpr std::array<std::string_view, 12> kMonths{"january", "february", "march", "april", "may", "june", "july", "august", "september", "october", "november", "december"};
-constexpr std::array<std::string_view, 7> kWeekdays{"monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"};
+constexpr std::array<std::string_view, 12> kMonths{"january",   "february", "march",    "april",
+                                                   "may",       "june",     "july",     "august",
+                                                   "september", "october",  "november", "december"};
+constexpr std::array<std::string_view, 7> kWeekdays{"monday", "tuesday",  "wednesday", "thursday",
+                                                    "friday", "saturday", "sunday"};
 
 struct Digits {
   int value = 0;
@@ -38,7 +41,8 @@ struct Cursor {
 
   Digits digits(int most) {
     Digits read;
-    for (; read.count < most && at_digit(); ++read.count, rest.remove_prefix(1)) read.value = read.value * 10 + (rest[0] - '0');
+    for (; read.count < most && at_digit(); ++read.count, rest.remove_prefix(1))
+      read.value = read.value * 10 + (rest[0] - '0');
     return read;
   }
 
@@ -51,13 +55,15 @@ struct Cursor {
   // Takes one of the names, whole or as three letters, and gives its position from 1, or zero.
   int name(std::span<const std::string_view> names) {
     for (std::size_t at = 0; at < names.size() && !at_digit(); ++at) {
-      if (word(names[at]) || (names[at] == "september" && word("sept")) || word(names[at].substr(0, 3))) return static_cast<int>(at) + 1;
+      if (word(names[at]) || (names[at] == "september" && word("sept")) || word(names[at].substr(0, 3)))
+        return static_cast<int>(at) + 1;
     }
     return 0;
   }
 
   void skip(std::string_view choices) {
-    while (take(choices) != 0) {}
+    while (take(choices) != 0) {
+    }
   }
 };
 
@@ -118,7 +124,8 @@ Result<int> read_micros(Cursor& cursor, bool truncate) {
   if (fraction.count == 0) return not_a_time();
   for (; fraction.count < 6; ++fraction.count) fraction.value *= 10;
   while (cursor.at_digit()) {
-    if (cursor.digits(1).value != 0 && !truncate) return bad_value("is finer than a microsecond; set nanoseconds=truncate to drop the rest");
+    if (cursor.digits(1).value != 0 && !truncate)
+      return bad_value("is finer than a microsecond; set nanoseconds=truncate to drop the rest");
   }
   return fraction.value;
 }
@@ -180,9 +187,11 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
   if (!whole_day && cursor.take("Tt, ") == 0) return not_a_time();
   cursor.skip(" ");
   const Clock clock = whole_day ? Clock{} : TH_TRY(read_clock(cursor, options));
-  const chrono::year_month_day day{chrono::year(date.year), chrono::month(static_cast<unsigned>(date.month)), chrono::day(static_cast<unsigned>(date.day))};
+  const chrono::year_month_day day{chrono::year(date.year), chrono::month(static_cast<unsigned>(date.month)),
+                                   chrono::day(static_cast<unsigned>(date.day))};
   if (!day.ok()) return bad_value("is not a day of the calendar");
-  const std::int64_t local_s = chrono::sys_seconds(chrono::sys_days(day)).time_since_epoch().count() + clock.hour * 3600L + clock.minute * 60L + clock.second;
+  const std::int64_t local_s = chrono::sys_seconds(chrono::sys_days(day)).time_since_epoch().count() +
+                               clock.hour * 3600L + clock.minute * 60L + clock.second;
 
   cursor.skip(" ");
   std::int64_t offset_s = 0;
@@ -193,7 +202,8 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
   } else if (options.timezone) {
     offset_s = TH_TRY(offset_in(*options.timezone, local_s, whole_day));
   } else if (!whole_day) {
-    return ambiguous("has no offset from UTC; set timezone=UTC, or the zone that it is in, such as timezone=Europe/Paris");
+    return ambiguous(
+        "has no offset from UTC; set timezone=UTC, or the zone that it is in, such as timezone=Europe/Paris");
   }
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }

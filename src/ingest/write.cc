@@ -27,7 +27,8 @@ std::size_t position_of(const Schema& schema, ColumnId column) {
 
 PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
   const auto* number = std::get_if<std::int64_t>(&key);
-  return number != nullptr ? partition_for(*number, partitions) : partition_for(std::get<std::string_view>(key), partitions);
+  return number != nullptr ? partition_for(*number, partitions)
+                           : partition_for(std::get<std::string_view>(key), partitions);
 }
 
 abi::Values no_keys(const Schema& schema) {
@@ -51,12 +52,14 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed) {
   write.id_ = unkeyed;
   if (request.kind == WriteKind::delete_key) {
     if (!request.options.contains("key") || request.options.size() != 1 || !request.body.empty()) {
-      return fail(Code::bad_request, "bad_option", "give ?key= with one value of the partition column, and nothing else");
+      return fail(Code::bad_request, "bad_option",
+                  "give ?key= with one value of the partition column, and nothing else");
     }
   } else {
     auto options = request.options;
     if (request.kind == WriteKind::insert) {
-      if (const auto rule = options.extract("on_conflict")) write.on_conflict_ = TH_TRY(parse_on_conflict(rule.mapped()));
+      if (const auto rule = options.extract("on_conflict"))
+        write.on_conflict_ = TH_TRY(parse_on_conflict(rule.mapped()));
     }
     write.options_ = TH_TRY(parse_read_options(options));
     write.format_ = TH_TRY(format_of(request.content_type));
@@ -124,7 +127,8 @@ Result<std::vector<Proposal>> Write::split_rows() {
 Result<std::vector<Proposal>> Write::split_key() {
   PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
   targets_.push_back(key.partition);
-  return std::vector<Proposal>{{group_of(key.partition), encode(PartitionCommand(DeleteRows{id_, table_->id, std::move(key.values)}))}};
+  return std::vector<Proposal>{
+      {group_of(key.partition), encode(PartitionCommand(DeleteRows{id_, table_->id, std::move(key.values)}))}};
 }
 
 Proposal Write::claim() const {
@@ -158,8 +162,9 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   }
   if (!first_error) return total;
   std::ranges::sort(failed);
-  return fail(first_error->code, first_error->reason, "{} of {} partitions did not confirm their rows ({}{}): {}; send the request again",
-              failed.size(), outcomes.size(), fmt::join(std::span(failed).first(std::min(failed.size(), kNamedConflicts)), ", "),
+  return fail(first_error->code, first_error->reason,
+              "{} of {} partitions did not confirm their rows ({}{}): {}; send the request again", failed.size(),
+              outcomes.size(), fmt::join(std::span(failed).first(std::min(failed.size(), kNamedConflicts)), ", "),
               failed.size() > kNamedConflicts ? ", ..." : "", first_error->detail);
 }
 
@@ -173,14 +178,17 @@ Error Write::explain(const WriteOutcome& total) const {
     const auto conflict = conflicts_.find(partition_of_key(row[key], partitions_));
     if (conflict == conflicts_.end()) return;
     ++unstored;
-    if (contains(conflict->second, seen[conflict->first.value]++) && named.size() < kNamedConflicts) named.push_back(name_row(schema, row, line));
+    if (contains(conflict->second, seen[conflict->first.value]++) && named.size() < kNamedConflicts)
+      named.push_back(name_row(schema, row, line));
   });
   if (!again) return again.error();
   return {Code::conflict, "row_conflict",
-          fmt::format("{} {} the primary key of a row with other values: {}{}. Not stored: all {} sent to the same partitions. "
-                      "In other partitions, stored: {}, already there: {}. Set on_conflict=skip to keep the old values, or on_conflict=replace",
-                      total.conflicts, total.conflicts == 1 ? "row has" : "rows have", fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
-                      unstored, total.inserted, total.duplicates)};
+          fmt::format(
+              "{} {} the primary key of a row with other values: {}{}. Not stored: all {} sent to the same partitions. "
+              "In other partitions, stored: {}, already there: {}. Set on_conflict=skip to keep the old values, or "
+              "on_conflict=replace",
+              total.conflicts, total.conflicts == 1 ? "row has" : "rows have", fmt::join(named, ", "),
+              total.conflicts > named.size() ? " and more" : "", unstored, total.inserted, total.duplicates)};
 }
 
 Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome) {
@@ -192,7 +200,8 @@ Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view 
   const Column& column = *schema.find(schema.partition_by);
   const ReadOptions options;
   const Result<Value> key = CellReader(options).read(column, text);
-  if (!key) return fail(Code::bad_request, "bad_key", "the key is a value of {}, and {}", column.name, key.error().detail);
+  if (!key)
+    return fail(Code::bad_request, "bad_key", "the key is a value of {}, and {}", column.name, key.error().detail);
   PartitionKey parsed{partition_of_key(*key, partitions), std::vector{std::string(text)}};
   if (const auto* number = std::get_if<std::int64_t>(&*key)) parsed.values = std::vector{*number};
   return parsed;

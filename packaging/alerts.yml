@@ -1,0 +1,78 @@
+# Prometheus alert rules. They expect one scrape job a cluster, with a name that starts with "tallyhost".
+groups:
+  - name: tallyhost
+    rules:
+      - alert: TallyhostNodeDown
+        expr: up{job=~"tallyhost.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start it again; `tallyhost status` says what is at risk."
+      - alert: TallyhostNodeNotReady
+        expr: tallyhost_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up. Read its log and `tallyhost status`."
+      - alert: TallyhostNodeRestarting
+        expr: changes(tallyhost_process_start_time_seconds[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log gives the cause."
+      - alert: TallyhostNoLeader
+        expr: max by (job) (tallyhost_replicas_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some groups have no leader, so calls and writes that need them fail. Run `tallyhost status`."
+      - alert: TallyhostReplicasLagging
+        expr: sum by (job) (tallyhost_groups_lagging) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have less redundancy than they should. Run `tallyhost status`."
+      - alert: TallyhostCallsFailing
+        expr: |
+          sum by (job, service) (rate(tallyhost_calls_total{outcome=~"deadline|unavailable"}[5m]))
+            / sum by (job, service) (rate(tallyhost_calls_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls to {{ $labels.service }} fail. The label `reason` of tallyhost_calls_total says why."
+      - alert: TallyhostCallsOverBudget
+        expr: sum by (job, service, route, reason) (rate(tallyhost_calls_total{outcome="budget"}[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.service }} {{ $labels.route }} exceeds its {{ $labels.reason }} budget. Narrow the calls or raise it in the manifest."
+      - alert: TallyhostCallsSlow
+        expr: histogram_quantile(0.99, sum by (job, service, route, le) (rate(tallyhost_call_seconds_bucket[5m]))) > 0.4
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.service }} {{ $labels.route }} takes over half the default deadline. Try `tallyhost call --explain`."
+      - alert: TallyhostWritesFailing
+        expr: |
+          sum by (job) (rate(tallyhost_writes_total{outcome="unavailable"}[5m]))
+            / sum by (job) (rate(tallyhost_writes_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of writes must be sent again. Run `tallyhost status`."
+      - alert: TallyhostDiskFilling
+        expr: tallyhost_disk_free_bytes < 2 * 2^30 or predict_linear(tallyhost_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of disk. Make room, set a retention or add nodes."
+      - alert: TallyhostDiskSlow
+        expr: histogram_quantile(0.99, rate(tallyhost_log_sync_seconds_bucket[5m])) > 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} syncs its log slowly. Check the disk, or drain the node."
+      - alert: TallyhostCertificateExpiring
+        expr: tallyhost_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/bus.h"
+
+namespace th {
+
+struct RouteActivity {
+  std::string service;
+  std::string route;
+  std::uint64_t refused = 0;
+  std::vector<std::uint64_t> buckets;  // Results by latency, between Metrics::latency_bounds_s().
+};
+
+// What has entered through one node since it started. The console adds these up.
+struct Activity {
+  std::vector<RouteActivity> routes;
+  std::uint64_t written_rows = 0;
+};
+
+struct AskActivity {
+  static constexpr MessageKind kKind{800, Lane::calls};
+  using Reply = Activity;
+};
+
+}  // namespace th

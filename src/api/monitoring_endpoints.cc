@@ -1,0 +1,84 @@
+#include "api/endpoints.h"
+#include "api/json.h"
+#include "cluster/ask_all.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kActivityTimeout = 500ms;
+
+HttpResponse plain_text(std::string text, std::string type = "text/plain") {
+  return {200, {{"Content-Type", std::move(type)}}, std::move(text)};
+}
+
+// From this node's own replicas, so a scrape asks no other node.
+void update_gauges(ApiParts& parts) {
+  double led = 0;
+  double leaderless = 0;
+  double lagging = 0;
+  const std::vector<GroupId> groups = parts.replicas.groups();
+  for (const GroupId group : groups) {
+    const std::optional<GroupStatus> status = parts.replicas.status(group);
+    led += status && status->leading ? 1 : 0;
+    leaderless += status && status->hint.leader ? 0 : 1;
+    lagging += status && status->leading && !status->lagging.empty() ? 1 : 0;
+  }
+  Metrics& metrics = parts.env.metrics;
+  metrics.gauge("ready", "1 if /readyz succeeds.").Set(parts.cluster.ready() ? 1 : 0);
+  metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));
+  metrics.gauge("replicas_leading", "Replicas that lead their group.").Set(led);
+  metrics.gauge("replicas_leaderless", "Replicas that know of no leader.").Set(leaderless);
+  metrics.gauge("groups_lagging", "Groups led here with a member that is silent or far behind.").Set(lagging);
+}
+
+HttpResponse render_activity(const cluster::Replies<AskActivity>& replies) {
+  Json nodes = Json::array();
+  for (const auto& [node, activity] : replies) {
+    if (!activity) continue;
+    Json routes = Json::array();
+    for (const RouteActivity& route : activity->routes) {
+      routes.push_back({{"service", route.service}, {"route", route.route}, {"refused", route.refused}, {"buckets", route.buckets}});
+    }
+    nodes.push_back({{"id", node.value}, {"written_rows", activity->written_rows}, {"routes", std::move(routes)}});
+  }
+  return json_response({{"bounds_s", Metrics::latency_bounds_s()}, {"nodes", std::move(nodes)}});
+}
+
+}  // namespace
+
+Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
+  exchange.respond(plain_text("ok\n"));
+  return {};
+}
+
+Result<> get_ready(ApiParts& parts, Exchange& exchange) {
+  if (!parts.cluster.ready()) return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
+  exchange.respond(plain_text("ready\n"));
+  return {};
+}
+
+Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
+  update_gauges(parts);
+  const auto render = [&env = parts.env] {
+    if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
+      env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
+    }
+    return plain_text(env.metrics.text(), "text/plain; version=0.0.4");
+  };
+  offload(parts.env, Pool::request, render, std::move(exchange.respond));
+  return {};
+}
+
+Result<> get_activity(ApiParts& parts, Exchange& exchange) {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : exchange.caller.catalog->nodes) {
+    if (node.state != NodeState::removed) nodes.push_back(id);
+  }
+  cluster::ask_all(parts.bus, nodes, AskActivity{}, kActivityTimeout,
+                   [&env = parts.env, respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
+                     offload(env, Pool::request, [replies = std::move(replies)] { return render_activity(replies); }, std::move(respond));
+                   });
+  return {};
+}
+
+}  // namespace th

@@ -1,0 +1,135 @@
+"""Every route against every kind of caller, and the commands and the log for access and deploys."""
+
+import json
+import re
+
+import pytest
+
+from harness import RISK_SERVICE, ROOT, eventually
+from traffic import ALL_TIME, Ledger
+
+# A unit test keeps the description equal to the table of routes.
+DESCRIPTION = json.loads((ROOT / "docs/openapi.json").read_text())
+ROUTES = [
+    (method.upper(), path, operation["x-needs"])
+    for path, item in DESCRIPTION["paths"].items()
+    for method, operation in item.items()
+    if method != "parameters"
+]
+RIGHTS = ["call", "write", "read", "deploy"]
+
+
+def make_token(cluster, name, **rights):
+    cluster.retrying("PUT", f"/v1/principals/{name}", rights).ok()
+    return cluster.retrying("POST", f"/v1/principals/{name}/tokens").ok()
+
+
+@pytest.fixture(scope="module")
+def ledger(cluster):
+    ledger = Ledger(cluster)
+    ledger.write()
+    return ledger
+
+
+@pytest.fixture(scope="module")
+def tokens(cluster):
+    revoked = make_token(cluster, "former", admin=True)
+    cluster.retrying("DELETE", f"/v1/principals/former/tokens/{revoked['id']}").ok()
+    removed = make_token(cluster, "gone", admin=True)
+    cluster.retrying("DELETE", "/v1/principals/gone").ok()
+    made = {"revoked": revoked, "removed": removed, "any_token": make_token(cluster, "nobody")}
+    made["all but admin"] = make_token(cluster, "nearly", **{right: ["*"] for right in RIGHTS})
+    for right in RIGHTS:
+        made[right] = make_token(cluster, f"only-{right}", **{right: ["subject"]})
+        others = {other: ["*"] for other in RIGHTS}
+        made[f"all but {right}"] = make_token(cluster, f"no-{right}", **{**others, right: ["subject2"]})
+    return {"admin": cluster.token, **{name: token["token"] for name, token in made.items()}}
+
+
+def test_only_health_checks_and_the_empty_console_are_open():
+    open_paths = {path for _, path, needs in ROUTES if needs == "nothing"}
+    assert open_paths == {"/healthz", "/readyz", "/", "/console.js", "/console.css"}
+
+
+@pytest.mark.parametrize(("method", "pattern", "needs"), ROUTES)
+def test_a_route_takes_only_those_with_its_right(cluster, tokens, method, pattern, needs):
+    path = pattern.format(name="subject", id="99", route="x")
+
+    def status(token, body=None):
+        return cluster.retrying(method, path, body, token=token, node=2).status
+
+    if needs == "nothing":
+        assert status("") == 200
+        return
+    for token in ("", "0" * 64, cluster.token[:-1], tokens["revoked"], tokens["removed"]):
+        assert status(token) == 401
+    if needs == "formation_token":
+        assert status(cluster.token) == 401
+        return
+    if needs != "any_token":
+        assert status(tokens["any_token"]) == 403
+        assert status(tokens[f"all but {needs}"]) == 403
+    allowed = tokens["read" if (method, pattern) == ("GET", "/v1/tables/{name}") else needs]
+    assert status(allowed) not in (401, 403)
+
+
+def test_a_large_body_is_refused_before_it_is_read(cluster, tokens):
+    headers = {"Content-Length": str(50 << 20), "Content-Type": "text/csv"}
+    for token, status in (("", 401), (tokens["revoked"], 401), (tokens["read"], 403)):
+        assert cluster.request("POST", "/v1/tables/subject/rows", headers=headers, token=token).status == status
+
+
+def test_a_caller_sees_only_its_own(cluster, ledger):
+    mine, theirs = (make_token(cluster, name, call=["risk"])["token"] for name in ("mine", "theirs"))
+    call = cluster.call("risk/summary", ALL_TIME, key="k", token=mine, headers={"Tallyhost-Receipt": "full"})
+    for path in ("/v1/calls/{}", "/v1/calls/{}/receipt"):
+        path = path.format(call.headers["tallyhost-call-id"])
+        assert [cluster.retrying("GET", path, token=token).status for token in (mine, None, theirs)] == [200, 200, 404]
+    assert "idempotent-replayed" not in cluster.call("risk/summary", ALL_TIME, key="k", token=theirs).headers
+    assert cluster.retrying("GET", "/v1/tables", token=mine).ok() == {"tables": []}
+    assert cluster.retrying("GET", "/v1/tables/activity", token=mine).status == 403
+
+
+def test_a_deploy_grants_only_tables_that_the_deployer_may_read(cluster, ledger):
+    token = make_token(cluster, "builder", deploy=["copy"])["token"]
+    assert cluster.retrying("PUT", "/v1/services/copy", RISK_SERVICE.read_bytes(), token=token).status == 403
+    cluster.retrying("PUT", "/v1/principals/builder", {"deploy": ["copy"], "read": ["activity"]}).ok()
+    cluster.retrying("PUT", "/v1/services/copy", RISK_SERVICE.read_bytes(), token=token).ok()
+
+
+def test_the_commands_rotate_a_token_and_the_log_tells_of_it(cluster, ledger):
+    cluster.cli("principal", "put", "--call=risk,other", "app")
+    assert re.search(r"app +no +risk,other +- ", cluster.cli("principal", "list").stdout)
+    old, new = (cluster.cli("token", "create", "app").stdout.strip() for _ in range(2))
+    first = cluster.call("risk/summary", ALL_TIME, key="rotated", token=old)
+    old_id = re.search(r"app +(\w+)", cluster.cli("token", "list").stdout)[1]
+    cluster.cli("token", "revoke", "app", old_id)
+    for node in cluster.ids:
+        assert cluster.call("risk/summary", ALL_TIME, token=old, node=node).status == 401
+    again = cluster.call("risk/summary", ALL_TIME, key="rotated", token=new)
+    assert again.headers["tallyhost-call-id"] == first.headers["tallyhost-call-id"]
+    assert cluster.retrying("DELETE", "/v1/tables/activity", token=new).status == 403
+    cluster.cli("principal", "remove", "app")
+
+    eventually(lambda: "audit: DELETE /v1/principals/app by admin: 200" in cluster.log(1))
+    log = cluster.log(1)
+    assert re.search(r"audit: PUT /v1/principals/app by admin to .*risk.*other.*: 200", log)
+    assert f"audit: POST /v1/principals/app/tokens by admin: 200 id={old_id}" in log
+    assert f"audit: DELETE /v1/principals/app/tokens/{old_id} by admin: 200" in log
+    assert "audit: DELETE /v1/tables/{name}: 403 app does not" in log
+    assert not any(token in cluster.log(node) for token in (old, new, cluster.token) for node in cluster.ids)
+
+
+def test_the_commands_deploy_and_roll_back_and_the_log_tells_of_it(cluster, ledger, tmp_path):
+    # The same code with an empty custom section is another artifact.
+    (tmp_path / "second.wasm").write_bytes(RISK_SERVICE.read_bytes() + b"\0\2\1x")
+    assert "Version 1 of twice" in cluster.cli("deploy", RISK_SERVICE, "--name=twice").stdout
+    cluster.cli("deploy", tmp_path / "second.wasm", "--name=twice")
+    cluster.cli("service", "rollback", "twice")
+    first, second, third = (line.split() for line in cluster.cli("service", "versions", "twice").stdout.splitlines()[1:])
+    assert third[1:4] == ["3", "(live)", first[2]] and second[2] != first[2]
+    assert "twice" in cluster.cli("service", "list").stdout
+    cluster.cli("service", "remove", "twice")
+    assert cluster.call("twice/summary", ALL_TIME).status == 404
+    eventually(lambda: f"rollback by admin: 200 version=3 artifact={first[2]}" in cluster.log(1))
+    assert f"audit: PUT /v1/services/twice by admin: 200 version=2 artifact={second[2]}" in cluster.log(1)
