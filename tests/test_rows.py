@@ -76,6 +76,13 @@ def test_I1_a_bad_row_stores_nothing(table):
     assert table.rows(50)[0]["ts"] == "2026-01-01T00:00:00Z"
 
 
+def test_times_without_an_offset_need_their_zone(table):
+    local = [{**row(1, 1), "ts": "2026-07-01 12:00"}]
+    assert "timezone=" in table.post(local).json()["detail"]
+    table.post(local, "timezone=Europe/Paris").ok()
+    assert table.rows(1)[0]["ts"] == "2026-07-01T10:00:00Z"
+
+
 def test_bad_requests_are_refused(cluster, table):
     assert table.post("a,b\n", headers={"Content-Type": "text/plain"}).status == 415
     assert table.post("x", headers={**CSV, "Content-Encoding": "gzip"}).status == 415

@@ -55,7 +55,7 @@ struct Api::Parts {
 };
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
-    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster), KeyReader(env, bus, replicas, cluster),
+    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone), KeyReader(env, bus, replicas, cluster),
                         CallMetrics(env.metrics)},
                        Access(options.formation_token)}) {
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {

@@ -5,12 +5,14 @@
 #include "call/calls.h"
 #include "deploy/deployer.h"
 #include "env/http.h"
+#include "ingest/read_options.h"
 
 namespace th {
 
 struct ApiOptions {
   // The hash of the token that may form the cluster, derived from the secret that the nodes share.
   Digest formation_token{};
+  ZoneFinder* find_zone = nullptr;
 };
 
 // The HTTP interface: finds a request's endpoint, authorises it and hands it over. Loop thread only.

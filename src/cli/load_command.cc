@@ -11,6 +11,7 @@
 #include "ingest/schema_json.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
+#include "os/time_zones.h"
 
 namespace th {
 namespace {
@@ -72,7 +73,7 @@ Result<> propose(const LoadOptions& options) {
   const std::string& path = options.files.empty() ? options.table : options.files.front();
   const auto schema = [&]() -> Result<Schema> {
     const OpenFile file = TH_TRY(open_file(options, path));
-    return propose_schema(file.format, TH_TRY(parse_read_options(file.options)), file.start,
+    return propose_schema(file.format, TH_TRY(parse_read_options(file.options, find_system_zone)), file.start,
                           file.start.size() < kPieceBytes);
   }();
   if (!schema) return explain({path, false, schema.error()});
@@ -98,7 +99,7 @@ HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece 
 Result<> send_file(const LoadOptions& options, const Schema& schema, const std::string& path,
                    load::Uploader& uploader) {
   OpenFile file = TH_TRY(open_file(options, path));
-  const ReadOptions read = TH_TRY(parse_read_options(file.options));
+  const ReadOptions read = TH_TRY(parse_read_options(file.options, find_system_zone));
   Cutter cutter(schema, file.format, read);
   double sent = 0;
   const auto send = [&](Piece piece) {
@@ -124,7 +125,7 @@ std::optional<load::Failure> send_files(const LoadOptions& options, const Schema
 }
 
 Result<> run_load(const LoadOptions& options) {
-  TH_TRY(parse_read_options(options.read));
+  TH_TRY(parse_read_options(options.read, find_system_zone));
   if (options.propose) return propose(options);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
   for (const std::string& path : options.files) {

@@ -39,7 +39,7 @@ struct Ingest::Job {
   Error conflict;
 };
 
-Ingest::Ingest(Env& env, Cluster& cluster) : env_(env), cluster_(cluster), written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
+Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone) : env_(env), cluster_(cluster), find_zone_(find_zone), written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
@@ -50,7 +50,7 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   WriteId id;
   const std::array random{env_.loop.random(), env_.loop.random()};
   std::memcpy(id.id.data(), random.data(), id.id.size());
-  Result<Write> write = Write::open(std::move(request), id);
+  Result<Write> write = Write::open(std::move(request), id, find_zone_);
   if (write && held_bytes_ > 0 && held_bytes_ + size_bytes > room) {
     write = fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", held_bytes_);
   }

@@ -14,7 +14,7 @@ namespace th {
 // This node's catalog may be behind, so whatever an old schema could explain is tried once more on a fresh one.
 class Ingest {
  public:
-  Ingest(Env& env, Cluster& cluster);
+  Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone);
 
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
@@ -39,6 +39,7 @@ class Ingest {
 
   Env& env_;
   Cluster& cluster_;
+  ZoneFinder* find_zone_;
   prometheus::Counter& written_rows_;
   std::uint64_t held_bytes_ = 0;
   std::deque<Task> large_waiting_;

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 
 #include "ingest/bad_input.h"
 #include "ingest/timestamps.h"
@@ -33,22 +32,12 @@ bool choose(Target& target, std::string_view value,
   return found != choices.end();
 }
 
-std::optional<absl::TimeZone> find_zone(const std::string& name) {
+std::optional<absl::TimeZone> parse_zone(const std::string& name, ZoneFinder* find_zone) {
   if (const auto offset_s = parse_offset(name)) return absl::FixedTimeZone(*offset_s);
-  // Abseil would open any path, and remembers every name that it is asked for.
-  const auto plain = [](char c) {
-    return absl::ascii_isalnum(static_cast<unsigned char>(c)) || std::string_view("/_+-").contains(c);
-  };
-  if (!std::ranges::all_of(name, plain) || !name.contains('/') || name.starts_with('/') || name.contains("//"))
-    return std::nullopt;
-  std::error_code ignored;
-  absl::TimeZone zone;
-  if (!std::filesystem::is_regular_file("/usr/share/zoneinfo/" + name, ignored) || !absl::LoadTimeZone(name, &zone))
-    return std::nullopt;
-  return zone;
+  return find_zone != nullptr ? find_zone(name) : std::nullopt;
 }
 
-bool set(ReadOptions& options, const std::string& name, const std::string& value) {
+bool set(ReadOptions& options, const std::string& name, const std::string& value, ZoneFinder* find_zone) {
   if (name == "delimiter") {
     return choose<char, char>(options.delimiter, value,
                               {{"comma", ','},
@@ -66,7 +55,7 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
     return choose<DateOrder, DateOrder>(options.date_order, value,
                                         {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}});
   }
-  if (name == "timezone") return (options.timezone = find_zone(value)).has_value();
+  if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
   if (name == "nanoseconds")
@@ -82,10 +71,10 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
 
 std::span<const ReadOptionName> read_option_names() { return kNames; }
 
-Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options) {
+Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options, ZoneFinder* find_zone) {
   ReadOptions parsed;
   for (const auto& [name, value] : options) {
-    if (set(parsed, name, value)) continue;
+    if (set(parsed, name, value, find_zone)) continue;
     const auto* known = std::ranges::find(kNames, std::string_view(name), &ReadOptionName::name);
     if (known == kNames.end()) return fail(Code::bad_request, "bad_option", "there is no option {}", quoted_text(name));
     return fail(Code::bad_request, "bad_option", "{} cannot be {}; it takes {}", name, quoted_text(value),

@@ -47,7 +47,7 @@ std::string name_row(const Schema& schema, std::span<const Value> row, std::uint
 
 }  // namespace
 
-Result<Write> Write::open(WriteRequest request, WriteId unkeyed) {
+Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone) {
   Write write;
   write.id_ = unkeyed;
   if (request.kind == WriteKind::delete_key) {
@@ -61,7 +61,7 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed) {
       if (const auto rule = options.extract("on_conflict"))
         write.on_conflict_ = TH_TRY(parse_on_conflict(rule.mapped()));
     }
-    write.options_ = TH_TRY(parse_read_options(options));
+    write.options_ = TH_TRY(parse_read_options(options, find_zone));
     write.format_ = TH_TRY(format_of(request.content_type));
   }
   write.request_ = std::move(request);

@@ -31,7 +31,7 @@ struct WriteRequest {
 class Write {
  public:
   // Checks the options. `unkeyed` is random, and names the write if it has no Idempotency-Key.
-  static Result<Write> open(WriteRequest request, WriteId unkeyed);
+  static Result<Write> open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone = nullptr);
 
   const WriteRequest& request() const { return request_; }
   bool ignores_unknown_columns() const { return options_.ignore_unknown_columns; }

@@ -12,6 +12,7 @@
 #include "os/process_monitor.h"
 #include "os/rocks_store.h"
 #include "os/secret.h"
+#include "os/time_zones.h"
 
 namespace th {
 namespace {
@@ -54,6 +55,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
                              .role = config.role};
   options.cluster.seeds = config.seeds;
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
+  options.api.find_zone = find_system_zone;
   return options;
 }
 

@@ -3,7 +3,7 @@
 const POLL_MS = 2000;
 const WINDOW_POLLS = 5;
 const CHART_POINTS = 90;
-const SLOWEST_SHOWN = 20;
+const SLOWEST_SHOWN = 10;
 
 const find = (selector) => document.querySelector(selector);
 const number = (value, digits = 0) => value.toLocaleString("en", { maximumFractionDigits: digits });
@@ -89,7 +89,7 @@ function showCluster(cluster) {
 
 function showServices({ services }) {
   const rows = services.map(({ name, version, artifact, deployed_us, deployed_by, tables }) => {
-    const when = new Date(deployed_us / 1000).toLocaleString();
+    const when = new Date(deployed_us / 1000).toUTCString();
     return [name, version, artifact.slice(0, 12), when, deployed_by, tables.join(", ")];
   });
   find("#services").replaceChildren(table(["Service", "Version", "Artifact", "Deployed", "By", "Tables"], rows));
