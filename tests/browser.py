@@ -24,7 +24,9 @@ class Browser:
     def __init__(self, profile: Path) -> None:
         # Chromium reads commands from descriptor 3 and answers on 4.
         command = ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 >/dev/null', "sh", *FLAGS, f"--user-data-dir={profile}"]
-        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self._process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+        )
         self._numbers = itertools.count(1)
         self._session: dict[str, str] = {}
         self.events: list[Any] = []
@@ -42,7 +44,9 @@ class Browser:
 
     def command(self, method: str, **params: Any) -> Any:
         number = next(self._numbers)
-        self._process.stdin.write(json.dumps({"id": number, "method": method, "params": params, **self._session}).encode() + b"\0")
+        self._process.stdin.write(
+            json.dumps({"id": number, "method": method, "params": params, **self._session}).encode() + b"\0"
+        )
         self._process.stdin.flush()
         while (message := self._receive()).get("id") != number:
             self.events.append(message)

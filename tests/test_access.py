@@ -126,7 +126,9 @@ def test_the_commands_deploy_and_roll_back_and_the_log_tells_of_it(cluster, ledg
     assert "Version 1 of twice" in cluster.cli("deploy", RISK_SERVICE, "--name=twice").stdout
     cluster.cli("deploy", tmp_path / "second.wasm", "--name=twice")
     cluster.cli("service", "rollback", "twice")
-    first, second, third = (line.split() for line in cluster.cli("service", "versions", "twice").stdout.splitlines()[1:])
+    first, second, third = (
+        line.split() for line in cluster.cli("service", "versions", "twice").stdout.splitlines()[1:]
+    )
     assert third[1:4] == ["3", "(live)", first[2]] and second[2] != first[2]
     assert "twice" in cluster.cli("service", "list").stdout
     cluster.cli("service", "remove", "twice")

@@ -42,10 +42,16 @@ def test_the_console_shows_a_cluster_at_work_and_a_failure(start_cluster, tmp_pa
         assert "node 3" in browser.text("#problems")
         browser.screenshot(tmp_path / "console.png")
 
-        fetched = [event["params"]["request"]["url"] for event in browser.events if event["method"] == "Network.requestWillBeSent"]
+        fetched = [
+            event["params"]["request"]["url"]
+            for event in browser.events
+            if event["method"] == "Network.requestWillBeSent"
+        ]
         assert fetched and all(url.startswith((cluster.url(2), "data:")) for url in fetched)
         assert not [event for event in browser.events if event["method"] == "Runtime.exceptionThrown"]
-        assert "Content Security Policy" not in json.dumps([event for event in browser.events if event["method"] == "Log.entryAdded"])
+        assert "Content Security Policy" not in json.dumps(
+            [event for event in browser.events if event["method"] == "Log.entryAdded"]
+        )
 
 
 def test_alerts_and_their_page_name_only_series_that_exist(start_cluster):
@@ -64,7 +70,9 @@ def test_the_metrics_show_a_lost_majority(start_cluster):
     cluster = start_cluster()
 
     def gauge(name):
-        return float(re.search(rf"^tallyhost_{name} (\S+)", cluster.request("GET", "/metrics").body.decode(), re.MULTILINE)[1])
+        return float(
+            re.search(rf"^tallyhost_{name} (\S+)", cluster.request("GET", "/metrics").body.decode(), re.MULTILINE)[1]
+        )
 
     eventually(lambda: gauge("replicas_leaderless") == 0 and gauge("groups_lagging") == 0)
     cluster.kill(3)

@@ -76,7 +76,9 @@ def test_values_are_exact(cluster):
     types = {"id": "int64", "at": "timestamp", "amount": "decimal(18,3)"}
     columns = [{"name": name, "type": kind} for name, kind in types.items()]
     at = datetime.datetime(2200, 1, 1, tzinfo=datetime.UTC)
-    rows = [{"id": 2**63 - n, "at": at, "amount": Decimal(text)} for n, text in ((1, "999999999999999.999"), (2, "1.234"))]
+    rows = [
+        {"id": 2**63 - n, "at": at, "amount": Decimal(text)} for n, text in ((1, "999999999999999.999"), (2, "1.234"))
+    ]
     with tallyhost.Client(cluster.url(), cluster.token) as client:
         client.put_table("exact", {"columns": columns, "partition_by": "id", "primary_key": ["id"]})
         assert client.insert("exact", rows) == tallyhost.Written(inserted=2, duplicates=0)
