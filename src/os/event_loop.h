@@ -31,13 +31,16 @@ class EventLoop final : public Loop {
   void cancel_timer(TimerId id) override { timers_.cancel(id); }
 
   // Runs after all else in this turn, so that it sees everything that the turn wants written.
-  void at_flush(Task task) { flushes_.push_back(std::move(task)); }
+  void at_flush(Task task, bool urgent = false) {
+    flushes_.insert(urgent ? flushes_.begin() : flushes_.end(), std::move(task));
+  }
   // From this loop's thread, has `other` run the task. All that a turn hands to one loop costs one wake-up. If `other`
   // is this loop, the task runs at once.
   void hand_to(EventLoop& other, Task task);
 
-  // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So after
-  // a post from a thread that has called this, the loop naps for a millisecond, and such posts wait for the nap's end.
+  // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So
+  // after a post from a thread that has called this, the loop naps for a millisecond, and such posts wait for the nap's
+  // end.
   static void post_patiently();
   // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
   void hurry_patient_posts();

@@ -11,7 +11,7 @@ constexpr Duration kAnswerLife = 2s;
 
 Greeter::Greeter(IoThreads& io, const Limits& limits, Credentials credentials)
     : io_(io), limits_(limits), credentials_(std::move(credentials)), resolver_(io.main(), "resolve", 8, 0) {
-  for (EventLoop* const loop : io.loops()) running_[loop];
+  for (EventLoop* const loop : credentials_.tls ? io.handshake_loops() : io.loops()) desks_.push_back({*loop, {}});
 }
 
 void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
@@ -65,9 +65,8 @@ void Greeter::refuse(Error error, Done<Greeted> done) {
 
 void Greeter::greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done) {
   limit_silence(socket.get(), limits_.peer_silence);
-  EventLoop& loop = io_.next();
-  auto& running = running_.at(&loop);
   const std::uint64_t number = ++started_;
+  auto& [loop, running] = desks_[number % desks_.size()];
   auto finished = [this, &loop, &running, number, done = std::move(done)](Result<Greeted> greeted) mutable {
     running.erase(number);
     loop.hand_to(io_.main(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "os/handshake.h"
@@ -9,7 +10,7 @@
 namespace th {
 
 // Makes authenticated connections for the main loop, which alone calls it. Names are resolved on a thread of their
-// own and handshakes run on the IO threads.
+// own and TLS handshakes run off the main loop.
 class Greeter {
  public:
   Greeter(IoThreads& io, const Limits& limits, Credentials credentials);
@@ -19,6 +20,11 @@ class Greeter {
   void accept(Descriptor socket, Hello self, Done<Greeted> done);
 
  private:
+  struct Desk {
+    EventLoop& loop;
+    std::map<std::uint64_t, std::unique_ptr<Handshake>> running;  // That loop's thread only.
+  };
+
   struct Resolved {
     Endpoint endpoint;
     Instant at;
@@ -32,8 +38,7 @@ class Greeter {
   IoThreads& io_;
   const Limits& limits_;
   const Credentials credentials_;
-  // Each inner map belongs to its loop's thread.
-  std::map<EventLoop*, std::map<std::uint64_t, std::unique_ptr<Handshake>>> running_;
+  std::deque<Desk> desks_;
   std::uint64_t started_ = 0;
   std::size_t strangers_ = 0;
   std::map<std::string, Resolved> resolved_;

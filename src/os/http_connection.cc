@@ -1,7 +1,5 @@
 #include "os/http_connection.h"
 
-#include <sys/socket.h>
-
 #include "os/response_writer.h"
 
 namespace th {
@@ -12,9 +10,9 @@ constexpr std::uint64_t kSmallBodyBytes = 16_KiB;
 
 }  // namespace
 
-HttpConnection::HttpConnection(Home& home, Descriptor socket, std::unique_ptr<TlsSession> tls, Quota::Share seat)
+HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat)
     : home_(home),
-      stream_(std::make_unique<Stream>(std::move(socket), std::move(tls))),
+      stream_(std::move(stream)),
       seat_(std::move(seat)),
       body_share_(home.body_bytes),
       timer_(home.loop) {}
@@ -24,6 +22,7 @@ void HttpConnection::start(bool welcome) {
   home_.open.insert(shared_from_this());
   stream_->attach(home_.loop, *this);
   await_request();
+  stream_->offer_input();
 }
 
 void HttpConnection::await_request() {
@@ -121,11 +120,6 @@ void HttpConnection::resume_reading() {
 }
 
 void HttpConnection::on_end(const Error& cause) {
-  if (cause.reason == "plain_http") {
-    const HttpResponse hint = transport_refusal({Code::bad_request, "tls_required", "this port needs https://"});
-    const Bytes bytes = response_head(hint, /*keep_alive=*/false) + hint.body;
-    std::ignore = send(stream_->socket(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  }
   input_ended_ = true;
   // A client may close its side as soon as it has sent its request.
   if (cause.reason != "closed" || (state_ != State::waiting && state_ != State::writing)) close();

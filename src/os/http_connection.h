@@ -25,7 +25,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     std::unordered_set<std::shared_ptr<HttpConnection>> open;
   };
 
-  HttpConnection(Home& home, Descriptor socket, std::unique_ptr<TlsSession> tls, Quota::Share seat);
+  HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat);
 
   // A connection that is not `welcome` has its first request refused.
   void start(bool welcome);

@@ -9,14 +9,16 @@ constexpr std::uint64_t kRefusingConnections = 256;
 }  // namespace
 
 HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
-                       std::optional<TlsContext> tls)
+                       const std::optional<TlsContext>& tls)
     : io_(io),
       limits_(limits),
       metrics_(metrics),
-      tls_(std::move(tls)),
       connections_(metrics.gauge("http_connections", "Open connections from clients.")),
       body_bytes_(metrics.gauge("http_body_bytes", "Memory held by large request bodies.")),
-      listener_(std::move(listener)) {}
+      listener_(std::move(listener)) {
+  if (!tls) return;
+  for (EventLoop* const loop : io.handshake_loops()) doors_.emplace_back(*loop, *tls);
+}
 
 void HttpServer::start(HttpHandler& handler) {
   for (EventLoop* const loop : io_.loops()) {
@@ -29,10 +31,18 @@ void HttpServer::accept(Descriptor socket) {
   Quota::Share seat(connections_);
   const bool welcome = seat.grow_to(1, limits_.http_connections);
   if (!welcome && !seat.grow_to(1, limits_.http_connections + kRefusingConnections)) return;
-  HttpConnection::Home& home = homes_[accepted_++ % homes_.size()];
-  io_.main().hand_to(home.loop, [this, &home, welcome, socket = std::move(socket), seat = std::move(seat)]() mutable {
-    auto tls = tls_ ? std::make_unique<TlsSession>(*tls_, TlsSession::Side::accepting) : nullptr;
-    std::make_shared<HttpConnection>(home, std::move(socket), std::move(tls), std::move(seat))->start(welcome);
+  HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
+  auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
+    from.hand_to(home.loop, [&home, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {
+      std::make_shared<HttpConnection>(home, std::move(stream), std::move(seat))->start(welcome);
+    });
+  };
+  if (doors_.empty()) return serve(io_.main(), std::make_unique<Stream>(std::move(socket), nullptr));
+
+  TlsDoor& door = doors_[accepted_ % doors_.size()];
+  const Duration patience = welcome ? limits_.http_idle_timeout : limits_.slow_client_grace;
+  io_.main().hand_to(door.loop(), [&door, patience, socket = std::move(socket), serve = std::move(serve)]() mutable {
+    door.admit(std::move(socket), patience, std::bind_front(std::move(serve), std::ref(door.loop())));
   });
 }
 

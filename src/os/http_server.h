@@ -5,6 +5,7 @@
 #include "os/http_connection.h"
 #include "os/sockets.h"
 #include "os/threads.h"
+#include "os/tls_door.h"
 
 namespace th {
 
@@ -13,7 +14,7 @@ namespace th {
 class HttpServer {
  public:
   HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
-             std::optional<TlsContext> tls);
+             const std::optional<TlsContext>& tls);
 
   void start(HttpHandler& handler);
 
@@ -23,10 +24,10 @@ class HttpServer {
   IoThreads& io_;
   const Limits& limits_;
   Metrics& metrics_;
-  const std::optional<TlsContext> tls_;
   Quota connections_;
   Quota body_bytes_;
   std::deque<HttpConnection::Home> homes_;
+  std::deque<TlsDoor> doors_;
   std::size_t accepted_ = 0;
   std::unique_ptr<Listener> listener_;
 };

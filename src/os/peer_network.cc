@@ -119,7 +119,9 @@ void PeerNetwork::schedule_flush(Channel& channel) {
   Flushes& lane = flushes_[std::to_underlying(channel.lane)];
   lane.due.push_back(&channel);
   if (lane.due.size() > 1) return;
-  Task flush_soon = [this, &lane] { loop_.at_flush([this, &lane] { flush(lane); }); };
+  Task flush_soon = [this, &lane, urgent = channel.lane == Lane::consensus] {
+    loop_.at_flush([this, &lane] { flush(lane); }, urgent);
+  };
   const Duration wait = lane.budget.wait(loop_.now());
   if (wait == 0us) return flush_soon();
   loop_.start_timer(wait, std::move(flush_soon));

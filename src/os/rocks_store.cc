@@ -11,6 +11,11 @@
 #include "base/log.h"
 #include "os/posix_files.h"
 
+#if __has_feature(thread_sanitizer)
+// Debian's RocksDB is not instrumented, so ThreadSanitizer sees its memory accesses but not its atomics.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif
+
 namespace th {
 namespace {
 

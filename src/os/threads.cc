@@ -22,6 +22,14 @@ void leave_stop_signals_to_others() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void set_up_thread(const char* name, int niceness) {
+  pthread_setname_np(pthread_self(), name);
+  leave_stop_signals_to_others();
+  lowered_priority = niceness > 0;
+  // On Linux each thread has a niceness of its own.
+  if (lowered_priority) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+}
+
 }  // namespace
 
 WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness)
@@ -67,11 +75,7 @@ void WorkerPool::start_thread() {
 }
 
 void WorkerPool::work() {
-  pthread_setname_np(pthread_self(), name_.c_str());
-  leave_stop_signals_to_others();
-  lowered_priority = niceness_ > 0;
-  // On Linux each thread has a niceness of its own.
-  if (lowered_priority) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_);
+  set_up_thread(name_.c_str(), niceness_);
   if (lowered_priority) EventLoop::post_patiently();
   for (bool woken = true; !stopping_;) {
     bool claimed = false;
@@ -142,15 +146,22 @@ void ThreadPools::stop() {
 }
 
 IoThreads::IoThreads(EventLoop& main, unsigned count) : main_(main) {
-  for (unsigned i = 0; i < count; ++i) {
-    EventLoop* const loop = own_.emplace_back(std::make_unique<EventLoop>()).get();
-    loops_.push_back(loop);
-    threads_.emplace_back([loop] {
-      pthread_setname_np(pthread_self(), "io");
-      loop->run();
-    });
-  }
+  while (loops_.size() < count) loops_.push_back(start_loop("io", 0));
   if (loops_.empty()) loops_.push_back(&main);
+}
+
+const std::vector<EventLoop*>& IoThreads::handshake_loops() {
+  while (handshake_loops_.size() < (loops_.size() + 1) / 2) handshake_loops_.push_back(start_loop("handshake", 5));
+  return handshake_loops_;
+}
+
+EventLoop* IoThreads::start_loop(const char* name, int niceness) {
+  EventLoop* const loop = own_.emplace_back(std::make_unique<EventLoop>()).get();
+  threads_.emplace_back([=] {
+    set_up_thread(name, niceness);
+    loop->run();
+  });
+  return loop;
 }
 
 unsigned IoThreads::count_for(unsigned cores) { return cores < 4 ? 0 : std::min(cores / 2, 6U); }

@@ -87,13 +87,18 @@ class IoThreads {
   const std::vector<EventLoop*>& loops() const { return loops_; }
   // Each of loops() in turn. Safe from any thread.
   EventLoop& next() { return *loops_[turn_.fetch_add(1, std::memory_order_relaxed) % loops_.size()]; }
+  // Loops of lower priority, for TLS handshakes. The first call starts them. Main loop only.
+  const std::vector<EventLoop*>& handshake_loops();
   // Ends the threads. Their loops stay, for the sockets that are still to be destroyed.
   void stop();
 
  private:
+  EventLoop* start_loop(const char* name, int niceness);
+
   EventLoop& main_;
   std::vector<std::unique_ptr<EventLoop>> own_;
   std::vector<EventLoop*> loops_;
+  std::vector<EventLoop*> handshake_loops_;
   std::vector<std::thread> threads_;
   std::atomic<std::size_t> turn_ = 0;
 };

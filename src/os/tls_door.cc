@@ -1,0 +1,42 @@
+#include "os/tls_door.h"
+
+#include <sys/socket.h>
+
+#include "os/response_writer.h"
+
+namespace th {
+
+void TlsDoor::admit(Descriptor socket, Duration patience, Fn<void(std::unique_ptr<Stream>)> enter) {
+  Visitor& visitor = visitors_.emplace_front(*this);
+  visitor.place = visitors_.begin();
+  visitor.enter = std::move(enter);
+  visitor.stream =
+      std::make_unique<Stream>(std::move(socket), std::make_unique<TlsSession>(context_, TlsSession::Side::accepting));
+  visitor.stream->attach(loop_, visitor);
+  visitor.timer.start(patience, [&visitor] { visitor.leave(/*entering=*/false); });
+}
+
+std::size_t TlsDoor::Visitor::on_input(std::string_view /*bytes*/) {
+  leave(/*entering=*/true);
+  return 0;
+}
+
+void TlsDoor::Visitor::on_end(const Error& cause) {
+  if (cause.reason == "plain_http") {
+    const HttpResponse hint = transport_refusal({Code::bad_request, "tls_required", "this port needs https://"});
+    const Bytes bytes = response_head(hint, /*keep_alive=*/false) + hint.body;
+    std::ignore = send(stream->socket(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+  leave(/*entering=*/false);
+}
+
+void TlsDoor::Visitor::leave(bool entering) {
+  timer.cancel();
+  stream->detach();
+  door.loop_.at_end_of_turn([this, entering] {
+    if (entering) enter(std::move(stream));
+    door.visitors_.erase(place);
+  });
+}
+
+}  // namespace th
