@@ -86,8 +86,8 @@ TEST(Arguments, EveryTruncatedBodyIsRefused) {
 }
 
 TEST(Arguments, ComeFromThePathAndQueryToo) {
-  EXPECT_EQ(parse("", "keys=1,2&text=a+b%2Bc&at=2026-01-01T05:30:00+05:30", "/of/7/sum", "/of/{id}/sum"),
-            R"([7,3] [1,2] "2026-01-01T00:00:00Z" "a b+c")");
+  EXPECT_EQ(parse("", "keys=1,2%2C3&text=a+b%2Bc&at=2026-01-01T05:30:00+05:30", "/of/7/sum", "/of/{id}/sum"),
+            R"([7,3] [1,2,3] "2026-01-01T00:00:00Z" "a b+c")");
   EXPECT_EQ(parse("", "id=1&text=%4"), "text must have two hex digits after each %");
   EXPECT_EQ(parse("", "id=1+2"), "id must be a single value");
   EXPECT_EQ(parse("", "id=1&kk=2").substr(0, 23), "kk is not a known field");

@@ -227,35 +227,35 @@ inline std::optional<std::string> percent_decode(std::string_view text, bool plu
   return out;
 }
 
-// A value in a path or query, still percent-encoded. Strings have no quotes, and commas separate a list.
+// A decoded value from a path or query. Strings have no quotes, and commas separate a list.
 template <class T>
-Verdict read_parameter(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX) {
+Verdict read_text(std::string_view text, T& value, std::size_t most = SIZE_MAX) {
   if constexpr (Optional<T>) {
-    return read_parameter(encoded, in_query, value.emplace(), most);
+    return read_text(text, value.emplace(), most);
   } else if constexpr (AnyKeys<T>) {
     typename T::List list;
-    Verdict wrong = read_parameter(encoded, in_query, list, T::kMost);
+    Verdict wrong = read_text(text, list, T::kMost);
     value = T(std::move(list));
     return wrong;
   } else if constexpr (Vector<T>) {
-    for (value.clear(); !encoded.empty();) {
+    for (value.clear(); !text.empty();) {
       if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
       typename T::value_type element{};
-      if (Verdict wrong = read_parameter(take_until(encoded, ','), in_query, element)) return wrong;
+      if (Verdict wrong = read_text(take_until(text, ','), element)) return wrong;
       value.push_back(std::move(element));
     }
     return std::nullopt;
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    return accept_text(std::string(text), value);
+  } else if constexpr (std::is_same_v<T, Time>) {
+    // A bare plus before the offset has become a space.
+    std::string time(text);
+    if (time.size() > 6 && time[time.size() - 6] == ' ') time[time.size() - 6] = '+';
+    return accept_text(time, value);
   } else {
-    // A time has no use for a space, and its offset often arrives with a bare plus.
-    const std::optional<std::string> text = percent_decode(encoded, in_query && !std::is_same_v<T, Time>);
-    if (!text) return must("have two hex digits after each %");
-    if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Time>) {
-      return accept_text(text, value);
-    } else {
-      JsonReader in(*text);
-      Verdict wrong = read_json(in, value);
-      return wrong || in.at_end() ? wrong : must("be a single value");
-    }
+    JsonReader in(text);
+    Verdict wrong = read_json(in, value);
+    return wrong || in.at_end() ? wrong : must("be a single value");
   }
 }
 
@@ -264,7 +264,9 @@ template <class Args>
 Verdict read_arguments(const Request& request, std::string_view pattern, Args& args) {
   RecordFiller<Args> filler(args);
   const auto parameter = [&](std::string_view name, std::string_view encoded, bool in_query) {
-    return filler.set(name, [&](auto& member) { return read_parameter(encoded, in_query, member); });
+    const std::optional<std::string> text = percent_decode(encoded, in_query);
+    return filler.set(
+        name, [&](auto& member) { return text ? read_text(*text, member) : must("have two hex digits after each %"); });
   };
   for (std::string_view path = request.path; !pattern.empty();) {
     const std::string_view expected = take_until(pattern, '/');
