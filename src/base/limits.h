@@ -109,7 +109,7 @@ struct Limits {
   Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;
-  Duration scan_slice = 20ms;  // After this a worker turns to other calls, between partitions.
+  Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
 

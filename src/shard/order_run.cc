@@ -6,12 +6,6 @@
 #include "shard/feed.h"
 
 namespace th {
-namespace {
-
-// Less work than this is not worth another worker's instance and merge.
-constexpr Duration kWorthAWorker = 3ms;
-
-}  // namespace
 
 // One worker's turn: as many partitions as it gets through in Limits::scan_slice.
 class OrderRun::Slice final : RowSource {
@@ -43,10 +37,10 @@ class OrderRun::Slice final : RowSource {
     if (next >= setup_.shards.size()) return false;
     shard_ = next;
     open_ = true;
-    if (!asked_for_help_ && now_ - began_ > kWorthAWorker && run_.shards_left() > taken_ / 2 &&
+    if (!asked_for_help_ && now_ - began_ > setup_.worth_a_worker && run_.shards_left() > taken_ / 2 &&
         run_.scheduler_.idle_workers() > 0) {
       asked_for_help_ = true;
-      run_.add_worker(Scheduler::Place::front, kWorthAWorker);
+      run_.add_worker(Scheduler::Place::front, setup_.worth_a_worker);
     }
     ++taken_;
     return true;
@@ -105,7 +99,7 @@ OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)
 void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
   const auto run = std::make_shared<OrderRun>(env, scheduler, std::move(setup), std::move(done));
   const Duration expected = run->setup_.expected;
-  std::size_t workers = std::min<std::size_t>(expected / kWorthAWorker, run->setup_.shards.size());
+  std::size_t workers = std::min<std::size_t>(expected / run->setup_.worth_a_worker, run->setup_.shards.size());
   if (workers > 1) workers = std::min<std::size_t>(workers, scheduler.idle_workers());
   workers = std::max<std::size_t>(workers, 1);
   run->slices_ = static_cast<unsigned>(workers);

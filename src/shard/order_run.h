@@ -25,7 +25,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::vector<Shard> shards;           // At least one.
     std::shared_ptr<const void> pinned;  // Keeps the versions alive.
     Instant deadline;
-    Duration expected;  // Of one worker doing it all.
+    Duration expected;        // Of one worker doing it all.
+    Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
   };
 
   struct Outcome {

@@ -26,9 +26,7 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     flow.queue.insert(place == Place::front ? flow.queue.begin() : flow.queue.end(), {std::move(task), expected});
     flow.queued += expected;
     ++queued_;
-    const std::size_t startable = std::min<std::size_t>(flow.queue.size(), width_ - std::min(width_, flow.running));
-    if (workers_ >= width_ + kSpareWorkers || workers_ - running_ >= startable) return;
-    ++workers_;
+    if (!hire()) return;
   }
   env_.executor.post(pool_, [this] { work(); });
 }
@@ -38,10 +36,18 @@ Scheduler::Flow* Scheduler::next_flow() {
   for (const auto& [id, flow] : flows_) running_long += flow.long_tasks ? flow.running : 0;
   Flow* next = nullptr;
   for (auto& [id, flow] : flows_) {
-    if (flow.queue.empty() || (flow.long_tasks ? running_long : flow.running) >= width_) continue;
+    const bool room = flow.long_tasks ? running_long < width_ : running_ - running_long < width_ || flow.running == 0;
+    if (flow.queue.empty() || !room) continue;
     if (next == nullptr || flow.served < next->served) next = &flow;
   }
   return next;
+}
+
+// Whether to wake a worker. It wakes the next in turn, if tasks are left by then.
+bool Scheduler::hire() {
+  if (workers_ > running_ || workers_ >= width_ + kSpareWorkers || next_flow() == nullptr) return false;
+  ++workers_;
+  return true;
 }
 
 void Scheduler::work() {
@@ -56,8 +62,7 @@ void Scheduler::work() {
     ++flow->running;
     ++running_;
     // The next task must not wait for this one, which may run long.
-    const bool relay = workers_ == running_ && workers_ < width_ + kSpareWorkers && next_flow() != nullptr;
-    workers_ += relay ? 1 : 0;
+    const bool relay = hire();
     lock.unlock();
     if (relay) env_.executor.post(pool_, [this] { work(); });
 
@@ -67,7 +72,7 @@ void Scheduler::work() {
 
     lock.lock();
     flow->served += took - queued.expected;
-    flow->long_tasks = took > 4 * env_.limits.scan_slice;
+    flow->long_tasks = took > 2 * env_.limits.scan_slice;
     --flow->running;
     --running_;
   }

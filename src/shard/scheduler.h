@@ -10,9 +10,9 @@
 namespace th {
 
 // Shares a pool between flows. The flow that has had the least time goes next, and within a flow the oldest task.
-// One flow, or all flows with long tasks together, use at most the pool's width, so its spare threads stay free for
-// the rest: a route stuck in endless loops slows the others by its share of the cores and no more.
-// Safe from any thread.
+// As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve flows
+// that have nothing running, and long tasks are counted apart, so a route stuck in endless loops slows the others by
+// its share of the cores and no more. Safe from any thread.
 class Scheduler {
  public:
   Scheduler(Env& env, Pool pool);
@@ -39,6 +39,7 @@ class Scheduler {
     bool long_tasks = false;
   };
 
+  bool hire();
   void work();
   Flow* next_flow();
   Duration wait_of(const Flow& flow) const;

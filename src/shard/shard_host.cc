@@ -11,6 +11,9 @@ namespace {
 
 // Taken for a flow that has not run yet: enough to spread a wide order over the idle workers.
 constexpr std::chrono::nanoseconds kUnknownShardCost = 300us;
+// Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
+constexpr Duration kWorthAnIdleWorker = 3ms;
+constexpr Duration kWorthABusyWorker = 25ms;
 constexpr std::size_t kRememberedCosts = 4096;
 
 }  // namespace
@@ -142,7 +145,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   };
   OrderRun::start(env_, scheduler_,
                   {std::move(accepted.order), std::move(accepted.job), std::move(program), std::move(shards),
-                   std::move(accepted.wave), deadline, std::chrono::ceil<Duration>(expected)},
+                   std::move(accepted.wave), deadline, std::chrono::ceil<Duration>(expected),
+                   open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
                   std::move(on_outcome));
 }
 
