@@ -72,11 +72,14 @@ assemble_bundle() {
   for example in examples/*/; do cp "build/services/$(basename "$example").wasm" "$bundle/services/"; done
 }
 
+# pack TARBALL TAR_FLAG...
+pack() { tar -C build --owner=0 --group=0 --transform 's/^bundle/tallyhost/S' "${@:2}" -c bundle | pigz -p "$jobs" >"$1"; }
+
 make_bundle() {
   build_product tallybench
   say "Bundling"
   assemble_bundle
-  tar -C build --owner=0 --group=0 --transform 's/^bundle/tallyhost/S' -c bundle | pigz -p "$jobs" >build/tallyhost.tar.gz
-  du -sh "$bundle/toolchain" build/tallyhost.tar.gz
-  du -sh --exclude toolchain "$bundle"
+  pack build/tallyhost.tar.gz
+  pack build/tallyhost-node.tar.gz --exclude bundle/toolchain --exclude bundle/parquet
+  du -sh "$bundle" build/tallyhost{,-node}.tar.gz
 }

@@ -2,7 +2,7 @@
 # Installs the packages of tools/packages/ that are missing.
 
 missing_debian_packages() {
-  comm -23 <(sort -u tools/packages/debian.txt) \
+  comm -23 <(sort -u "$@") \
     <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | awk '$1 == "installed" {print $2}' | sort -u)
 }
 
@@ -42,11 +42,12 @@ install_conda() {
   "$1" "$verb" --yes --prefix "$conda_env" --override-channels --channel conda-forge "${wanted[@]}"
 }
 
+# install_missing DEBIAN_LIST...
 install_missing() {
   [[ $(uname -sm) == "Linux x86_64" ]] || die "Tallyhost runs on x86-64 Linux, and this is $(uname -sm)."
   command -v dpkg-query >/dev/null || die "./dev needs Debian 12. A bundle made there runs without it."
   local debian conda client
-  mapfile -t debian < <(missing_debian_packages)
+  mapfile -t debian < <(missing_debian_packages "$@")
   mapfile -t conda < <(missing_conda_packages)
   ((${#conda[@]} == 0)) || client=$(conda_client)
   ((${#debian[@]} == 0)) || install_debian "${debian[@]}"
