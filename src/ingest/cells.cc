@@ -60,6 +60,12 @@ bool is_count(std::string_view text) {
 Result<Value> read_time(std::string_view text, const ReadOptions& options) {
   if (!is_count(text)) return TH_TRY(parse_timestamp(text, options));
   if (!options.epoch_exponent) {
+    // Such as 46027, a spreadsheet's count of days, or 20260324. Advising `epoch` would have them misread.
+    constexpr std::size_t kLongestDayNumber = 8;
+    if (std::min(text.find('.'), text.size()) <= kLongestDayNumber) {
+      return bad_value(
+          "is a number, not a date; write it like 2026-01-31, or in a spreadsheet format the column as a date");
+    }
     return ambiguous("is a number, not a date; if it counts from 1970, set epoch=s, epoch=ms, epoch=us or epoch=ns");
   }
   const Numeral numeral = TH_TRY(parse_numeral(text, '.'));

@@ -128,6 +128,7 @@ TEST(Cells, I1_TimesAreExactOrRefused) {
                       {"9999-12-31T23:59:59.999999Z", "9999-12-31T23:59:59.999999Z"},
                       {"1774346400000", "!epoch=ms"},
                       {"20260324", "!is a number"},
+                      {"46027.5", "!format the column as a date"},
                       {"1774346400000", instant, {{"epoch", "ms"}}},
                       {"1774346400.0", instant, {{"epoch", "s"}}},
                       {"1774346400000000001", "!nanoseconds=truncate", {{"epoch", "ns"}}},

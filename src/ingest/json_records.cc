@@ -20,6 +20,7 @@ Result<bool> JsonRecords::next() {
   if (!object_.empty()) {
     if (peek() != ",") return expected("',' or ']'");
     ++at_;
+    if (peek() == "]") return at_place(next_line_, "", bad_value("a comma follows the last row"));
   }
   return read_object();
 }

@@ -94,7 +94,7 @@ TEST(ReadRows, BadJsonIsRefusedWithItsPlace) {
            {R"({"account_id":1,"rate":2,})", "line 1, column 'rate': the JSON is malformed"},
            {R"({"account_id":1,"rate":2])", "line 1"},
            {"[" + good + ",\n" + good, "line 2: expected ',' or ']', but the input ends"},
-           {"[" + good + ",]", "line 1: expected a row"},
+           {"[" + good + ",]", "line 1: a comma follows the last row"},
            {"[" + good + "] x", "line 1: expected nothing after the array"},
            {good + "\n{\"account_id\":1,\n" + good, "line 2: this object never closes"},
            {good + "\n{\"note\":\"a\n" + good, "line 2: a string does not close"},
