@@ -48,3 +48,6 @@ partition's day. Building a day's key index and four columns in key order took a
 - *Followers cache nothing.* Parallel loaders send ascending ids out of order, so primary-key checks indexed many recent blocks,
   and compaction then warmed their successors with the same columns. A node held 437 MB of cache after loading `day`. What no
   scan has read is now evicted after 3 to 6 s: 54 MB at the end of the load, and none soon after.
+- *Blocks arrive roughly in time order.* An export that is sorted by account gives blocks that each span all times, and no
+  range can skip any. Compaction now sorts up to eight such blocks apart at a time. In a test with 400 of them, about 13 covered
+  the worst time afterwards, for at most four more rewrites of each row.

@@ -91,7 +91,7 @@ class Saver {
 
   Result<std::string> create(std::string_view extension, std::string_view bytes) {
     if (created_.empty()) TH_TRY(disk_.make_folder(folder_));
-    const std::string name = created_.emplace_back(fmt::format("{}-{}.{}", unique_, created_.size(), extension));
+    const std::string& name = created_.emplace_back(fmt::format("{}-{}.{}", unique_, created_.size(), extension));
     const auto file = TH_TRY(disk_.open(folder_ + "/" + name, FileSystem::Mode::create));
     TH_TRY(file->write(0, bytes));
     TH_TRY(file->sync());

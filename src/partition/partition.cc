@@ -21,21 +21,16 @@ bool worth_sealing(const rows::Table& table, const Limits& limits) {
   return table.version().memory_rows > limits.memory_table_rows / 8 || table.memory_text_bytes() > kSealedTextBytes;
 }
 
-// Spares the scans that were reading the sources from having to decode their successor.
+// Spares the scans that were reading the sources from having to decode their newest successor.
 Result<> warm(const rows::Merge& merge) {
   for (const rows::Segment& source : merge.sources) {
     const auto cached = source.block->cached();
-    if (cached && cached->scanned()) TH_TRY(merge.block->pin()->load_like(*cached));
+    if (cached && cached->scanned()) TH_TRY(merge.blocks.back()->pin()->load_like(*cached));
   }
   return {};
 }
 
 }  // namespace
-
-struct Partition::MergeInput {
-  std::shared_ptr<const rows::Shape> shape;
-  std::vector<rows::Segment> sources;
-};
 
 Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host)
     : upkeep_(std::move(upkeep)),
@@ -118,31 +113,29 @@ Fn<Result<Checkpoint>()> Partition::freeze(Purpose /*purpose*/) {
   return [frozen = std::move(frozen), unique = upkeep_->unique_name()] { return save_contents(frozen, unique); };
 }
 
-Partition::MergeInput Partition::choose_merge(rows::Effort effort) {
+std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {
   const Limits& limits = upkeep_->env().limits;
   const std::lock_guard lock(mutex_);
-  MergeInput input;
+  std::optional<rows::MergePlan> plan;
   bool sealed = false;
   contents_->for_each_table([&](rows::Table& table) {
-    if (input.shape) return;
+    if (plan) return;
     const bool purging = effort == rows::Effort::purge && table.version().memory_dead;
     if (purging || (effort != rows::Effort::thrifty && worth_sealing(table, limits))) {
       table.seal();
       sealed = true;
     }
-    const rows::Layout& layout = *table.version().layout;
-    const auto sources = rows::choose_merge(layout, effort, std::min(limits.block_rows, rows::kMaxBlockRows));
-    if (!sources.empty()) input = {layout.shape, {sources.begin(), sources.end()}};
+    plan = rows::choose_merge(*table.version().layout, effort, std::min(limits.block_rows, rows::kMaxBlockRows));
   });
   if (sealed) publish();
-  if (!input.shape && effort != rows::Effort::thrifty) untidy_ = false;
-  return input;
+  if (!plan && effort != rows::Effort::thrifty) untidy_ = false;
+  return plan;
 }
 
 std::uint32_t Partition::compact(rows::Effort effort) {
-  MergeInput input = choose_merge(effort);
-  if (!input.shape) return 0;
-  auto merge = rows::merge_segments(std::move(input.sources), input.shape, home_);
+  auto plan = choose_merge(effort);
+  if (!plan) return 0;
+  auto merge = rows::merge_segments(*std::move(plan), home_);
   const Result<> ready = merge ? warm(*merge) : std::unexpected(merge.error());
   if (!ready) {
     log::warn("compaction waits for the next write: {}", ready.error().detail);
@@ -155,8 +148,9 @@ std::uint32_t Partition::compact(rows::Effort effort) {
     contents_->for_each_table([&](rows::Table& table) { installed = installed || table.install(*merge); });
     if (installed) publish();
   }
-  if (merge->block->summary().size_bytes >= kLargeBlockBytes) host_->request_checkpoint();
-  return merge->block->summary().rows;
+  if (merge->blocks.size() > 1 || merge->blocks[0]->summary().size_bytes >= kLargeBlockBytes)
+    host_->request_checkpoint();
+  return static_cast<std::uint32_t>(merge->origins.size());
 }
 
 std::uint64_t Partition::unsaved_bytes() const {

@@ -9,7 +9,7 @@
 
 #include "env/env.h"
 #include "replica/state_machine.h"
-#include "rows/merge.h"
+#include "rows/merge_policy.h"
 #include "rows/scan_spec.h"
 
 namespace th {
@@ -100,9 +100,7 @@ class Partition final : public StateMachine {
   void request_checkpoint() const { host_->request_checkpoint(); }
 
  private:
-  struct MergeInput;
-
-  MergeInput choose_merge(rows::Effort effort);
+  std::optional<rows::MergePlan> choose_merge(rows::Effort effort);
   void replace_contents(Contents contents);
   void publish();
 

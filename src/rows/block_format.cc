@@ -1,5 +1,7 @@
 #include "rows/block_format.h"
 
+#include <numeric>
+
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
@@ -18,6 +20,14 @@ struct Head {
   std::uint32_t rows = 0;
   std::vector<Section> sections;  // Offsets count from the end of the head.
 };
+
+// Of the strings that rows use.
+std::uint64_t text_bytes_of(const ColumnValues& column) {
+  if (column.texts.empty()) return 0;
+  std::vector<std::uint32_t> lengths(column.texts.size());
+  for (const std::int64_t code : column.numbers) lengths[code] = static_cast<std::uint32_t>(column.texts[code].size());
+  return std::accumulate(lengths.begin(), lengths.end(), std::uint64_t{0});
+}
 
 }  // namespace
 
@@ -61,7 +71,7 @@ void BlockWriter::add(const ColumnValues& column) {
   TH_CHECK(position < shape_.columns() && column.numbers.size() == summary_.rows);
   if (position == shape_.order) summary_.order = {column.numbers.front(), column.numbers.back()};
   if (std::ranges::binary_search(shape_.primary_key, position)) add_key(column);
-  for (const std::string_view text : column.texts) summary_.text_bytes += text.size();
+  summary_.text_bytes += text_bytes_of(column);
   const std::size_t offset = body_.size();
   encode_column(column, shape_.type(position), body_);
   sections_.push_back({offset, body_.size() - offset, checksum(std::string_view(body_).substr(offset))});

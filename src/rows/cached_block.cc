@@ -36,7 +36,7 @@ Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOr
   Slot& slot = slots_[slot_of(position, order)];
   const Shape& shape = block_.shape();
   ColumnValues values = TH_TRY(block_.read_column(position, shape.type(position)));
-  if (order == RowOrder::by_key) values.pick(TH_TRY(key_index())->rows());
+  if (order == RowOrder::by_key) values = values.picked(TH_TRY(key_index())->rows());
   OwnedColumn column(std::move(values), shape.dictionaries[position].get());
   const std::size_t size_bytes = column.size_bytes();
   keep(std::move(column), size_bytes, [&](const OwnedColumn& kept) {

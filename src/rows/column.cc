@@ -13,7 +13,7 @@ std::vector<std::int64_t> unpack(const Packed& values, std::uint32_t rows) {
   return numbers;
 }
 
-std::vector<std::int64_t> picked(const std::vector<std::int64_t>& numbers, std::span<const std::uint32_t> rows) {
+std::vector<std::int64_t> pick(const std::vector<std::int64_t>& numbers, std::span<const std::uint32_t> rows) {
   std::vector<std::int64_t> result(rows.size());
   std::ranges::transform(rows, result.begin(), [&](std::uint32_t row) { return numbers[row]; });
   return result;
@@ -69,9 +69,8 @@ void ColumnValues::append(ColumnValues&& more) {
   text_owners.insert(text_owners.end(), more.text_owners.begin(), more.text_owners.end());
 }
 
-void ColumnValues::pick(std::span<const std::uint32_t> rows) {
-  numbers = picked(numbers, rows);
-  if (!nulls.empty()) nulls = picked(nulls, rows);
+ColumnValues ColumnValues::picked(std::span<const std::uint32_t> rows) const {
+  return {pick(numbers, rows), nulls.empty() ? nulls : pick(nulls, rows), texts, text_owners};
 }
 
 std::vector<std::int64_t> ColumnValues::tokens() const {

@@ -45,8 +45,8 @@ struct ColumnValues {
 
   static ColumnValues of(const ColumnView& view, std::uint32_t rows, ColumnType type);
   void append(ColumnValues&& more);
-  // Keeps these rows, in this order.
-  void pick(std::span<const std::uint32_t> rows);
+  // These rows, in this order.
+  ColumnValues picked(std::span<const std::uint32_t> rows) const;
   // token_of() for each row.
   std::vector<std::int64_t> tokens() const;
 };

@@ -78,9 +78,11 @@ Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t
   return places;
 }
 
-// The rows of the merged block that were deleted from its sources while it was being made.
-DeadRows died_during(const Merge& merge, std::span<const Segment> now) {
-  if (std::ranges::equal(merge.sources, now, {}, &Segment::dead, &Segment::dead)) return nullptr;
+// The merged blocks, without the rows that were deleted from their sources meanwhile. `now` are those sources.
+std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now) {
+  std::vector<Segment> segments;
+  for (const auto& block : merge.blocks) segments.push_back({.block = block});
+  if (std::ranges::equal(merge.sources, now, {}, &Segment::dead, &Segment::dead)) return segments;
   TH_PROBE("rows_delete_during_merge");
   RowSet old_rows;
   std::uint32_t first = 0;
@@ -90,11 +92,17 @@ DeadRows died_during(const Merge& merge, std::span<const Segment> now) {
     }
     first += source.rows;
   }
-  auto dead = std::make_shared<RowSet>();
-  for (std::uint32_t row = 0; row < merge.origins.size(); ++row) {
-    if (old_rows.contains(merge.origins[row])) dead->add(row);
+  auto origin = merge.origins.begin();
+  for (Segment& segment : segments) {
+    auto dead = std::make_shared<RowSet>();
+    for (std::uint32_t row = 0; row < segment.block->summary().rows; ++row) {
+      if (old_rows.contains(*origin++)) dead->add(row);
+    }
+    if (dead->size() > 0) segment.dead = std::move(dead);
   }
-  return dead;
+  std::erase_if(segments,
+                [](const Segment& segment) { return count_dead(segment.dead) == segment.block->summary().rows; });
+  return segments;
 }
 
 }  // namespace
@@ -207,10 +215,23 @@ void Table::seal() {
 
 bool Table::install(const Merge& merge) {
   std::vector<Segment> segments = version_.layout->segments;
-  const auto found = std::ranges::search(segments, merge.sources, {}, &Segment::block, &Segment::block);
-  if (found.empty()) return false;
-  found.front() = {.block = merge.block, .dead = died_during(merge, found)};
-  segments.erase(found.begin() + 1, found.end());
+  std::vector<Segment> now;
+  std::ptrdiff_t first = std::ssize(segments);
+  std::ptrdiff_t last = 0;
+  for (const Segment& source : merge.sources) {
+    const auto found = std::ranges::find(segments, source.block, &Segment::block);
+    if (found == segments.end()) return false;
+    first = std::min(first, found - segments.begin());
+    last = std::max(last, found - segments.begin());
+    now.push_back(std::exchange(*found, {}));
+  }
+  // The new blocks and whatever lay between their sources take that stretch, by time.
+  std::vector<Segment> stretch = successors(merge, now);
+  std::ranges::copy_if(std::span(segments).subspan(first, last + 1 - first), std::back_inserter(stretch),
+                       [](const Segment& segment) { return segment.block != nullptr; });
+  std::ranges::sort(stretch, {}, [](const Segment& segment) { return segment.block->summary().order.max; });
+  segments.insert(segments.erase(segments.begin() + first, segments.begin() + last + 1), stretch.begin(),
+                  stretch.end());
   set_segments(std::move(segments));
   for (const Segment& source : merge.sources) {
     source.block->retire(true);

@@ -30,7 +30,7 @@ class Table {
 
   // Turns the memory table into a block.
   void seal();
-  // Swaps the merged block for its sources, unless one of them has gone. Rows deleted meanwhile stay deleted.
+  // Swaps the merged blocks for their sources, unless one of them has gone. Rows deleted meanwhile stay deleted.
   bool install(const Merge& merge);
   // To call when the table is dropped or replaced.
   void retire();

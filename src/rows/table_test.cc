@@ -4,6 +4,7 @@
 
 #include "fake/world.h"
 #include "rows/block_cache.h"
+#include "rows/merge_policy.h"
 
 namespace th::rows {
 namespace {
@@ -16,18 +17,24 @@ class TableTest : public testing::Test {
     table.seal();
   }
 
-  Merge merge(std::span<const Segment> sources) {
-    return merge_segments({sources.begin(), sources.end()}, shape, home).value();
+  // Every block spans all times.
+  void add_scattered_block(std::int64_t rows) {
+    for (; rows > 0; --rows)
+      table.add_new(std::array<Value, 2>{next_key++, static_cast<std::int64_t>(world.random().below(kAllTime))});
+    table.seal();
+  }
+
+  Merge merge(const std::vector<Segment>& sources, std::uint32_t blocks = 1) {
+    return merge_segments({shape, sources, blocks}, home).value();
   }
 
   // Returns the rows that it wrote.
   std::uint64_t compact(Effort effort) {
     std::uint64_t written = 0;
-    for (auto sources = choose_merge(layout(), effort, kBlockRows); !sources.empty();
-         sources = choose_merge(layout(), effort, kBlockRows)) {
-      const Merge merged = merge(sources);
+    while (const auto plan = choose_merge(layout(), effort, kBlockRows)) {
+      const Merge merged = merge(plan->sources, plan->blocks);
       EXPECT_TRUE(table.install(merged));
-      EXPECT_LE(merged.origins.size(), kBlockRows);
+      EXPECT_LE(merged.blocks.back()->summary().rows, kBlockRows);
       written += merged.origins.size();
     }
     return written;
@@ -37,6 +44,7 @@ class TableTest : public testing::Test {
   const Layout& layout() const { return *table.version().layout; }
 
   static constexpr std::uint32_t kBlockRows = 1024;
+  static constexpr std::int64_t kAllTime = 1'000'000;
   fake::World world;
   Env& env = world.boot(NodeId(1));
   std::shared_ptr<const BlockHome> home =
@@ -59,6 +67,28 @@ TEST_F(TableTest, RowsDeletedDuringAMergeStayDeleted) {
   ASSERT_TRUE(table.install(merged));
   EXPECT_EQ(table.version().live_rows(), 17);
   EXPECT_EQ(erase({0, 3, 17}), 0);
+}
+
+TEST_F(TableTest, ANewBlockWhoseRowsAllDiedDuringTheMergeIsLeftOut) {
+  add_block(3);
+  add_block(1);
+  const Merge merged = merge(layout().segments, 2);
+  EXPECT_EQ(erase({0, 1}), 2);
+  ASSERT_TRUE(table.install(merged));
+  EXPECT_EQ(layout().segments.size(), 1);
+  EXPECT_EQ(erase({0, 1, 2, 3}), 2);
+}
+
+TEST_F(TableTest, BlocksThatWereLoadedOutOfOrderAreSortedApart) {
+  for (int blocks = 0; blocks < 400; ++blocks) add_scattered_block(kBlockRows);
+  const std::uint64_t rows = table.version().live_rows();
+  EXPECT_LE(compact(Effort::tidy), 4 * rows);
+  EXPECT_EQ(table.version().live_rows(), rows);
+  // Up to three of each width may be left on top of each other.
+  for (std::int64_t time = 0; time < kAllTime; time += kAllTime / 50) {
+    EXPECT_LE(std::ranges::count_if(layout().segments, [&](const Segment& one) { return one.order.contains(time); }),
+              20);
+  }
 }
 
 TEST_F(TableTest, AMergeIsDroppedIfASourceHasGone) {

@@ -1,0 +1,90 @@
+#include "rows/merge_policy.h"
+
+#include <numeric>
+
+#include "base/check.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::uint64_t kMergeBytes = 32_MiB;
+constexpr std::size_t kLeastOverlapping = 4;
+constexpr std::size_t kMostOverlapping = 8;
+
+std::uint64_t weight_bytes(const Segment& segment) {
+  return segment.block->summary().size_bytes + segment.block->summary().text_bytes;
+}
+
+bool is_full(const Segment& segment, std::uint32_t block_rows) {
+  return segment.live_rows() > block_rows / 2 || weight_bytes(segment) > kMergeBytes / 2;
+}
+
+// The most segments from the end of `open` whose oldest is small enough, beside the newer ones, to be worth rewriting.
+std::span<const Segment> choose_among(std::span<const Segment> open, Effort effort, std::uint32_t block_rows) {
+  std::size_t first = open.size();
+  std::uint64_t newer_rows = 0;
+  for (std::size_t at = open.size(); at-- > 0;) {
+    const std::uint64_t rows = open[at].live_rows();
+    const bool worth_it = effort == Effort::thrifty ? rows * 4 <= newer_rows : rows <= newer_rows * 16;
+    if (worth_it) first = at;
+    newer_rows += rows;
+  }
+  std::size_t end = first;
+  for (std::uint64_t rows = 0, bytes = 0; end < open.size(); ++end) {
+    rows += open[end].live_rows();
+    bytes += weight_bytes(open[end]);
+    if (rows > block_rows || bytes > kMergeBytes) break;
+  }
+  return open.subspan(first, end - first);
+}
+
+// Some full segments that have at least half of their joint range in common. Sorting them apart at least halves the sum
+// of their spreads, so this comes to an end.
+std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t block_rows) {
+  std::vector<const Segment*> full;
+  for (const Segment& segment : layout.segments) {
+    if (is_full(segment, block_rows) && segment.order.spread() > 0) full.push_back(&segment);
+  }
+  std::ranges::sort(full, {}, [](const Segment* segment) {
+    const Range order = segment->order;
+    return std::tuple(std::bit_width(order.spread()), std::midpoint(order.min, order.max), segment);
+  });
+  for (std::size_t begin = 0, end = 0; begin < full.size(); end = ++begin) {
+    Range common = Range::all();
+    Range joint;
+    for (std::uint64_t bytes = 0; end < full.size() && end - begin < kMostOverlapping; ++end) {
+      common = common & full[end]->order;
+      joint = joint | full[end]->order;
+      bytes += weight_bytes(*full[end]);
+      if (common.empty() || common.spread() < joint.spread() / 2 || bytes > kLeastOverlapping * kMergeBytes) break;
+    }
+    if (end - begin < kLeastOverlapping) continue;
+    std::vector<Segment> chosen;
+    for (; begin < end; ++begin) chosen.push_back(*full[begin]);
+    return chosen;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows) {
+  const std::span<const Segment> segments = layout.segments;
+  for (std::size_t begin = 0, end = 0; begin < segments.size(); begin = ++end) {
+    while (end < segments.size() && !is_full(segments[end], block_rows)) ++end;
+    const auto chosen = choose_among(segments.subspan(begin, end - begin), effort, block_rows);
+    if (chosen.size() > 1) return MergePlan{layout.shape, {chosen.begin(), chosen.end()}};
+  }
+  for (const Segment& segment : segments) {
+    const bool purges = segment.dead && (effort == Effort::purge || segment.live_rows() < segment.rows / 2);
+    if (purges) return MergePlan{layout.shape, {segment}};
+  }
+  if (effort == Effort::thrifty || !layout.shape->order) return std::nullopt;
+  std::vector<Segment> overlapping = choose_overlapping(layout, block_rows);
+  if (overlapping.empty()) return std::nullopt;
+  TH_PROBE("rows_blocks_sorted_apart");
+  const auto blocks = static_cast<std::uint32_t>(overlapping.size());
+  return MergePlan{layout.shape, std::move(overlapping), blocks};
+}
+
+}  // namespace th::rows
