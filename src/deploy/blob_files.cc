@@ -19,28 +19,31 @@ Result<Bytes> BlobFiles::read(const Digest& hash) {
 Result<> BlobFiles::write(std::string_view blob) {
   const Digest hash = sha256(blob);
   const std::lock_guard lock(changing_);
+  written_.insert(hash);
   // An earlier write may have ended between its rename and the folder's sync.
   if (read(hash)) return disk_.sync_folder(kFolder);
   TH_TRY(disk_.make_folder(kFolder));
   return write_file(disk_, path_of(to_hex(hash)), blob);
 }
 
-Result<std::vector<Digest>> BlobFiles::list() {
+Result<std::vector<BlobFiles::Listed>> BlobFiles::list() {
   const std::lock_guard lock(changing_);
   const std::vector<std::string> names = TH_TRY(disk_.list(kFolder));
-  std::vector<Digest> hashes;
+  std::vector<Listed> blobs;
   for (const std::string& name : names) {
     if (Digest hash{}; from_hex(name, hash)) {
-      hashes.push_back(hash);
+      blobs.push_back({hash, written_.contains(hash)});
     } else {
       TH_TRY(disk_.remove(path_of(name)));
     }
   }
-  return hashes;
+  written_.clear();
+  return blobs;
 }
 
 Result<> BlobFiles::remove(const Digest& hash) {
   const std::lock_guard lock(changing_);
+  if (written_.contains(hash)) return {};
   return disk_.remove(path_of(to_hex(hash)));
 }
 

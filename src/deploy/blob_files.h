@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/hash.h"
@@ -17,13 +18,20 @@ class BlobFiles {
   Result<Bytes> read(const Digest& hash);
   // Durable on success. Repairs a damaged copy.
   Result<> write(std::string_view blob);
+
+  struct Listed {
+    Digest hash;
+    bool written = false;  // Since the last list().
+  };
   // Also removes what an interrupted write left.
-  Result<std::vector<Digest>> list();
+  Result<std::vector<Listed>> list();
+  // Spares a blob that was written since the last list(), as a deploy is counting on it.
   Result<> remove(const Digest& hash);
 
  private:
   FileSystem& disk_;
   std::mutex changing_;
+  std::set<Digest> written_;
 };
 
 }  // namespace th::deploy

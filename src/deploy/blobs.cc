@@ -70,7 +70,6 @@ void Blobs::add(const Digest& hash, const Blob& blob) {
   if (recent_.size() >= kRecentBlobs) recent_.clear();
   recent_[hash] = blob;
   forget_recent_.start(kRecentFor, [this] { recent_.clear(); });
-  unlisted_since_.erase(hash);
   env_.executor.post(Pool::storage, [this, blob] {
     if (const auto written = files_.write(*blob); !written)
       log::warn("cannot store a service: {}", written.error().detail);
@@ -145,7 +144,6 @@ void Blobs::finish(const Digest& hash, const Result<Blob>& blob) {
 }
 
 void Blobs::keep(const Keep& request, Done<Keep::Reply> done) {
-  unlisted_since_.clear();
   auto write = [this, blobs = std::vector<Bytes>(request.blobs.begin(), request.blobs.end())]() -> Result<Keep::Reply> {
     for (const Bytes& blob : blobs) TH_TRY(files_.write(blob));
     return {};
@@ -156,18 +154,19 @@ void Blobs::keep(const Keep& request, Done<Keep::Reply> done) {
 void Blobs::sweep() {
   offload(
       env_, Pool::storage, [this] { return files_.list(); },
-      [this](const Result<std::vector<Digest>>& stored) {
+      [this](const Result<std::vector<BlobFiles::Listed>>& stored) {
         if (stored) reconcile(*stored);
         next_sweep_.start(kSweepInterval, [this] { sweep(); });
       });
 }
 
-void Blobs::reconcile(const std::vector<Digest>& stored) {
+void Blobs::reconcile(const std::vector<BlobFiles::Listed>& stored) {
   std::set<Digest> missing = listed_blobs(*cluster_.catalog());
   std::map<Digest, Instant> unlisted;
   bool any_expired = false;
-  for (const Digest& hash : stored) {
+  for (const auto& [hash, written] : stored) {
     if (missing.erase(hash) > 0) continue;
+    if (written) unlisted_since_.erase(hash);
     const Instant since = unlisted_since_.try_emplace(hash, env_.loop.now()).first->second;
     unlisted.emplace(hash, since);
     any_expired |= env_.loop.now() - since >= env_.limits.unlisted_artifact_life;

@@ -45,7 +45,7 @@ class Blobs {
   void keep(const Keep& request, Done<Keep::Reply> done);
 
   void sweep();
-  void reconcile(const std::vector<Digest>& stored);
+  void reconcile(const std::vector<BlobFiles::Listed>& stored);
   void remove_expired();
 
   Env& env_;

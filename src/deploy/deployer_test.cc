@@ -255,6 +255,18 @@ TEST_F(DeployTest, DeletesOnlyWhatAFreshCatalogDoesNotList) {
   for (const NodeId id : world.nodes()) EXPECT_THAT(world.host(id).disk().paths("artifacts/"), testing::IsEmpty());
 }
 
+TEST_F(DeployTest, FrequentDeploysDoNotPutOffDeleting) {
+  form(4);
+  world.limits().unlisted_artifact_life = 1min;
+  ASSERT_TRUE(deploy("one"));
+  ASSERT_TRUE(change(RemoveService{"s"}));
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_TRUE(deploy("two"));
+    world.run_for(30s);
+  }
+  for (const NodeId id : keepers) EXPECT_TRUE(stored(id, "two") && !stored(id, "one"));
+}
+
 TEST_F(DeployTest, ConcurrentDeploysAreBoundedAndShareOneCompile) {
   form(4);
   std::map<std::string, int> outcomes;

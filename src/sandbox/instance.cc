@@ -21,6 +21,7 @@ static_assert(kGuardBytes + kStackBytes + TH_CONTROL_BELOW_MEMORY <= kBelowMemor
 constexpr std::size_t kPieceBytes = 4_KiB;
 // Wiping this much takes longer than closing memory and opening it again.
 constexpr std::size_t kCloseAfterWipingBytes = 16_MiB;
+constexpr std::size_t kKeptClosedBytes = 8_MiB;
 
 std::unexpected<Error> no_memory() {
   return fail(Code::unavailable, "no_memory", "the node has no memory for an instance: {}",
@@ -110,6 +111,10 @@ void Instance::close_unused(std::size_t used_bytes) {
   if (largest_use_bytes_ < open_bytes_ &&
       mprotect(memory_ + largest_use_bytes_, open_bytes_ - largest_use_bytes_, PROT_NONE) == 0) {
     open_bytes_ = largest_use_bytes_;
+  }
+  if (resident_bytes_ - open_bytes_ > kKeptClosedBytes &&
+      madvise(memory_ + open_bytes_, resident_bytes_ - open_bytes_, MADV_DONTNEED) == 0) {
+    resident_bytes_ = open_bytes_;
   }
   needlessly_wiped_bytes_ = 0;
   largest_use_bytes_ = 0;

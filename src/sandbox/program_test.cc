@@ -230,6 +230,14 @@ TEST_F(ProgramTest, TrimmingFreesOnlyInstancesThatStayedIdle) {
   EXPECT_EQ(InstancePool::idle_bytes(), 0);
 }
 
+TEST_F(ProgramTest, ABusyInstanceGivesBackWhatOneLargeInvocationGrew) {
+  answer('g', 400);
+  EXPECT_GE(InstancePool::idle_bytes(), 25_MiB);
+  for (int round = 0; round < 10; ++round) answer('c');
+  EXPECT_LT(InstancePool::idle_bytes(), 4_MiB);
+  EXPECT_EQ(answer('g', 400), 0);
+}
+
 TEST(ProgramDeathTest, AFaultInHostCodeIsNotTakenForATrap) {
   struct Faulty : unruly::Rows {
     Result<std::uint32_t> next_chunk(std::uint32_t /*input*/, std::span<std::byte> buffer) override {

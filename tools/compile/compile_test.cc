@@ -102,6 +102,18 @@ TEST_F(CompileTest, TheLargestAddressAndOffsetStayInTheGuard) {
   EXPECT_THAT(output.error().detail, HasSubstr("out of bounds"));
 }
 
+// Each frame holds 4,500 vectors across its call, which is more than the guard below the stack.
+TEST_F(CompileTest, LargeFramesCannotStepOverTheStacksGuard) {
+  std::string loads;
+  std::string stores;
+  for (int i = 0; i < 4500; ++i) {
+    loads += fmt::format("(i32.const {0}) (v128.load (i32.const {0}))", i);
+    stores += fmt::format("v128.store {}", i % 20 == 0 ? "(call $output (i32.const 0) (i32.const 0))" : "");
+  }
+  const auto output = run(service(fmt::format("(func $deep {} (call $deep) {})", loads, stores), "(call $deep)"));
+  EXPECT_THAT(output.error().detail, HasSubstr("call stack exhausted, in deep"));
+}
+
 // With a fused multiply-add the result would be 2^-60.
 TEST_F(CompileTest, RoundsEachFloatOperation) {
   const Bytes wasm = service("(global $x (mut f64) (f64.const 0x1.00000004p0))",
