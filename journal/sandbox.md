@@ -70,6 +70,29 @@ The risk service has 243 KB of code. The starting design's 2-3 s was for a far s
 
 -O1 saved far less than we guessed: the time is spread over every pass, and 0.9 s is parsing.
 
+## The gap to native code
+
+We compiled the risk service's source for the host (`-O3 -march=x86-64-v3`, no sandbox, no reset) and ran the same
+`risk_bench` on both. This was after the SDK's loops had been tuned, so the figures differ from those above. µs, best of eight:
+
+| | Sandboxed | Native | Ratio |
+|---|---|---|---|
+| summary, 100 x 2,500 rows | 340 | 267 | 1.28 |
+| top-accounts, the same | 1,041 | 901 | 1.16 |
+| top-merchants, the same | 760 | 679 | 1.12 |
+| summary, 1 x 50 | 2.8 | 0.7 | |
+| A handler with 1,000 accounts | 37 | 28 | 1.36 |
+
+The full -O2 closed 6 of summary's 28 points and at most 1 of the others'. Aligning loops, tuning for this processor and adding
+GVN changed nothing. Huge pages for instances over 2 MiB took the best top-merchants run from 1,132 to 1,089 µs, on a machine too busy
+for that to be more than a hint.
+
+## Hostile neighbours
+
+With eight clients on a function that loops, another service's calls all succeeded, the slowest in 79 ms. With the loop in a
+*handler*, 24 of 63 were refused and the slowest took 708 ms: handlers queued first come, first served. They now share their
+threads by route, as per-partition functions do, and `tests/test_user_code.py` floods all three places.
+
 ## SIMDe is not always right
 
 wasm2c leaves vector instructions to SIMDe. A test that runs every numeric instruction against wabt's interpreter found six
