@@ -9,66 +9,90 @@
 #include <parquet/file_reader.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <deque>
+#include <future>
 #include <string>
 #include <vector>
 
 namespace {
 
 constexpr std::int64_t kBatchRows = 4096;
+constexpr std::size_t kBatchesAhead = 4;
 
 struct TextColumn {
   std::string label;
   std::shared_ptr<arrow::StringArray> texts;  // Null for a list or a struct.
+  std::string_view closing = "\"";
 };
 
-void append_quoted(std::string& out, std::string_view text) {
+bool needs_escape(unsigned char byte) { return byte < ' ' || byte == '"' || byte == '\\'; }
+
+void append_escaped(std::string& out, std::string_view text) {
   constexpr std::string_view kHex = "0123456789abcdef";
-  out += '"';
-  for (const char c : text) {
-    if (const auto byte = static_cast<unsigned char>(c); byte < ' ' || c == '"' || c == '\\') {
-      out.append("\\u00").append({kHex[byte / 16], kHex[byte % 16]});
-    } else {
-      out += c;
-    }
+  if (std::ranges::none_of(text, needs_escape)) return void(out += text);
+  for (const unsigned char byte : text) {
+    out += needs_escape(byte) ? std::string("\\u00") + kHex[byte / 16] + kHex[byte % 16] : std::string(1, static_cast<char>(byte));
   }
-  out += '"';
 }
 
-arrow::Result<std::shared_ptr<arrow::StringArray>> as_text(std::shared_ptr<arrow::Array> values) {
-  if (arrow::is_nested(values->type_id())) return nullptr;
-  // An instant is stored in UTC. The zone that it is labelled with only says how to show it.
-  if (const auto* time = dynamic_cast<const arrow::TimestampType*>(values->type().get());
-      time != nullptr && !time->timezone().empty()) {
-    ARROW_ASSIGN_OR_RAISE(values, values->View(arrow::timestamp(time->unit(), "UTC")));
+arrow::Result<TextColumn> as_text(std::shared_ptr<arrow::Array> values) {
+  TextColumn column;
+  if (arrow::is_nested(values->type_id())) return column;
+  // An instant is stored in UTC, whatever zone it is labelled with, and Arrow spells zoned times very slowly.
+  const auto* time = dynamic_cast<const arrow::TimestampType*>(values->type().get());
+  if (time != nullptr && !time->timezone().empty()) {
+    ARROW_ASSIGN_OR_RAISE(values, values->View(arrow::timestamp(time->unit())));
+    column.closing = "Z\"";
   }
   ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Cast(*values, arrow::utf8()));
-  return std::static_pointer_cast<arrow::StringArray>(values);
+  column.texts = std::static_pointer_cast<arrow::StringArray>(values);
+  return column;
 }
 
-arrow::Status write_batch(const arrow::RecordBatch& batch) {
+arrow::Result<std::string> as_lines(const std::shared_ptr<arrow::RecordBatch>& batch) {
   std::vector<TextColumn> columns;
-  for (int at = 0; at < batch.num_columns(); ++at) {
-    auto texts = as_text(batch.column(at));
-    if (!texts.ok()) return arrow::Status::Invalid("column ", batch.column_name(at), ": ", texts.status().message());
-    TextColumn& column = columns.emplace_back(at == 0 ? "{" : ",", *texts);
-    append_quoted(column.label, batch.column_name(at));
-    column.label += ':';
+  for (int at = 0; at < batch->num_columns(); ++at) {
+    const auto texts = as_text(batch->column(at));
+    if (!texts.ok()) return arrow::Status::Invalid("column ", batch->column_name(at), ": ", texts.status().message());
+    std::string& label = columns.emplace_back(*texts).label = at == 0 ? "{\"" : ",\"";
+    append_escaped(label, batch->column_name(at));
+    label += "\":";
   }
   std::string out;
-  for (std::int64_t row = 0; row < batch.num_rows(); ++row) {
+  for (std::int64_t row = 0; row < batch->num_rows(); ++row) {
     for (const TextColumn& column : columns) {
       out += column.label;
       if (column.texts && column.texts->IsValid(row)) {
-        append_quoted(out, column.texts->GetView(row));
+        append_escaped(out += '"', column.texts->GetView(row));
+        out += column.closing;
       } else {
         out += column.texts ? "null" : "{}";
       }
     }
     out += "}\n";
   }
-  return std::fwrite(out.data(), 1, out.size(), stdout) == out.size() ? arrow::Status::OK()
-                                                                      : arrow::Status::IOError("cannot write");
+  return out;
+}
+
+// Spells several batches at once, and writes them in order.
+arrow::Status write_rows(arrow::RecordBatchReader& rows) {
+  std::deque<std::future<arrow::Result<std::string>>> spelling;
+  const auto write_until = [&spelling](std::size_t left) {
+    for (; spelling.size() > left; spelling.pop_front()) {
+      const arrow::Result<std::string> lines = spelling.front().get();
+      if (!lines.ok()) return lines.status();
+      if (std::fwrite(lines->data(), 1, lines->size(), stdout) != lines->size()) return arrow::Status::IOError("cannot write");
+    }
+    return arrow::Status::OK();
+  };
+  for (const auto& batch : rows) {
+    ARROW_RETURN_NOT_OK(batch.status());
+    spelling.push_back(std::async(std::launch::async, as_lines, *batch));
+    ARROW_RETURN_NOT_OK(write_until(kBatchesAhead));
+  }
+  return write_until(0);
 }
 
 arrow::Status convert() {
@@ -86,10 +110,7 @@ arrow::Status convert() {
   ARROW_ASSIGN_OR_RAISE(const auto reader, builder.properties(batches)->Build());
   std::puts(std::to_string(reader->parquet_reader()->metadata()->num_rows()).c_str());
   ARROW_ASSIGN_OR_RAISE(const auto rows, reader->GetRecordBatchReader());
-  for (const auto& batch : *rows) {
-    ARROW_RETURN_NOT_OK(batch.status());
-    ARROW_RETURN_NOT_OK(write_batch(**batch));
-  }
+  ARROW_RETURN_NOT_OK(write_rows(*rows));
   return std::fflush(stdout) == 0 ? arrow::Status::OK() : arrow::Status::IOError("cannot write");
 }
 
