@@ -4,7 +4,6 @@ import json
 import re
 
 import pytest
-
 from harness import RISK_SERVICE, ROOT, eventually
 from traffic import ALL_TIME, Ledger
 

@@ -11,7 +11,6 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-
 from harness import TALLYHOST, eventually, tallyhost
 
 SCHEMA = {
@@ -26,7 +25,11 @@ SCHEMA = {
     "order_by": "ts",
     "primary_key": ["account_id", "id"],
 }
-CSV = 'id,account_id,ts,amount,note\n9007199254740993,7,2026-03-24T10:00:00.000001Z,-0.05,"a,\n""é"""\n2,7,2200-01-01T00:00:00Z,12.50,\n'
+CSV = (
+    "id,account_id,ts,amount,note\n"
+    '9007199254740993,7,2026-03-24T10:00:00.000001Z,-0.05,"a,\n""é"""\n'
+    "2,7,2200-01-01T00:00:00Z,12.50,\n"
+)
 NDJSON = (
     '{"id":9007199254740993,"account_id":7,"ts":"2026-03-24T10:00:00.000001Z","amount":-0.05,"note":"a,\\n\\"é\\""}\n'
     '{"id":2,"account_id":7,"ts":"2200-01-01T00:00:00Z","amount":12.50,"note":null}\n'
@@ -37,7 +40,7 @@ def zstd(text):
     return pa.compress(text.encode(), "zstd", asbytes=True)
 
 
-def parquet(**changes):
+def parquet(int96=False, **changes):
     times = [datetime.datetime.fromisoformat(text) for text in ("2026-03-24T10:00:00.000001Z", "2200-01-01T00:00:00Z")]
     columns = {
         "id": [2**53 + 1, 2],
@@ -47,7 +50,7 @@ def parquet(**changes):
         "note": pa.array(['a,\n"é"', None]).dictionary_encode(),
     }
     sink = pa.BufferOutputStream()
-    pq.write_table(pa.table({**columns, **changes}), sink, row_group_size=1)
+    pq.write_table(pa.table({**columns, **changes}), sink, row_group_size=1, use_deprecated_int96_timestamps=int96)
     return sink.getvalue().to_pybytes()
 
 
@@ -101,7 +104,7 @@ def test_every_format_gives_the_same_rows(cluster, table, tmp_path, name):
         (CSV.encode("utf-16"), "UTF-16"),
         (
             CSV.replace("2200-01-01T00:00:00Z", "03/04/2026").encode(),
-            "line 4, column ts: '03/04/2026' could have the day or the month first; set --date-order=dmy",
+            "line 4, column ts: '03/04/2026' could have the day or the month first; set --date-order",
         ),
         (b"", "empty"),
     ],
@@ -112,6 +115,13 @@ def test_a_bad_file_is_refused_with_its_cause(cluster, table, tmp_path, content,
     assert refusal.returncode == 1
     assert f"{tmp_path / 'bad'}: " in refusal.stderr and message in refusal.stderr
     assert cluster.cli("table", "rows", table, "--key=7").stdout == ""
+
+
+def test_I1_old_parquet_timestamps_do_not_wrap_around(cluster, table, tmp_path):
+    times = pa.array([datetime.datetime(1500, 1, 1), datetime.datetime(9999, 12, 31)], pa.timestamp("us"))
+    load(cluster, tmp_path / "spark.parquet", parquet(int96=True, ts=times), "--timezone=UTC")
+    rows = cluster.retrying("GET", "/v1/tables/t/rows?key=7").ok()["rows"]
+    assert [row["ts"] for row in rows] == ["1500-01-01T00:00:00Z", "9999-12-31T00:00:00Z"]
 
 
 def test_a_large_file_names_its_own_lines_and_can_be_loaded_again(cluster, table, tmp_path):

@@ -8,7 +8,6 @@ from decimal import Decimal
 
 import pytest
 import tallyhost
-
 from harness import RISK_SERVICE, ROOT
 from traffic import ALL_TIME, activity_row
 

@@ -1,12 +1,14 @@
 """Writing, deleting and reading rows over HTTP."""
 
 import json
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import pytest
-
-from harness import eventually
+import tallyhost
+from harness import PATIENCE_S, eventually
 
 SCHEMA = {
     "columns": [
@@ -213,3 +215,41 @@ def test_writes_beyond_the_room_are_refused_and_can_be_sent_again(start_cluster)
         assert held().status in (200, 503)
     table.post([row(1, 1), row(1, 2)]).ok()
     assert table.rows(1) == [row(1, 1), row(1, 2)]
+
+
+def test_keyed_replaces_and_deletes_count_exactly_while_nodes_fail(start_cluster):
+    cluster = start_cluster()
+    table = Table(cluster, "churn")
+    urls, accounts = [cluster.url(node) for node in cluster.ids], range(40)
+    rounds, stop = [], threading.Event()
+
+    def churn():
+        with tallyhost.Client(urls, cluster.token, patience_s=PATIENCE_S) as client:
+            while not stop.is_set():
+                first, second = ([row(account, 1, 2 * len(rounds) + step) for account in accounts] for step in (0, 1))
+                assert client.insert("churn", first).inserted == len(accounts)
+                assert client.insert("churn", second, on_conflict="replace").replaced == len(accounts)
+                assert client.rows("churn", 0) == second[:1]
+                assert client.delete_key("churn", 0) == 1
+                assert client.delete_rows("churn", second) == len(accounts) - 1
+                rounds.append(None)
+
+    def await_rounds():
+        wanted = len(rounds) + 3
+        eventually(lambda: churning.done() or len(rounds) >= wanted, "writes to go on")
+
+    with ThreadPoolExecutor() as pool:
+        churning = pool.submit(churn)
+        try:
+            for node in cluster.ids:
+                await_rounds()
+                cluster.kill(node)
+                await_rounds()
+                if node == 2:
+                    cluster.wipe(node)
+                cluster.start(node)
+                cluster.await_healthy()
+        finally:
+            stop.set()
+        churning.result()
+    assert [table.rows(account) for account in accounts] == [[]] * len(accounts)

@@ -55,8 +55,8 @@ struct Api::Parts {
 };
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
-    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone), KeyReader(env, bus, replicas, cluster),
-                        CallMetrics(env.metrics)},
+    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone),
+                        KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics)},
                        Access(options.formation_token)}) {
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
     done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
@@ -100,8 +100,10 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
-    if (!catalog_is_fresh && may_be_stale(caller.error())) return retry_when_fresh(std::move(request), std::move(respond));
-    if (caller.error().code == Code::forbidden) log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
+    if (!catalog_is_fresh && may_be_stale(caller.error()))
+      return retry_when_fresh(std::move(request), std::move(respond));
+    if (caller.error().code == Code::forbidden)
+      log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
     return respond(problem(caller.error()));
   }
 

@@ -14,7 +14,8 @@ std::string outcome_of(const HttpResponse& response) {
   if (response.body.size() > kLoggedBodyBytes) return text;
   const Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   for (const char* name : {"reason", "id", "version", "artifact"}) {
-    if (body.contains(name)) text += fmt::format(" {}={}", name, body[name].is_string() ? body[name].get<std::string>() : body[name].dump());
+    if (body.contains(name))
+      text += fmt::format(" {}={}", name, body[name].is_string() ? body[name].get<std::string>() : body[name].dump());
   }
   return text;
 }
@@ -24,7 +25,8 @@ std::string outcome_of(const HttpResponse& response) {
 std::shared_ptr<std::string> audit(const Endpoint& endpoint, Exchange& exchange) {
   const HttpRequest& request = exchange.request;
   if (endpoint.method == "GET" || (endpoint.need != Need::admin && endpoint.need != Need::deploy)) return nullptr;
-  auto what = std::make_shared<std::string>(fmt::format("{} {} by {}", request.method, request.target, exchange.caller.name));
+  auto what =
+      std::make_shared<std::string>(fmt::format("{} {} by {}", request.method, request.target, exchange.caller.name));
   if (endpoint.handler == put_principal) *what += " to " + request.body.substr(0, kLoggedBodyBytes);
   exchange.respond = [what, respond = std::move(exchange.respond)](HttpResponse response) mutable {
     if (!what->empty()) log::info("audit: {}: {}", *what, outcome_of(response));

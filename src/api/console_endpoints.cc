@@ -21,10 +21,16 @@ Result<> serve(Exchange& exchange, std::string_view name, const std::string& typ
 
 Result<> get_console(ApiParts& /*parts*/, Exchange& exchange) { return serve(exchange, "index.html", "text/html"); }
 
-Result<> get_console_script(ApiParts& /*parts*/, Exchange& exchange) { return serve(exchange, "console.js", "text/javascript"); }
+Result<> get_console_script(ApiParts& /*parts*/, Exchange& exchange) {
+  return serve(exchange, "console.js", "text/javascript");
+}
 
-Result<> get_console_style(ApiParts& /*parts*/, Exchange& exchange) { return serve(exchange, "console.css", "text/css"); }
+Result<> get_console_style(ApiParts& /*parts*/, Exchange& exchange) {
+  return serve(exchange, "console.css", "text/css");
+}
 
-Result<> get_openapi(ApiParts& /*parts*/, Exchange& exchange) { return serve(exchange, "openapi.json", "application/json"); }
+Result<> get_openapi(ApiParts& /*parts*/, Exchange& exchange) {
+  return serve(exchange, "openapi.json", "application/json");
+}
 
 }  // namespace th

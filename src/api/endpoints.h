@@ -41,13 +41,13 @@ std::span<const Endpoint> endpoints();
 // Makes the change and acknowledges it.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
 
-Handler call_service, get_call, get_receipt;                                                   // call_endpoints.cc
-Handler list_tables, get_table, put_table, drop_table;                                         // table_endpoints.cc
-Handler insert_rows, delete_rows, delete_key, read_key;                                        // row_endpoints.cc
-Handler list_services, get_service, put_service, roll_back_service, remove_service;            // service_endpoints.cc
-Handler list_principals, put_principal, remove_principal, make_token, revoke_token;            // access_endpoints.cc
-Handler get_health, get_ready, get_metrics, get_activity;  // monitoring_endpoints.cc
-Handler get_console, get_console_script, get_console_style, get_openapi;  // console_endpoints.cc
-Handler get_cluster, form_cluster, drain_node, lose_node;  // cluster_endpoints.cc
+Handler call_service, get_call, get_receipt;                                         // call_endpoints.cc
+Handler list_tables, get_table, put_table, drop_table;                               // table_endpoints.cc
+Handler insert_rows, delete_rows, delete_key, read_key;                              // row_endpoints.cc
+Handler list_services, get_service, put_service, roll_back_service, remove_service;  // service_endpoints.cc
+Handler list_principals, put_principal, remove_principal, make_token, revoke_token;  // access_endpoints.cc
+Handler get_health, get_ready, get_metrics, get_activity;                            // monitoring_endpoints.cc
+Handler get_console, get_console_script, get_console_style, get_openapi;             // console_endpoints.cc
+Handler get_cluster, form_cluster, drain_node, lose_node;                            // cluster_endpoints.cc
 
 }  // namespace th

@@ -37,7 +37,8 @@ HttpResponse render_activity(const cluster::Replies<AskActivity>& replies) {
     if (!activity) continue;
     Json routes = Json::array();
     for (const RouteActivity& route : activity->routes) {
-      routes.push_back({{"service", route.service}, {"route", route.route}, {"refused", route.refused}, {"buckets", route.buckets}});
+      routes.push_back(
+          {{"service", route.service}, {"route", route.route}, {"refused", route.refused}, {"buckets", route.buckets}});
     }
     nodes.push_back({{"id", node.value}, {"written_rows", activity->written_rows}, {"routes", std::move(routes)}});
   }
@@ -52,7 +53,8 @@ Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
 }
 
 Result<> get_ready(ApiParts& parts, Exchange& exchange) {
-  if (!parts.cluster.ready()) return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
+  if (!parts.cluster.ready())
+    return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
   exchange.respond(plain_text("ready\n"));
   return {};
 }
@@ -74,10 +76,13 @@ Result<> get_activity(ApiParts& parts, Exchange& exchange) {
   for (const auto& [id, node] : exchange.caller.catalog->nodes) {
     if (node.state != NodeState::removed) nodes.push_back(id);
   }
-  cluster::ask_all(parts.bus, nodes, AskActivity{}, kActivityTimeout,
-                   [&env = parts.env, respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
-                     offload(env, Pool::request, [replies = std::move(replies)] { return render_activity(replies); }, std::move(respond));
-                   });
+  cluster::ask_all(
+      parts.bus, nodes, AskActivity{}, kActivityTimeout,
+      [&env = parts.env, respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
+        offload(
+            env, Pool::request, [replies = std::move(replies)] { return render_activity(replies); },
+            std::move(respond));
+      });
   return {};
 }
 

@@ -29,8 +29,7 @@ prometheus::Histogram& Metrics::latency(const std::string& name, const std::stri
 }
 
 const std::vector<double>& Metrics::latency_bounds_s() {
-  static const std::vector<double> bounds_s{.0005, .001, .002, .005, .01, .02, .05,
-                                                                .1,    .2,   .4,   .8,   2,   10};
+  static const std::vector<double> bounds_s{.0005, .001, .002, .005, .01, .02, .05, .1, .2, .4, .8, 2, 10};
   return bounds_s;
 }
 

@@ -64,7 +64,8 @@ Cutter::Cut Cutter::cut_csv() const {
 // The last whole object stays behind, so that what is left is never empty or a bare comma.
 Cutter::Cut Cutter::cut_json() const {
   // No string holds a line end, and within an object a comma would come between these braces.
-  if (const std::size_t end = opening_bytes_ == 0 ? pending_.rfind("}\n{") : Bytes::npos; end != Bytes::npos) return {end + 1, end + 2};
+  if (const std::size_t end = opening_bytes_ == 0 ? pending_.rfind("}\n{") : Bytes::npos; end != Bytes::npos)
+    return {end + 1, end + 2};
   Cut cut;
   std::size_t last_end = 0;
   for (JsonRecords records(pending_); records.next().value_or(false);) {

@@ -39,7 +39,11 @@ struct Ingest::Job {
   Error conflict;
 };
 
-Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone) : env_(env), cluster_(cluster), find_zone_(find_zone), written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
+Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone)
+    : env_(env),
+      cluster_(cluster),
+      find_zone_(find_zone),
+      written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();

@@ -39,7 +39,8 @@ std::span<const ReadOptionName> read_option_names();
 using ZoneFinder = std::optional<absl::TimeZone>(const std::string& name);
 
 // An unknown name or value is Code::bad_request. Without `find_zone`, a time zone must be an offset.
-Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options, ZoneFinder* find_zone = nullptr);
+Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options,
+                                       ZoneFinder* find_zone = nullptr);
 
 Result<Format> format_of(std::string_view content_type);
 

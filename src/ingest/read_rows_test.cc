@@ -28,8 +28,7 @@ reading::Rows read(Format format, std::string_view body, const std::map<std::str
 TEST(ReadRows, I1_FilesAsPeopleSaveThemGiveTheSameRows) {
   for (const char* body : {
            "account_id,rate,note\n1,2.5,a b\n2,3,\n",
-           "\xef\xbb\xbf"
-           "account_id,rate,note\r\n1,2.5,a b\r\n2,3,",
+           "\ufeffaccount_id,rate,note\r\n1,2.5,a b\r\n2,3,",
            "account_id\trate\tnote\r1\t2.5\ta b\r\r2\t3\t\r",
            "sep=;\nAccount ID ;RATE;Note;\n1;2,5;a b;\n  \n2;3;;\n;;;\n",
            "Rates by account \"Q1,,\nExported,2026-01-01\n\nnote|rate|accountId\n\"a b\"|\"2.5\"|\"1\"\n|3|2\n",

@@ -21,6 +21,15 @@ copy_notices() {
   done
 }
 
+# copy_conda_notices FOLDER: the licences of the conda packages that own the libraries in FOLDER/lib.
+copy_conda_notices() {
+  local library package
+  for library in "$1"/lib/*; do echo "\"lib/${library##*/}\""; done | grep -lF --file=- -- "$conda_env"/conda-meta/*.json |
+    xargs grep -hoP '"extracted_package_dir": "\K[^"]+' | while read -r package; do
+    [[ ! -d $package/info/licenses ]] || cp -rT "$package/info/licenses" "$1/licenses/${package##*/}"
+  done
+}
+
 # copy_programs FOLDER PROGRAM...: into bin/, with their libraries in lib/. An RPATH, unlike a RUNPATH, also serves
 # the libraries' own needs.
 copy_programs() {
@@ -65,6 +74,7 @@ assemble_bundle() {
   bundle_toolchain
   copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallybench}
   copy_programs "$bundle/parquet" build/bin/tallyhost-parquet
+  copy_conda_notices "$bundle/parquet"
   project_files sdk examples docs README.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|^sdk/test/|_(test|bench)\.cc' | xargs cp --parents -t "$bundle"
   mkdir -p "$bundle/sdk/include/boost" "$bundle/services"
   cp -r /usr/include/boost/pfr* "$bundle/sdk/include/boost/"

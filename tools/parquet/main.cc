@@ -33,7 +33,8 @@ void append_escaped(std::string& out, std::string_view text) {
   constexpr std::string_view kHex = "0123456789abcdef";
   if (std::ranges::none_of(text, needs_escape)) return void(out += text);
   for (const unsigned char byte : text) {
-    out += needs_escape(byte) ? std::string("\\u00") + kHex[byte / 16] + kHex[byte % 16] : std::string(1, static_cast<char>(byte));
+    out += needs_escape(byte) ? std::string("\\u00") + kHex[byte / 16] + kHex[byte % 16]
+                              : std::string(1, static_cast<char>(byte));
   }
 }
 
@@ -83,7 +84,8 @@ arrow::Status write_rows(arrow::RecordBatchReader& rows) {
     for (; spelling.size() > left; spelling.pop_front()) {
       const arrow::Result<std::string> lines = spelling.front().get();
       if (!lines.ok()) return lines.status();
-      if (std::fwrite(lines->data(), 1, lines->size(), stdout) != lines->size()) return arrow::Status::IOError("cannot write");
+      if (std::fwrite(lines->data(), 1, lines->size(), stdout) != lines->size())
+        return arrow::Status::IOError("cannot write");
     }
     return arrow::Status::OK();
   };

@@ -98,7 +98,7 @@ def _is_final(answer: Answer) -> bool:
     problem = answer.json() if ours else {"retryable": answer.status in (502, 503, 504)}
     if problem["retryable"]:
         return False
-    raise Refused(answer.status, *(problem.get(field, "") for field in ("code", "reason", "detail")))
+    raise Refused(answer.status, *(str(problem.get(field, "")) for field in ("code", "reason", "detail")))
 
 
 class Client:
