@@ -55,6 +55,17 @@ TEST_F(Config, ThePackagedExampleIsValid) {
   EXPECT_EQ(read(read_local_file(TH_SOURCE_DIR "/packaging/node.toml").value()), "");
 }
 
+TEST_F(Config, TheManualHasEverySettingAndTheRightDefaults) {
+  const std::string manual = read_local_file(TH_SOURCE_DIR "/docs/configuration.md").value();
+  for (const Setting& setting : node_settings()) {
+    EXPECT_TRUE(manual.contains(fmt::format("\n| `{}` | ", setting.name))) << setting.name;
+  }
+  for (const auto& [name, value] : list_limits({})) {
+    const std::string row = fmt::format("\n| `{}` | ", name);
+    EXPECT_EQ(manual.contains(row), manual.contains(fmt::format("{}`{}` |", row, value))) << name << " is " << value;
+  }
+}
+
 TEST_F(Config, ThePrintedLimitsReadBackAsTheyWere) {
   const Limits changed{.message_bytes = 100'000'001, .peer_silence = 1234us, .result_retention = 90min};
   ASSERT_EQ(read(limits_as_toml(changed)), "");
