@@ -5,7 +5,6 @@ import re
 import subprocess
 
 import pytest
-
 from harness import PATIENCE_S, ROOT, TALLYHOST, Ports, tallyhost
 
 

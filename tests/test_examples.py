@@ -10,7 +10,6 @@ from urllib.parse import quote, urlencode
 
 import duckdb
 import pytest
-
 from conftest import clusters_in
 from harness import BUILD, ROOT
 
@@ -151,7 +150,9 @@ def test_risk_velocity(twin, accounts):
         k, window_s = rng.choice([1, 20, 1000]), rng.choice([1, 60, 3600, 10**9])
         frame = f"ORDER BY epoch_us(ts) RANGE BETWEEN CURRENT ROW AND {window_s * 10**6 - 1} FOLLOWING"
         windows = f"SELECT account_id, count(*) OVER (PARTITION BY account_id {frame}) AS n {rows}"
-        expected = twin.sql(f"SELECT account_id, max(n) AS peak FROM ({windows}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {k}")
+        expected = twin.sql(
+            f"SELECT account_id, max(n) AS peak FROM ({windows}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {k}"
+        )
         assert twin.post("risk/velocity", {**body, "k": k, "window_s": window_s}) == {"top": expected}, rows[:300]
 
 
@@ -196,7 +197,9 @@ def periods(twin):
 def test_spend_by_currency_and_country(twin, periods):
     for body, where in periods:
         measures = "count(*) AS count, sum(amount) AS sum"
-        query = f"SELECT currency, country, {measures} FROM payments WHERE {where} GROUP BY 1, 2 ORDER BY 1, 2 NULLS FIRST"
+        query = (
+            f"SELECT currency, country, {measures} FROM payments WHERE {where} GROUP BY 1, 2 ORDER BY 1, 2 NULLS FIRST"
+        )
         assert twin.post("payments/spend", body) == twin.sql(query)
 
 
@@ -215,7 +218,10 @@ def test_exposure_by_segment(twin, periods):
         joined = f"FROM payments LEFT JOIN accounts USING (account_id) WHERE {where}"
         rows = twin.sql(f"SELECT segment, sum(amount) AS sum {joined} AND segment NOTNULL GROUP BY 1")
         [orphans] = twin.sql(f"SELECT count(*) AS orphans {joined} AND segment ISNULL")
-        assert twin.post("payments/exposure", body) == {"by_segment": {row["segment"]: row["sum"] for row in rows}, **orphans}
+        assert twin.post("payments/exposure", body) == {
+            "by_segment": {row["segment"]: row["sum"] for row in rows},
+            **orphans,
+        }
     assert any("payments have no account" in twin.cluster.log(node) for node in twin.cluster.ids)
 
 
@@ -223,7 +229,9 @@ def test_top_merchants_of_the_top_accounts(twin, periods):
     for body, where in periods:
         rows = f"FROM payments WHERE {where}"
         leaders = f"SELECT account_id {rows} GROUP BY 1 ORDER BY sum(amount) DESC, 1 LIMIT 100"
-        query = f"SELECT merchant, sum(amount) AS sum {rows} AND account_id IN ({leaders}) GROUP BY 1 ORDER BY 2 DESC, 1"
+        query = (
+            f"SELECT merchant, sum(amount) AS sum {rows} AND account_id IN ({leaders}) GROUP BY 1 ORDER BY 2 DESC, 1"
+        )
         assert twin.post("payments/favourite-merchants", body) == twin.sql(query + " LIMIT 20")
 
 
@@ -250,7 +258,10 @@ def devices(twin):
 def test_days_of_a_device_have_exact_float_sums(twin, devices):
     for device in devices[:12]:
         values = "coalesce(list(celsius) FILTER (celsius NOTNULL), []) AS values"
-        days = twin.sql(f"SELECT date_trunc('day', ts)::TIMESTAMP AS day, {values} FROM readings WHERE device = ? GROUP BY 1 ORDER BY 1", device)
+        days = twin.sql(
+            f"SELECT date_trunc('day', ts)::TIMESTAMP AS day, {values} FROM readings WHERE device = ? GROUP BY 1 ORDER BY 1",
+            device,
+        )
         answer = json.loads(twin.get(f"sensors/devices/{quote(device, safe='')}/days").body, parse_int=float)
         assert answer == [
             {"day": stamp(day), "count": len(values), "sum": math.fsum(values), "min": min(values), "max": max(values)}
@@ -272,7 +283,9 @@ def test_sites_have_histograms_and_close_distinct_counts(twin, devices):
 
 
 def test_outages_come_from_ordered_rows(twin, devices):
-    gaps = "SELECT lag(ts) OVER (PARTITION BY device ORDER BY ts) AS last, ts, device FROM readings WHERE celsius NOTNULL"
+    gaps = (
+        "SELECT lag(ts) OVER (PARTITION BY device ORDER BY ts) AS last, ts, device FROM readings WHERE celsius NOTNULL"
+    )
     rows = twin.sql(f"FROM ({gaps}) WHERE ts - last > INTERVAL 36 HOURS ORDER BY 1, 2, 3")
     assert len(rows) > 100
     expected = [{"from": stamp(row["last"]), "to": stamp(row["ts"]), "device": row["device"]} for row in rows]

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace th;
   std::vector<Bytes> parts = absl::StrSplit(Bytes(reinterpret_cast<const char*>(data), size), absl::MaxSplits("||", 2));
   parts.resize(3);
-  const abi::Budget budget{.keys = 4096, .partial_bytes = 1_MiB, .call_bytes = 4096};
+  const th::abi::Budget budget{.keys = 4096, .partial_bytes = 1_MiB, .call_bytes = 4096};
 
   const Result<Settled> settled = testing::settle_outputs(std::array{parts[0], parts[1], parts[0]}, budget);
   TH_CHECK(!settled || read_tallies(settled->partial));

@@ -30,9 +30,11 @@ constexpr auto split_names(std::string_view list, std::array<std::string_view, I
 template <class T>
 concept Record = requires { T::th_names(); };
 
+// False if a T is too large to consist of these members alone.
 template <class T, class... Members>
 constexpr bool covers(std::type_identity<std::tuple<Members&...>> /*members*/) {
-  return std::is_empty_v<T> || (0 + ... + ((sizeof(Members) + alignof(T) - 1) / alignof(T) * alignof(T))) >= sizeof(T);
+  const std::size_t most_bytes = (0 + ... + ((sizeof(Members) + alignof(T) - 1) / alignof(T) * alignof(T)));
+  return std::is_empty_v<T> || most_bytes >= sizeof(T);
 }
 
 // Calls visit(name, member) for each member.

@@ -118,6 +118,8 @@ class DenseSums {
     base_ = static_cast<std::uint64_t>(lowest) - margin;
     span_ = (static_cast<std::size_t>(spread + 2 * margin) / kBlock + 1) * kBlock;
     cells_ = fresh_zeros<std::int32_t>(span_);
+    // Brings the cells into the cache in order, which is quicker than missing on each line by chance.
+    for (std::size_t i = 0; i < span_; i += 16) static_cast<volatile std::int32_t*>(cells_)[i] = 0;
     return true;
   }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tallyhost/detail/key_index.h"
+#include "tallyhost/detail/screen.h"
 
 namespace tallyhost::detail {
 
@@ -16,7 +17,8 @@ namespace tallyhost::detail {
 // tally's map, as DenseSums does.
 //
 // A slot's word is (sum - bar) * 256 + stamp. Each partition has a new stamp, so nothing is ever cleared, and a sum
-// that crosses the bar changes sign and is noted then, so the table is seldom scanned.
+// that crosses the bar changes sign and is noted then, so the table is seldom scanned. Once there is a bar, a Screen
+// keeps most rows away from the table.
 class PartitionSums {
  public:
   // False, having added nothing, if the sums might not fit a word.
@@ -27,18 +29,19 @@ class PartitionSums {
     for (std::size_t i = 0; i < count; ++i) magnitudes |= static_cast<std::uint64_t>(value(i)) + kLargestValue;
     if (magnitudes >= 2 * kLargestValue || rows_ + count > kMostRows) return false;
     rows_ += count;
-    if (2 * (live_ + count) > slots_.size()) grow((live_ < kCachedSlots ? 3 : 2) * (live_ + count));
-    add_small(count, key, value);
-    // Collisions cost more than anything else here, so the table gets sparser as the rows pay for it.
-    unpaid_rows_ += count;
-    if (8 * live_ > slots_.size() && slots_.size() < kCachedSlots && unpaid_rows_ > 2 * slots_.size())
-      grow(slots_.size() + 1);
+    if (screening_ && rows_ <= Screen::kMostRows) {
+      screen_.hold(count, key, value);
+    } else {
+      release_screen();
+      insert(count, key, value);
+    }
     return true;
   }
 
   // Calls spill(key, sum) for every key and empties the table. It takes no more rows of this partition.
   template <class Spill>
   void drain(Spill spill) {
+    release_screen();
     rows_ = kMostRows;
     if (live_ == 0) return;
     std::array<std::uint32_t, kBlock> places{};
@@ -56,6 +59,13 @@ class PartitionSums {
   // Calls visit(key, sum) for each key whose sum reached the bar, and perhaps others, then empties the table.
   template <class Visit>
   void end_partition(Visit visit) {
+    if (screen_.size() != 0) {
+      const std::size_t held = screen_.size();
+      screen_.drop_below(bar_);
+      screen_credit_ += static_cast<std::int64_t>(held / 2) - static_cast<std::int64_t>(screen_.size());
+      release_screen();
+    }
+    screening_ = rows_ <= Screen::kMostRows && screen_credit_ >= 0;
     if (bar_ == 0 || crossings_ > kMostCrossings) {
       drain(visit);
     } else {
@@ -70,7 +80,10 @@ class PartitionSums {
   }
 
   // Only between partitions.
-  void set_bar(std::int64_t bar) { bar_ = std::clamp<std::int64_t>(bar, 0, kLargestSum); }
+  void set_bar(std::int64_t bar) {
+    bar_ = std::clamp<std::int64_t>(bar, 0, kLargestSum);
+    screening_ = screening_ && bar_ > 0;
+  }
 
  private:
   struct Slot {
@@ -84,6 +97,7 @@ class PartitionSums {
   static constexpr std::size_t kMostCrossings = 256;
   static constexpr std::size_t kCachedSlots = 32768;
   static constexpr std::size_t kBlock = 256;
+  static constexpr std::size_t kBatchRows = 2048;
   static constexpr std::int64_t kStamps = 256;
 
   bool live(const Slot& slot) const { return (slot.word & (kStamps - 1)) == stamp_; }
@@ -105,6 +119,25 @@ class PartitionSums {
     std::size_t place = home(key, shift_);
     while (live(slots_[place]) && slots_[place].key != key) place = (place + 1) & (slots_.size() - 1);
     return slots_[place];
+  }
+
+  void release_screen() {
+    for (std::size_t first = 0; first < screen_.size(); first += kBatchRows) {
+      const auto key = [keys = screen_.keys() + first](std::size_t i) { return keys[i]; };
+      const auto value = [values = screen_.values() + first](std::size_t i) { return values[i]; };
+      insert(std::min(kBatchRows, screen_.size() - first), key, value);
+    }
+    screen_.clear();
+  }
+
+  template <class Key, class Value>
+  void insert(std::size_t count, Key key, Value value) {
+    if (2 * (live_ + count) > slots_.size()) grow((live_ < kCachedSlots ? 3 : 2) * (live_ + count));
+    add_small(count, key, value);
+    // Collisions cost more than anything else here, so the table gets sparser as the rows pay for it.
+    unpaid_rows_ += count;
+    const bool crowded = 8 * live_ > slots_.size() && slots_.size() < kCachedSlots;
+    if (crowded && unpaid_rows_ > 2 * slots_.size()) grow(slots_.size() + 1);
   }
 
   // No branch depends on whether a key is new, which no processor can predict.
@@ -147,6 +180,10 @@ class PartitionSums {
       if (live(slot)) slot_of(slot.key) = slot;
     }
   }
+
+  Screen screen_;
+  bool screening_ = false;
+  std::int64_t screen_credit_ = Screen::kMostRows;  // Runs out if the screen lets most rows through.
 
   std::vector<Slot> slots_;
   std::array<std::int64_t, kMostCrossings> crossed_{};  // Keys, some more than once.
