@@ -147,6 +147,7 @@ void Block::evict() const {
   const std::lock_guard lock(mutex_);
   freed_after_unlock.swap(cached_);
   key_misses_ = 0;
+  filter_misses_ = 0;
 }
 
 std::shared_ptr<const Bytes> Block::image() const {

@@ -45,6 +45,8 @@ class Block : public std::enable_shared_from_this<Block> {
   void evict() const;
   // Counts a scan that found no key index, and returns how many there were since the last eviction.
   std::uint32_t count_key_miss() const { return ++key_misses_; }
+  // The same for a write that found no key filter.
+  std::uint32_t count_filter_miss() const { return ++filter_misses_; }
   // Hints to the CPU, ahead of pin(). The second reads what the first fetches.
   void prefetch() const { rows::prefetch(&mutex_, sizeof mutex_ + sizeof cached_ + sizeof cached_hint_); }
   void prefetch_cached() const;
@@ -73,6 +75,7 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::string file_name_;
   mutable std::shared_ptr<File> kept_open_;
   mutable std::atomic<std::uint32_t> key_misses_ = 0;
+  mutable std::atomic<std::uint32_t> filter_misses_ = 0;
   mutable bool retired_ = false;
   mutable std::optional<Instant> missing_since_;
   std::shared_ptr<const BlockHome> home_;

@@ -16,7 +16,7 @@ class HashIndex {
   explicit HashIndex(std::uint32_t capacity) { reset(capacity); }
 
   void reset(std::uint32_t capacity) {
-    mask_ = std::bit_ceil(capacity * 2 + (capacity == 0 ? 1 : 0)) - 1;
+    mask_ = std::bit_ceil(capacity + capacity / 2 + 1) - 1;
     slots_.assign(std::size_t{mask_} + 1, 0);
   }
 

@@ -110,7 +110,8 @@ class Finder {
     auto cached = block.cached();
     if (cached && cached->has_primary_index()) return {};
     const Bytes* filter = nullptr;
-    if ((cached && cached->has_key_filter()) || candidates_.size() > kMostLineReads || block.cache().roomy()) {
+    if ((cached && cached->has_key_filter()) || candidates_.size() > kMostLineReads ||
+        (block.cache().roomy() && block.count_filter_miss() > kMostLineReads)) {
       cached = block.pin();
       cached->mark_used();
       filter = TH_TRY(cached->key_filter());
