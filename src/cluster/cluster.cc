@@ -41,7 +41,7 @@ struct Cluster::Parts {
   cluster::Steward steward{context};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
-  cluster::Governor governor{context, sweeper};
+  cluster::Governor governor{context, sweeper, steward};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper};
   cluster::Reporter reporter{context, joiner, steward};

@@ -37,8 +37,8 @@ std::vector<NodeId> drained_nodes(const Catalog& catalog) {
 
 }  // namespace
 
-Governor::Governor(Context context, Sweeper& sweeper)
-    : context_(context), sweeper_(sweeper), liveness_(context.env.limits), timer_(context.env.loop) {
+Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward)
+    : context_(context), sweeper_(sweeper), steward_(steward), liveness_(context.env.limits), timer_(context.env.loop) {
   context.catalog.on_change([this] { wake(); });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (group == kCatalogGroup) wake();
@@ -57,7 +57,7 @@ void Governor::start_round() {
   context_.replicas.fence({kCatalogGroup}, kFencePatience, [this](const std::vector<Fenced>& fences) {
     if (!fences[0].passed) return end_round();
     if (std::exchange(term_, fences[0].hint.term) != term_) {
-      liveness_.forget();
+      liveness_.start_over(steward_.bulletin() != nullptr ? steward_.bulletin()->slow : std::vector<NodeId>());
       roster_.clear();
     }
     const bool founded = context_.catalog.absorb_local() > 0;

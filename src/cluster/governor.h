@@ -2,6 +2,7 @@
 
 #include "catalog/commands.h"
 #include "cluster/liveness.h"
+#include "cluster/steward.h"
 #include "cluster/sweeper.h"
 
 namespace th::cluster {
@@ -10,7 +11,7 @@ namespace th::cluster {
 // nothing that its successor needs. Loop thread only.
 class Governor {
  public:
-  Governor(Context context, Sweeper& sweeper);
+  Governor(Context context, Sweeper& sweeper, const Steward& steward);
 
  private:
   void wake();
@@ -25,6 +26,7 @@ class Governor {
 
   Context context_;
   Sweeper& sweeper_;
+  const Steward& steward_;
   Liveness liveness_;
   Term term_;
   bool in_round_ = false;

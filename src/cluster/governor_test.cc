@@ -5,10 +5,12 @@ namespace {
 
 NodeState state_of(TestBed& bed, std::uint32_t id) { return bed.catalog().find(NodeId(id))->state; }
 
-// Writes to every partition, again and again, and counts the rounds that took longer than a call's deadline.
+// Writes to every partition, again and again, and counts the rounds that took longer than the deadline.
 class Writer {
  public:
-  Writer(TestBed& bed, std::uint32_t node) : bed_(bed), node_(node) { write(); }
+  Writer(TestBed& bed, std::uint32_t node, Duration deadline = 800ms) : bed_(bed), node_(node), deadline_(deadline) {
+    write();
+  }
 
   std::size_t rounds = 0;
   std::size_t late = 0;
@@ -18,7 +20,7 @@ class Writer {
     std::vector<Proposal> proposals;
     for (PartitionId id; id.value < bed_.catalog(node_).partitions; id = id.next())
       proposals.push_back({group_of(id), "w"});
-    bed_.cluster(node_).proposer().submit(std::move(proposals), 800ms,
+    bed_.cluster(node_).proposer().submit(std::move(proposals), deadline_,
                                           [this](const std::vector<Result<Bytes>>& outcomes) {
                                             ++rounds;
                                             late += std::ranges::all_of(outcomes, &Result<Bytes>::has_value) ? 0 : 1;
@@ -28,6 +30,7 @@ class Writer {
 
   TestBed& bed_;
   std::uint32_t node_;
+  Duration deadline_;
 };
 
 TEST(Governing, GrowsAndShrinksWithoutALateWrite) {
@@ -172,6 +175,65 @@ TEST(Leadership, ASlowNodeGivesItUpUntilItIsWellAgain) {
   EXPECT_EQ(bed.problems(1).front().what, "Much slower than the others, and so not leading: node 4");
   bed.host(4).pace = well;
   EXPECT_TRUE(bed.settle());
+}
+
+TEST(Leadership, ANodeThatStuttersGivesItUpEvenIfItLeadsTheCatalog) {
+  for (std::uint32_t id = 1; id <= 4; ++id) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(4, 12));
+    for (int i = 0; i < 50; ++i) {
+      bed.host(id).pause();
+      bed.world.run_for(150ms);
+      bed.host(id).resume();
+      bed.world.run_for(50ms);
+    }
+    EXPECT_EQ(bed.led_by(id), 0) << id;
+  }
+}
+
+TEST(Leadership, WaitsUntilTheBacklogIsApplied) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, 12));
+  bed.host(2).crash();
+  ASSERT_TRUE(bed.write_everywhere(1, "x"));
+  bed.boot(2);
+  bed.host(2).stall(Pool::apply);
+  bed.world.run_for(10s);
+  EXPECT_EQ(bed.led_by(2), 0);
+  bed.host(2).stall(Pool::apply, false);
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Leadership, NodesRestartedInTurnDoNotCountAsStartedTogether) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 30));
+  for (const std::uint32_t id : {1, 2}) {
+    bed.host(id).crash();
+    bed.world.run_for(200ms);
+    bed.boot(id);
+    bed.world.run_for(1s);
+  }
+  for (std::uint32_t id = 0; id < 30; ++id) EXPECT_NE(bed.leader_of(group_of(PartitionId(id))), 2);
+}
+
+TEST(Leadership, ARollingRestartMakesNoWriteLate) {
+  for (const Duration gap : {0ms, 500ms, 2000ms, 5000ms}) {
+    TestBed bed;
+    bed.gateways = {7};
+    ASSERT_TRUE(bed.start(7, 120));
+    Writer writer(bed, 7, 200ms);
+    for (std::uint32_t id = 1; id <= 6; ++id) {
+      bed.cluster(id).step_aside([&] { bed.world.after(20ms, [&] { bed.host(id).crash(); }); });
+      ASSERT_TRUE(bed.world.run_until([&] { return !bed.host(id).up(); }));
+      bed.world.run_for(300ms);
+      bed.boot(id);
+      ASSERT_TRUE(bed.eventually([&] { return bed.problems(7).empty(); }));
+      bed.world.run_for(gap);
+    }
+    ASSERT_TRUE(bed.settle());
+    EXPECT_EQ(writer.late, 0) << gap.count();
+  }
 }
 
 TEST(Leadership, SteppingAsideLeavesNothingToElect) {

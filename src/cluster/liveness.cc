@@ -46,7 +46,12 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
-  const std::int64_t bar_us = std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, &Beat::lag_us));
+  // Judged apart, because a sweeper that stalls makes everyone's trip look long.
+  const auto bar_for = [&](std::int64_t Beat::* field) {
+    return std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, field));
+  };
+  const std::int64_t lag_bar_us = bar_for(&Beat::lag_us);
+  const std::int64_t trip_bar_us = bar_for(&Beat::trip_us);
   for (auto& [id, record] : records_) {
     if (record.missed >= kLeastMissedSweeps) record.slow = false;
   }
@@ -54,7 +59,7 @@ void Liveness::judge_lag(const std::vector<Beat>& beats) {
   room -= std::min(room, slow().size());
   for (const Beat& beat : beats) {
     Record& record = records_[beat.member.node];
-    if (beat.lag_us > bar_us) {
+    if (beat.lag_us > lag_bar_us || beat.trip_us > trip_bar_us) {
       record.lag_score = std::min(record.lag_score + kLagPenalty, kSlowScore);
     } else if (record.lag_score > 0) {
       --record.lag_score;
@@ -67,8 +72,9 @@ void Liveness::judge_lag(const std::vector<Beat>& beats) {
   }
 }
 
-void Liveness::forget() {
+void Liveness::start_over(const std::vector<NodeId>& slow) {
   records_.clear();
+  for (const NodeId id : slow) records_[id] = {.lag_score = kSlowScore, .slow = true};
   wall_us_.reset();
 }
 

@@ -11,7 +11,8 @@ class Liveness {
   explicit Liveness(const Limits& limits) : limits_(limits) {}
 
   void observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now);
-  void forget();
+  // For a new term, with the nodes that the last leader held to be slow.
+  void start_over(const std::vector<NodeId>& slow);
 
   // The states that should change.
   std::map<NodeId, NodeState> verdicts(const Catalog& catalog, Instant now) const;

@@ -86,9 +86,10 @@ struct Beat {
   Member member;
   std::uint64_t version = 0;
   std::int64_t wall_us = 0;
-  std::int64_t lag_us = 0;
+  std::int64_t lag_us = 0;                          // Of its loop and its log.
   std::vector<GroupId> settled;                     // Moving groups that it leads, and that have arrived.
   std::map<PartitionId, std::uint64_t> size_bytes;  // Of the partitions that it leads, if wanted.
+  std::int64_t trip_us = 0;                         // Its share of the round trip, filled in by the asker.
 };
 
 struct Swept {

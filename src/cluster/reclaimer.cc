@@ -24,8 +24,9 @@ Reclaimer::Reclaimer(Context context)
   });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
   context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) {
-    if (reclaim.newly_started && !newly_started()) return;
     for (const GroupId group : reclaim.groups) {
+      // If the asker has led the group since this node started, the two did not start together.
+      if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
       if (prefers(group, from) && context_.replicas.leads(group)) context_.replicas.transfer(group, from);
     }
   });
@@ -41,6 +42,7 @@ bool Reclaimer::newly_started() const {
 }
 
 void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
+  if (newly_started() && prefers(group, hint.leader)) been_home_.insert(group);
   if (!prefers(group, context_.env.self)) return;
   if (hint.leader == context_.env.self) {
     away_.erase(group);
@@ -80,6 +82,8 @@ void Reclaimer::reclaim(std::size_t most) {
     cursor_ = *next++;
     const std::optional<GroupStatus> status = context_.replicas.status(cursor_);
     if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
+    // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
+    if (status->applied < status->committed) continue;
     if (!contains(status->members.voters, context_.replicas.self())) continue;
     requests[status->hint.leader].groups.push_back(cursor_);
     ++asked;

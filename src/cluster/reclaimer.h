@@ -22,7 +22,8 @@ class Reclaimer {
   void reclaim(std::size_t most);
 
   Context context_;
-  std::set<GroupId> away_;  // Preferred here and led elsewhere.
+  std::set<GroupId> away_;       // Preferred here and led elsewhere.
+  std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
   GroupId cursor_;
   bool willing_ = true;
   int patience_ = 1;  // In units of Limits::steady_after.

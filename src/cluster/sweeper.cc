@@ -28,7 +28,7 @@ struct Sweeper::Round {
     std::int64_t quickest_us = 0;
     if (!trips_us.empty())
       quickest_us = std::ranges::min(trips_us, {}, [](const auto& trip) { return trip.second; }).second;
-    for (const auto& [position, trip_us] : trips_us) beats[position].lag_us += trip_us - quickest_us;
+    for (const auto& [position, trip_us] : trips_us) beats[position].trip_us = trip_us - quickest_us;
     done(std::move(beats), quickest_us);
   }
 };
@@ -46,7 +46,7 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
     silent_.insert(nodes.begin(), nodes.end());
     for (Beat& beat : beats) {
       silent_.erase(beat.member.node);
-      if (beat.member.node == context_.env.self) beat.lag_us += quickest_us;
+      if (beat.member.node == context_.env.self) beat.trip_us = quickest_us;
     }
     done(std::move(beats));
   };

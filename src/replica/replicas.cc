@@ -95,6 +95,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
     if (!parts_->steward.keeps_up(*replica, follower.member)) status.lagging.push_back(follower.member.node);
   }
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
+  status.committed = raft.commit();
   status.members_committed = raft.may_change_members();
   return status;
 }

@@ -20,6 +20,7 @@ struct GroupStatus {
   std::vector<NodeId> lagging;     // On a leader: members that are silent or far behind.
   std::vector<NodeId> awaited;     // In doubt: voters whose answer is missing.
   bool members_committed = false;  // On a leader.
+  LogIndex committed;
 };
 
 // The outcome of a fence for one group.
