@@ -188,9 +188,8 @@ void Steward::step_towards_wanted(Replica& replica) {
       next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, [&](Member voter) {
         return !listed(wanted, voter) && !is_live(replica, voter);
       });
-  const auto smaller = ready != next.learners.end() && replaces_silent ? without_a_spare_voter(replica) : std::nullopt;
-  if (smaller) {
-    next.voters = smaller->voters;
+  if (ready != next.learners.end() && replaces_silent) {
+    next.voters = without_a_spare_voter(replica).value_or(next).voters;
   } else if (ready != next.learners.end()) {
     next.voters.push_back(*ready);
     next.learners.erase(ready);

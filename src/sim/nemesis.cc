@@ -24,6 +24,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"fill_disk", &Nemesis::fill_disk},
           {"fail_sync", &Nemesis::fail_sync},
           {"wipe", &Nemesis::wipe},
+          {"start_without_disk", &Nemesis::start_without_disk},
           {"roll_back", &Nemesis::roll_back},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
           {"flip_bit", &Nemesis::flip_bit},

@@ -63,7 +63,9 @@ class Nemesis {
   void fail_sync();
   bool may_destroy(NodeId node);
   void wipe();
+  void start_without_disk();
   void roll_back();
+  void restore_later(NodeId node, Duration delay);
   void roll_back_in_ambush();
   void flip_bit();
 

@@ -93,9 +93,19 @@ void Nemesis::wipe() {
   keep_down(node, any_span());
 }
 
-void Nemesis::roll_back() {
+// As when a volume was not mounted: the node runs on an empty folder, and later gets its own back.
+void Nemesis::start_without_disk() {
   const NodeId node = victim();
-  bed_.world().after(2 * any_span(), [this, node, image = bed_.host(node).disk().copy()] {
+  if (!may_destroy(node)) return;
+  bed_.host(node).crash();
+  restore_later(node, any_span());
+  bed_.host(node).disk().wipe();
+}
+
+void Nemesis::roll_back() { restore_later(victim(), random_.one_of({1, 2, 10}) * any_span()); }
+
+void Nemesis::restore_later(NodeId node, Duration delay) {
+  bed_.world().after(delay, [this, node, image = bed_.host(node).disk().copy()] {
     if (!may_destroy(node)) return;
     bed_.host(node).crash();
     bed_.host(node).disk().restore(image);

@@ -36,6 +36,8 @@ class RandomRun {
               shape.replicas);
     shrink_limits(world_.limits(), random_);
     const Counts probes_before = probe_counts();
+    if (random_.chance(0.15)) interrupt_formation();
+    if (random_.chance(0.25)) stage_.writers.flatten();
     if (stage_.set_up() && suffer() && recover() && audit() && survive_black_out()) audit();
     if (verbose && !clean()) bed_.log_state();
     for (const auto& [name, count] : probe_counts()) {
@@ -58,6 +60,21 @@ class RandomRun {
       (this->*action)();
       every(mean_gap, action);
     });
+  }
+
+  // Some nodes die in the middle of a first attempt to form the cluster.
+  void interrupt_formation() {
+    for (const NodeId node : bed_.nodes()) TH_CHECK(bed_.start(node));
+    world_.run_for(random_.between(0ms, 200ms));
+    for (const NodeId node : bed_.nodes()) {
+      const auto changes = static_cast<unsigned>(random_.between(1, 20));
+      if (random_.chance(0.3)) bed_.host(node).power_loss_at_change(changes);
+      if (random_.chance(0.1)) bed_.host(node).crash_at_change(changes);
+    }
+    log::info("forming, with faults");
+    bed_.node(random_.pick(bed_.nodes()))->cluster().form(bed_.formation(), [](const Result<>& /*formed*/) {});
+    world_.run_for(random_.between(1ms, 2s));
+    for (const NodeId node : bed_.nodes()) bed_.host(node).defuse();
   }
 
   bool suffer() {
@@ -124,6 +141,7 @@ class RandomRun {
 
   void write() {
     if (stage_.writers.pending() >= kMostPending) return;
+    if (random_.chance(0.1)) stage_.writers.repeat_one();
     if (random_.chance(0.25)) return stage_.writers.replace_some();
     if (random_.chance(0.15)) return stage_.writers.delete_some();
     stage_.writers.insert(some_accounts());

@@ -47,13 +47,14 @@ Testbed::Testbed(std::uint64_t seed, Shape shape) : shape_(shape), world_(seed) 
   while (ids_.size() < shape.nodes) add_node();
 }
 
+Formation Testbed::formation() const { return {shape_.nodes, shape_.partitions, shape_.replicas, sha256(kAdminToken)}; }
+
 bool Testbed::form() {
   for (const NodeId id : ids_) TH_CHECK(start(id));
-  const Formation formation{shape_.nodes, shape_.partitions, shape_.replicas, sha256(kAdminToken)};
   Result<> formed;
   for (int attempt = 0; attempt < 20; ++attempt) {
     world_.run_for(100ms);
-    formed = world_.await<Result<>>([&](auto done) { node(ids_.front())->cluster().form(formation, done); });
+    formed = world_.await<Result<>>([&](auto done) { node(ids_.front())->cluster().form(formation(), done); });
     if (formed) break;
   }
   if (!formed) {

@@ -32,6 +32,7 @@ class Testbed {
   Verdict& verdict() { return verdict_; }
   const Shape& shape() const { return shape_; }
 
+  Formation formation() const;
   // Boots all nodes, forms the cluster and runs until it is healthy. A failure is a violation.
   bool form();
 

@@ -6,6 +6,7 @@ namespace th::sim {
 namespace {
 
 constexpr std::uint64_t kBuckets = 300;
+constexpr std::size_t kRememberedWrites = 32;
 
 }  // namespace
 
@@ -38,8 +39,23 @@ void Writers::delete_some() {
   begin(delete_rows(keys), std::move(rows), true);
 }
 
+void Writers::repeat_one() {
+  if (finished_.empty()) return;
+  const auto& [write, first_reply] = finished_[bed_.random().below(finished_.size())];
+  // Keys are remembered as long as results are, and faults may delay this request for long.
+  if (bed_.world().elapsed() - write.begun + 30s > bed_.world().limits().result_retention) return;
+  bed_.send(bed_.random().pick(bed_.nodes()), write.request, 3s,
+            [this, number = write.number, first_reply](const Reply& reply) {
+              if (is_retryable(reply)) return;
+              ++counts_["write.repeated"];
+              if (reply->body == first_reply) return;
+              bed_.verdict().violate("write once", "write {} got {} and then {}", number, first_reply, describe(reply));
+            });
+}
+
 Ledger::Version Writers::new_version(Ledger::RowId row) {
   fake::Random& random = bed_.random();
+  if (flat_) return ledger_.begin_put(row, static_cast<std::int64_t>(random.below(100 * kBuckets)), 1);
   const auto bucket = static_cast<std::int64_t>(random.below(random.between(1, kBuckets)));
   return ledger_.begin_put(row, bucket, static_cast<std::int64_t>(random.below(20)) - 8);
 }
@@ -59,7 +75,7 @@ void Writers::begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool k
   ++last_number_;
   if (keyed) request.headers.emplace_back("idempotency-key", fmt::format("write-{}", last_number_));
   log::debug("write {}: {} {:?}", last_number_, request.target, request.body);
-  attempt({last_number_, std::move(request), std::move(rows), keyed}, via);
+  attempt({last_number_, std::move(request), std::move(rows), keyed, bed_.world().elapsed()}, via);
 }
 
 void Writers::attempt(Write write, NodeId via) {
@@ -68,7 +84,7 @@ void Writers::attempt(Write write, NodeId via) {
   const auto patience = bed_.random().one_of<Duration>({3s, 3s, 3s, 3s, 200ms, 1ms});
   bed_.send(via, std::move(request), patience, [this, via, write = std::move(write)](const Reply& reply) mutable {
     log::debug("write {} through node {}: {}", write.number, via, describe(reply));
-    if (reply && reply->status == 200) return finish(write);
+    if (reply && reply->status == 200) return finish(std::move(write), *reply);
     if (!is_retryable(reply)) return bed_.verdict().violate("interface", "write {}: {}", write.number, describe(reply));
     ++counts_["write.retried"];
     bed_.world().after(bed_.random().between(1ms, 500ms),
@@ -76,13 +92,15 @@ void Writers::attempt(Write write, NodeId via) {
   });
 }
 
-void Writers::finish(const Write& write) {
+void Writers::finish(Write write, const HttpResponse& response) {
   --pending_;
   ++counts_["write.acknowledged"];
   for (const Ledger::RowId row : write.rows) {
     ledger_.acknowledge(row);
     if (write.keyed) idle_rows_.push_back(row);
   }
+  if (write.keyed) finished_.emplace_back(std::move(write), response.body);
+  if (finished_.size() > kRememberedWrites) finished_.pop_front();
   if (listener_) listener_();
 }
 

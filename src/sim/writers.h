@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "sim/ledger.h"
 #include "sim/sweep.h"
 #include "sim/testbed.h"
@@ -16,6 +18,10 @@ class Writers {
   // Each takes rows that no other write is working on, and does nothing if there are none.
   void replace_some();
   void delete_some();
+  // Sends a finished write again under its key. It must get the same reply and change nothing.
+  void repeat_one();
+  // From now on rows have many buckets and equal amounts, which defeats top-K thresholds.
+  void flatten() { flat_ = true; }
 
   std::size_t pending() const { return pending_; }
   void on_acknowledgement(Task listener) { listener_ = std::move(listener); }
@@ -26,13 +32,14 @@ class Writers {
     HttpRequest request;
     std::vector<Ledger::RowId> rows;
     bool keyed = false;
+    Duration begun{0};
   };
 
   Ledger::Version new_version(Ledger::RowId row);
   std::vector<Ledger::RowId> take_idle_rows();
   void begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via = {});
   void attempt(Write write, NodeId via);
-  void finish(const Write& write);
+  void finish(Write write, const HttpResponse& response);
 
   Testbed& bed_;
   Ledger& ledger_;
@@ -40,6 +47,8 @@ class Writers {
   Task listener_;
   std::uint64_t last_number_ = 0;
   std::size_t pending_ = 0;
+  bool flat_ = false;
+  std::deque<std::pair<Write, Bytes>> finished_;  // The latest keyed writes, and their replies.
   // Only rows written under a key are changed again: a late copy of a plain insert may bring a deleted row back.
   std::vector<Ledger::RowId> idle_rows_;
 };

@@ -93,3 +93,12 @@ make_bundle() {
   pack build/tallyhost-node.tar.gz --exclude bundle/toolchain --exclude bundle/parquet
   du -sh "$bundle" build/tallyhost{,-node}.tar.gz
 }
+
+# The simulator alone, for a sweep of seeds on other machines.
+bundle_simulator() {
+  configure build
+  build build tallysim
+  rm -rf build/bundle-sim
+  copy_programs build/bundle-sim build/bin/tallysim
+  cp -r build/bin/sim build/bundle-sim/bin/
+}

@@ -1,0 +1,24 @@
+# Bugs that the simulator found
+
+Seeds are left out, since they change with every change to the code. Each entry names the test that now holds it.
+
+**A group waited for ever for a node that had been drained.** If the entry that removed a voter was the last in an idle
+group's log, no disk recorded that it had been committed. After a power loss everywhere, the replicas in doubt took the
+earlier configuration as the settled one and waited for the removed voter, which had been switched off. About one seed in
+eight showed it. The leader now logs one more entry once a removal commits. `AClusterBootsWithoutANodeThatWasDrained`.
+
+**Losing one node's disk twice could end a group.** A wiped node came back as a learner and was promoted before its former
+self was removed, so for a moment the voters were A, B and two disks of one machine. A second wipe left two of four, and no
+majority ever again, though only one machine had failed. 7 of 200 seeds. A silent voter is now removed before its successor
+is promoted. That took three tries: after a quick restart the former disk was not yet suspected (1 of 300 seeds), and when
+the removal had to wait for a third voter, the leader promoted anyway (1 of 3,000).
+`LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority`.
+
+**Changes to the catalog starved repairs.** With a dead node, each sweep waits 500 ms for it, and a node's report of finished
+moves counted only if the catalog had not changed meanwhile. A harness mistake repeated one change every 500 ms, and no move
+ever finished. Reports no longer depend on unrelated changes.
+
+**A paused coordinator refused all calls for twice the pause.** Admission took the time that a handler had waited as the
+length of the queue, and believed it until that much time had passed again. An idle node answered `overloaded` for seconds.
+2 of 1,200 seeds, as it had to happen just before the faults ended. A report now expires unless it is repeated.
+`AReportCountsOnlyWhileItIsRepeated`.

@@ -1,0 +1,36 @@
+# The simulator
+
+**How an answer shows what it counted.** Listing the rows would make each of a seed's several hundred answers carry about
+a thousand entries through the guest, the merge, three result stores and the checker. A count and a sum cannot say which
+row is missing, and two errors can cancel. The service therefore returns, for each 56 versions, a count and a sum of
+distinct bits. A version counted twice causes a carry, and a carry always leaves fewer bits than the count, so the few
+numbers are exact. The same partial holds the top-K tally, which lets the checker compute the right ranking while
+writes are under way.
+
+**An answer binds later calls.** P2 speaks of acknowledged writes only. But a row that one answer showed was committed,
+so the checker treats it as acknowledged from then on. That costs nothing and also covers writes whose reply was lost.
+
+**A process for each seed.** A broken invariant aborts, and a sweep must go on and name the seed. A child also starts
+from the same memory whatever ran before it.
+
+**Each seed uses a subset of the faults**, and two faults are scripted combinations, because uniform noise rarely builds
+them: a leader that loses consensus traffic and its clock while calls still reach it, and a follower that forgets writes
+which only it and the leader had.
+
+**Progress found the bugs.** The first sweeps showed no wrong answer, and failed over half of the seeds on the check that
+the cluster heals. Most of those were the harness waiting for a lost node to become `removed`, a state that only a
+drained node reaches; the rest are in `bugs-simulation.md`.
+
+**Speed.** The aim was 0.2 CPU-seconds a seed. Seeds 1 to 3,000 took 0.40 each on a fully loaded machine, for about
+200,000 events. The profile is flat: the largest entry is `memmove` at 4%, the allocator takes about 15% in all, and the
+scheduler under 5%. The rest is production code made busy by the shrunken limits, about 1,500 checkpoints a seed, which is
+the point of them. So it was left as it is.
+
+**Idle cost by size**, with four partitions a node and three zones, over ten simulated seconds:
+
+| Nodes | Messages/s a node (mean, most) | Peer lanes in use (mean, most) |
+|---|---|---|
+| 12 | 92, 132 | 6.3, 17 |
+| 100 | 94, 181 | 6.6, 18 |
+| 300 | 88, 178 | 6.3, 26 |
+| 1,000 | 84, 192 | 6.1, 40 |
