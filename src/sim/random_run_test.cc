@@ -2,12 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include "base/log.h"
 #include "sim/scale.h"
 
 namespace th::sim {
 namespace {
 
 TEST(RandomRun, TheSameSeedGivesTheSameRun) {
+  log::set_sink(log::Level::error, [](log::Level, std::string_view line) {
+    if (line.starts_with("invariant")) fmt::print(stderr, "{}\n", line);  // The others are the faults' doing.
+  });
   std::uint64_t previous = 0;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     const SeedReport first = run_seed(seed);
