@@ -106,11 +106,29 @@ class Finder {
     return {};
   }
 
+  // Decodes only the key's columns, past the cache.
+  Result<bool> has_key(const Block& block, std::uint32_t row) const {
+    std::vector<std::uint32_t> alike;
+    for (const std::uint32_t position : shape_.primary_key) {
+      const OnlyRows only = alike.empty() ? OnlyRows() : alike;
+      const auto tokens = TH_TRY(block.read_column(position, shape_.type(position), only)).tokens();
+      const std::int64_t wanted = token_of(batch_.row(row)[position]);
+      std::vector<std::uint32_t> still_alike;
+      for (std::uint32_t at = 0; at < tokens.size(); ++at) {
+        if (tokens[at] == wanted) still_alike.push_back(only ? alike[at] : at);
+      }
+      if (still_alike.empty()) return false;
+      alike = std::move(still_alike);
+    }
+    return true;
+  }
+
   Result<> filter_candidates(const Block& block) {
     auto cached = block.cached();
     if (cached && cached->has_primary_index()) return {};
+    const bool few = candidates_.size() <= kMostLineReads;
     const Bytes* filter = nullptr;
-    if ((cached && cached->has_key_filter()) || candidates_.size() > kMostLineReads ||
+    if (!few || (cached && cached->has_key_filter()) ||
         (block.cache().roomy() && block.count_filter_miss() > kMostLineReads)) {
       cached = block.pin();
       cached->mark_used();
@@ -122,7 +140,9 @@ class Finder {
       const std::uint32_t line = key_filter::line_of(matches_[row].hash, block.summary().filter_lines);
       if (filter == nullptr) lone_line = TH_TRY(block.read_filter({line, line + 1}));
       const char* bits = filter != nullptr ? filter->data() + line * key_filter::kLineBytes : lone_line.data();
-      if (key_filter::may_hold(bits, matches_[row].hash)) candidates_[kept++] = row;
+      // A trickle of random keys passes every filter now and then, and must not index every block for it.
+      if (key_filter::may_hold(bits, matches_[row].hash) && (!few || kept > 0 || TH_TRY(has_key(block, row))))
+        candidates_[kept++] = row;
     }
     candidates_.resize(kept);
     return {};
