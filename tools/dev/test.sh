@@ -103,3 +103,8 @@ run_tests() {
   printf '%s\n' "${summary[@]}"
   return "$failed"
 }
+
+run_faults() {
+  build_product tallybench
+  python_tool tools.faultrun local "$@"
+}

@@ -1,0 +1,157 @@
+"""The fault run's checker passes a record of a correct cluster, and catches each way of doctoring it."""
+
+import copy
+import dataclasses
+import json
+
+import pytest
+from faultrun.caller import census
+from faultrun.checker import judge
+from faultrun.record import Exchange, Record, Request
+from faultrun.recorder import read_rows
+from faultrun.verdict import PROMISES
+from faultrun.writer import TABLE
+
+
+def row(account, row_id, mark, bucket, amount):
+    return {"account": account, "id": row_id, "mark": mark, "bucket": bucket, "amount": amount}
+
+
+A, B, C, D = row(1, 1, 1000, 0, 100), row(2, 1, 20_000, 0, -95), row(1, 2, 300_000, 47, 10), row(2, 2, 4_000_000, 3, -1)
+
+
+def answered(request, at, answer, **headers):
+    return Exchange(request, "node", at, at + 0.5, 200, headers, json.dumps(answer))
+
+
+def refused(request, at, status, code):
+    problem = {"status": status, "code": code, "reason": "why", "detail": "Why.", "retryable": status > 500}
+    headers = {"content-type": "application/problem+json", "tallyhost-call-id": "none", "server-timing": "total"}
+    return Exchange(request, "node", at, at + 0.5, status, headers | {"retry-after": "1"}, json.dumps(problem))
+
+
+def insert(op, *rows):
+    return Request("write", op, "POST", f"{TABLE}/rows", json.dumps(rows), op)
+
+
+def counted(rows):
+    accounts, buckets = {}, {}
+    for each in rows:
+        marks = accounts.setdefault(each["account"], {"count": 0, "sum": 0})
+        marks["count"] += 1
+        marks["sum"] += each["mark"]
+        buckets[each["bucket"]] = buckets.get(each["bucket"], 0) + each["amount"]
+    top = [{"bucket": bucket, "sum": buckets[bucket]} for bucket in sorted(buckets, key=buckets.get, reverse=True)]
+    return {"accounts": accounts, "top": top[:2]}
+
+
+def result(op, at, *rows):
+    answer = {"tag": op, "accepted": at, "versions": [2] * 4, **counted(rows)}
+    headers = {"tallyhost-call-id": f"id-{op}", "tallyhost-artifact": "two", "server-timing": "total"}
+    return answered(census(op, None, k=2), at, answer, **headers)
+
+
+def again(first, at, request=None):
+    headers = first.headers | {"idempotent-replayed": "true"}
+    return dataclasses.replace(first, request=request or first.request, sent=at, done=at + 0.5, headers=headers)
+
+
+def listing(account, at, *rows):
+    return answered(read_rows(account), at, {"partition": account - 1, "epoch": 1, "node": account, "rows": rows})
+
+
+def entry(partition, rows):
+    return {"id": partition, "epoch": 1, "node": partition + 1, "rows": rows}
+
+
+CALL = result("call", 5, A, B, C)
+SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
+EVENTS = [{"event": "setup", **SETUP}, {"event": "last_reads", "at": 100}, {"event": "end", "at": 110}]
+CORRECT = {
+    "old deploy": answered(Request("deploy", "d1", "PUT", "", "one"), 0, {}),
+    "deploy": answered(Request("deploy", "d2", "PUT", "", "two"), 1, {}),
+    "first write": answered(insert("w1", A, B), 2, {"inserted": 2, "duplicates": 0}),
+    "second write": answered(insert("w2", C), 3, {"inserted": 1, "duplicates": 0}),
+    "refusal": refused(CALL.request, 4, 503, "unavailable"),
+    "call": CALL,
+    "replay": again(CALL, 6),
+    "lookup": again(CALL, 7, Request("lookup", "id-call", "GET", "")),
+    "receipt": answered(
+        Request("receipt", "id-call", "GET", ""), 8, {"artifact": "two", "partitions": [entry(0, 2), entry(1, 1)]}
+    ),
+    "reuse": refused(dataclasses.replace(census("other", [1]), key="call"), 9, 422, "key_reused"),
+    "late write": answered(insert("w1", A, B), 10, {"inserted": 2, "duplicates": 0}),
+    "altered write": refused(dataclasses.replace(insert("w1", D), kind="misuse"), 11, 422, "key_reused"),
+    "lost answer": Exchange(insert("w3", D), "node", 12, 12.5),
+    "before it applies": result("early", 13, A, B, C),
+    "after it applies": result("late", 14, A, B, C, D),
+    "and again": result("later", 15, A, B, C, D),
+    "retried write": answered(insert("w3", D), 16, {"inserted": 1, "duplicates": 0}),
+    "expired": refused(CALL.request, 70, 410, "expired"),
+    "last rows": listing(1, 101, A, C),
+    "other last rows": listing(2, 102, B, D),
+    "last call": result("last", 103, A, B, C, D),
+}
+
+
+def edited(name, headers=None, **answer):
+    exchange = CORRECT[name]
+    text = json.dumps(json.loads(exchange.answer) | answer)
+    return {name: dataclasses.replace(exchange, answer=text, headers=exchange.headers | (headers or {}))}
+
+
+def verdict_on(changes, events=EVENTS):
+    exchanges = sorted((each for each in (CORRECT | changes).values() if each), key=lambda each: each.sent)
+    return judge(Record(copy.deepcopy(exchanges), events))
+
+
+DOCTORED = {
+    "a lost write": ("P1", edited("last rows", rows=[A])),
+    "a changed value": ("P1", edited("last rows", rows=[A, {**C, "amount": 11}])),
+    "a stale call": ("P2", edited("before it applies", **counted([A, B]))),
+    "a stale read of rows": ("P2", {"read": listing(1, 20, A)}),
+    "a write seen and then not": ("P2 order", edited("and again", **counted([A, B, C]))),
+    "a second result": ("P3", edited("replay", accepted=6)),
+    "a second id": ("P3", edited("replay", {"tallyhost-call-id": "new"})),
+    "another result by id": ("P3", edited("lookup", accepted=7)),
+    "a reused id": ("P3", edited("last call", {"tallyhost-call-id": "id-call"})),
+    "another call's answer": ("P3", edited("last call", tag="call")),
+    "a new result after expiry": ("P3", {"expired": result("call", 70, A, B, C, D)}),
+    "a reused key that runs": ("P3 reuse", {"reuse": again(CALL, 9, CORRECT["reuse"].request)}),
+    "a retry taken for reuse": ("P3 reuse", {"replay": refused(CALL.request, 10, 422, "key_reused")}),
+    "an early expiry": ("P3 expiry", {"expired": refused(CALL.request, 60, 410, "expired")}),
+    "a forgotten id": ("P3 expiry", {"lookup": refused(CORRECT["lookup"].request, 7, 404, "not_found")}),
+    "a partition twice": ("P4", edited("last call", **counted([A, B, C, D, B, D]))),
+    "a missing partition": ("P4", edited("last call", **counted([A, C]))),
+    "a write from the future": ("P4", {"call": result("call", 5, A, B, C, D)}),
+    "a short receipt": ("P4 receipt", edited("receipt", partitions=[entry(0, 2)])),
+    "two leaders": ("P4 receipt", edited("last rows", node=3)),
+    "a wrong winner": ("top-K", edited("last call", top=[{"bucket": 0, "sum": 100}, {"bucket": 47, "sum": 10}])),
+    "a write applied again": ("write once", edited("late write", inserted=0, duplicates=2)),
+    "an altered write taken": ("write once", {"altered write": answered(CORRECT["altered write"].request, 11, {})}),
+    "mixed versions": ("artifact", edited("last call", versions=[2, 1, 2, 2])),
+    "an old version": ("deploy", edited("last call", {"tallyhost-artifact": "one"}, versions=[1] * 4)),
+    "an unmarked replay": ("errors", edited("replay", {"idempotent-replayed": ""})),
+    "a final refusal of a good call": ("errors", {"refusal": refused(CALL.request, 4, 404, "not_found")}),
+    "a wrong retryable": ("errors", edited("refusal", retryable=False)),
+    "a write that never ends": ("progress", {"retried write": None}),
+    "no service at the end": ("progress", {"last call": refused(census("last", None), 103, 503, "unavailable")}),
+    "unread rows": ("progress", {"last rows": None}),
+}
+
+
+def test_a_correct_record_passes_and_touches_every_promise():
+    verdict = verdict_on({})
+    assert not verdict.violations
+    assert set(verdict.checked) == set(PROMISES) == {promise for promise, _ in DOCTORED.values()}
+
+
+@pytest.mark.parametrize("name", DOCTORED)
+def test_a_doctored_record_is_caught(name):
+    promise, changes = DOCTORED[name]
+    assert promise in verdict_on(changes).violations
+
+
+@pytest.mark.parametrize("events", [EVENTS[:2], [*EVENTS, {"event": "crash", "at": 50, "why": "status -6"}]])
+def test_a_crash_or_an_unfinished_record_fails(events):
+    assert set(verdict_on({}, events).violations) == {"progress"}

@@ -1,0 +1,76 @@
+"""A client that calls the witness service, and comes back to its earlier calls."""
+
+import dataclasses
+import json
+import random
+
+from .client import Client
+from .record import Exchange, Request
+
+SERVICE = "faultrun"
+ATTEMPTS = 8
+REMEMBERED_CALLS = 2000
+
+
+def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "combined") -> Request:
+    """Without accounts it visits every partition."""
+    body = {"tag": op, "k": k} | ({} if accounts is None else {"accounts": accounts})
+    return Request("call", op, "POST", f"/services/{SERVICE}/{route}", json.dumps(body, separators=(",", ":")), op)
+
+
+class Caller:
+    def __init__(self, client: Client, name: str, accounts: list[int]) -> None:
+        self._client = client
+        self._name = name
+        self._accounts = accounts
+        self._random = random.Random(name)
+        self._count = 0
+        self._past: list[tuple[Request, str | None]] = []
+
+    def step(self) -> bool:
+        request = self._new_call()
+        draw = self._random.random()
+        if draw < 0.3:
+            exchange = self._client.once(dataclasses.replace(request, key=None))
+        elif draw < 0.45:
+            rival = self._other_body(request) if draw < 0.35 else request
+            exchange = self._client.race([request, rival, request])[0]
+        else:
+            exchange = self._client.retry(request, ATTEMPTS)
+        self._remember(exchange)
+        if self._random.random() < 0.5:
+            self._revisit()
+        return True
+
+    def _new_call(self) -> Request:
+        self._count += 1
+        draw = self._random
+        wide = draw.random() < min(0.3, 100 / len(self._accounts))
+        size = draw.choice((1, 1, 3, 10, 40))
+        accounts = None if wide else draw.sample(self._accounts, min(size, len(self._accounts)))
+        route = draw.choice(("combined", "separate"))
+        request = census(f"{self._name}-{self._count}", accounts, draw.choice((1, 3, 10, 1000)), route)
+        return dataclasses.replace(request, receipt=draw.random() < 0.3)
+
+    def _other_body(self, request: Request) -> Request:
+        other = census(f"{request.op}-other", self._accounts[:1])
+        return dataclasses.replace(other, key=request.key)
+
+    def _remember(self, exchange: Exchange) -> None:
+        call_id = exchange.headers.get("tallyhost-call-id") if exchange.status == 200 else None
+        if call_id and exchange.request.receipt:
+            self._client.retry(Request("receipt", call_id, "GET", f"/v1/calls/{call_id}/receipt"), 2)
+        if len(self._past) == REMEMBERED_CALLS:
+            del self._past[self._random.randrange(REMEMBERED_CALLS)]
+        self._past.append((exchange.request, call_id))
+
+    def _revisit(self) -> None:
+        """Mostly a recent call, but of any age, so that some have expired."""
+        request, call_id = self._past[-1 - int(self._random.random() ** 3 * len(self._past))]
+        draw = self._random.random()
+        if request.key and draw < 0.5:
+            self._client.once(request)
+        elif request.key and draw < 0.65:
+            self._client.once(self._other_body(request))
+        elif call_id:
+            self._client.once(Request("lookup", call_id, "GET", f"/v1/calls/{call_id}"))

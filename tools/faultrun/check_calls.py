@@ -1,0 +1,128 @@
+"""P3, receipts and artifacts: compares the answers to one call with each other."""
+
+import collections
+import json
+
+from .check_rows import asked_accounts
+from .history import History
+from .record import Exchange, Record
+from .verdict import Verdict
+
+OPEN_DEPLOY_S = 150  # A deploy that got no final answer may take effect for this long: a compile and a catalog change.
+
+
+def call_id(exchange: Exchange) -> str | None:
+    return exchange.headers.get("tallyhost-call-id")
+
+
+def identity(result: Exchange) -> tuple[str | None, ...]:
+    return call_id(result), result.headers.get("content-type"), result.headers.get("tallyhost-artifact"), result.answer
+
+
+class CallChecker:
+    def __init__(self, record: Record, history: History, verdict: Verdict) -> None:
+        self._record = record
+        self._history = history
+        self._verdict = verdict
+        self._deploys = record.of_kind("deploy")
+        self._results: dict[str | None, Exchange] = {}  # By call id.
+        self._began: dict[str | None, float] = {}
+        self._leaders: dict[tuple[int, int], int] = {}
+
+    def check(self) -> None:
+        keys = collections.defaultdict(list)
+        for call in self._record.of_kind("call"):
+            keys[call.request.key or call.request.op].append(call)
+        for attempts in keys.values():
+            self._check_key(attempts)
+        for lookup in self._record.of_kind("lookup", "receipt"):
+            if not lookup.inconclusive():
+                self._check_lookup(lookup)
+        for read in self._record.of_kind("rows"):
+            if read.status == 200:
+                answer = json.loads(read.answer)
+                self._check_leaders(read, [{**answer, "id": answer["partition"]}])
+
+    def _check_key(self, attempts: list[Exchange]) -> None:
+        results = [attempt for attempt in attempts if attempt.status == 200]
+        first = min(results, key=lambda result: result.done, default=None)
+        if first:
+            began = next(attempt.sent for attempt in attempts if attempt.request.op == first.request.op)
+            self._check_result(first, began)
+        for attempt in attempts:
+            if attempt is not first and not attempt.inconclusive():
+                self._check_repeat(attempt, first, attempts)
+
+    def _check_result(self, result: Exchange, began: float) -> None:
+        answer = json.loads(result.answer)
+        earlier = self._results.setdefault(call_id(result), result)
+        self._began[call_id(result)] = began
+        own = earlier is result and answer["tag"] == result.request.op
+        self._verdict.expect("P3", own, lambda: f"{result}: has the tag {answer['tag']} and the id of {earlier}")
+        artifact = result.headers.get("tallyhost-artifact", "")
+        one = set(answer["versions"]) == {self._history.versions.get(artifact)}
+        self._verdict.expect("artifact", one, lambda: f"{result}: versions {answer['versions']} under {artifact}")
+        live = self._maybe_live(began, result.done)
+        self._verdict.expect("deploy", artifact in live, lambda: f"{result}: ran {artifact}, not {live}")
+
+    def _maybe_live(self, began: float, ended: float) -> set[str]:
+        settled = max((each.sent for each in self._deploys if each.status == 200 and each.done < began), default=0.0)
+        return {
+            deploy.request.body
+            for deploy in self._deploys
+            if deploy.sent < ended and deploy.done + (OPEN_DEPLOY_S if deploy.inconclusive() else 0) >= settled
+        }
+
+    def _check_repeat(self, attempt: Exchange, first: Exchange | None, attempts: list[Exchange]) -> None:
+        expect = self._verdict.expect
+        after = first is not None and attempt.sent > first.done
+        if attempt.status == 410:
+            self._check_expired(attempt, attempts[0].sent)
+        elif first and attempt.request.op != first.request.op:
+            refused = attempt.problem().get("code") == "key_reused"
+            expect("P3 reuse", refused, lambda: f"{attempt}, though the key belongs to {first}")
+        elif attempt.problem().get("code") == "key_reused":
+            rival = any(other.request.op != attempt.request.op and other.sent < attempt.done for other in attempts)
+            expect("P3 reuse", rival and not after, lambda: f"{attempt}: refused its own key")
+        elif first:
+            expect("P3", identity(attempt) == identity(first), lambda: f"{attempt} differs from {first}")
+            marked = attempt.headers.get("idempotent-replayed") == "true"
+            expect("errors", marked or not after, lambda: f"{attempt}: a replay without Idempotent-Replayed")
+
+    def _check_expired(self, refusal: Exchange, began: float) -> None:
+        age_s = refusal.done - began
+        self._verdict.expect("P3 expiry", age_s >= self._history.retention_s, lambda: f"{refusal} after {age_s:.1f} s")
+
+    def _check_lookup(self, lookup: Exchange) -> None:
+        result = self._results.get(lookup.request.op)
+        if not result:  # The id of a second result, which has been reported.
+            return
+        if lookup.status != 200:
+            self._check_expired(lookup, self._began[lookup.request.op])
+        elif lookup.request.kind == "receipt":
+            self._check_receipt(lookup, result)
+        else:
+            self._verdict.expect("P3", identity(lookup) == identity(result), lambda: f"{lookup} differs from {result}")
+
+    def _check_receipt(self, lookup: Exchange, result: Exchange) -> None:
+        receipt = json.loads(lookup.answer)
+        counted = json.loads(result.answer)["accounts"]
+        rows: dict[int, int] = collections.defaultdict(int)
+        for account in asked_accounts(result, self._history):
+            rows[self._history.homes[account]] += counted.get(str(account), {"count": 0})["count"]
+        listed = sorted((entry["id"], entry["rows"]) for entry in receipt["partitions"])
+        expected = sorted(rows.items())
+        self._verdict.expect("P4 receipt", listed == expected, lambda: f"{lookup}: {listed}, not {expected}")
+        same = receipt["artifact"] == result.headers.get("tallyhost-artifact")
+        self._verdict.expect("artifact", same, lambda: f"{lookup}: names another artifact than {result}")
+        self._check_leaders(lookup, receipt["partitions"])
+
+    def _check_leaders(self, exchange: Exchange, entries: list[dict[str, int]]) -> None:
+        second = [
+            (entry["id"], entry["epoch"])
+            for entry in entries
+            if self._leaders.setdefault((entry["id"], entry["epoch"]), entry["node"]) != entry["node"]
+        ]
+        self._verdict.expect(
+            "P4 receipt", not second, lambda: f"{exchange}: second leader of (partition, epoch) {second}"
+        )

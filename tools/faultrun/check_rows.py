@@ -1,0 +1,131 @@
+"""P1, P2, P4, top-K and writes: compares what reads showed with the accounts' histories."""
+
+import heapq
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from .history import Fingerprint, History, Row, Write, by_op, ranking
+from .record import Exchange, Record
+from .verdict import Verdict
+
+
+@dataclass
+class Read:
+    exchange: Exchange  # The first that brought the answer.
+    began: float  # A result may come from any attempt, so this is when the first was sent.
+
+
+def asked_accounts(call: Exchange, history: History) -> list[int]:
+    return list(json.loads(call.request.body).get("accounts", history.homes))
+
+
+def account_of(read: Exchange) -> int:
+    return int(read.request.path.split("key=")[1].split("&")[0])
+
+
+def reads(record: Record) -> Iterator[Read]:
+    for attempts in by_op(record.of_kind("call", "rows")).values():
+        if answered := [attempt for attempt in attempts if attempt.status == 200]:
+            yield Read(min(answered, key=lambda attempt: attempt.done), attempts[0].sent)
+
+
+def shown(exchange: Exchange, answer: dict[str, Any], history: History) -> dict[int, Fingerprint]:
+    if exchange.request.kind == "rows":
+        return {account_of(exchange): (len(answer["rows"]), sum(row["mark"] for row in answer["rows"]))}
+    counted = {int(account): (marks["count"], marks["sum"]) for account, marks in answer["accounts"].items()}
+    return dict.fromkeys(asked_accounts(exchange, history), (0, 0)) | counted
+
+
+def check_reads(record: Record, history: History, verdict: Verdict) -> None:
+    seen = dict.fromkeys(history.accounts, 0)  # The latest state that an ended read has shown.
+    ending: list[tuple[float, int, dict[int, list[int]]]] = []
+    for number, read in enumerate(reads(record)):
+        while ending and ending[0][0] < read.began:
+            for account, states in heapq.heappop(ending)[2].items():
+                seen[account] = max(seen[account], states[0])
+        heapq.heappush(ending, (read.exchange.done, number, check_read(read, history, seen, verdict)))
+
+
+def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verdict) -> dict[int, list[int]]:
+    """Gives the states that it may have shown of each account. Only an empty account leaves more than one."""
+    exchange = read.exchange
+    answer = json.loads(exchange.answer)
+    is_call = exchange.request.kind == "call"
+    asked = set(asked_accounts(exchange, history) if is_call else [account_of(exchange)])
+    states: dict[int, list[int]] = {}
+    stale, wrong = [], []
+    for number, fingerprint in shown(exchange, answer, history).items():
+        if number not in asked:
+            wrong.append(f"account {number} was not asked for")
+            continue
+        account = history.accounts[number]
+        possible = account.possible(read.began, exchange.done)
+        where = f"account {number} of partition {history.homes[number]}"
+        if matching := [state for state in possible if account.fingerprints[state] == fingerprint]:
+            states[number] = matching
+        elif fingerprint != (0, 0) and fingerprint in account.fingerprints[: possible.start]:
+            stale.append(f"{where} is in state {account.fingerprints.index(fingerprint)}, before {possible.start}")
+        else:
+            wrong.append(f"{where} shows {fingerprint}, not one of {[account.fingerprints[at] for at in possible]}")
+    verdict.expect("P2", not stale, lambda: f"{exchange}: {stale}")
+    verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
+    behind = [account for account, matching in states.items() if matching[-1] < seen[account]]
+    verdict.expect("P2 order", not behind, lambda: f"{exchange}: accounts {behind} went back")
+    if is_call and not stale and not wrong:
+        exact = ranking(sum(history.accounts[account].digits[matching[0]] for account, matching in states.items()))
+        exact = exact[: json.loads(exchange.request.body)["k"]]
+        top = [(entry["bucket"], entry["sum"]) for entry in answer["top"]]
+        verdict.expect("top-K", top == exact, lambda: f"{exchange}: {top}, not {exact}")
+    return states
+
+
+def check_last_rows(record: Record, history: History, verdict: Verdict) -> None:
+    """Counts each acknowledged write of each account whose rows were read at the end."""
+    for last in record.named("last_reads"):
+        for read in record.of_kind("rows"):
+            if read.sent > last["at"] and read.status == 200:
+                check_account(read, history, verdict)
+
+
+def check_account(read: Exchange, history: History, verdict: Verdict) -> None:
+    account = history.accounts[account_of(read)]
+    listed = json.loads(read.answer)["rows"]
+    rows = {row["id"]: Row(row["mark"], row["bucket"], row["amount"]) for row in listed}
+    possible = account.possible(read.sent, read.done)
+    fingerprint = (len(listed), sum(row.mark for row in rows.values()))
+    whole = rows == account.rows or fingerprint in account.fingerprints[possible.start : -1]
+    verdict.expect("P1", whole, lambda: f"{read}: rows differ: {sorted(rows.items() ^ account.rows.items())}")
+    verdict.checked["P1"] += max(0, possible.start - 1)
+
+
+def check_writes(record: Record, history: History, verdict: Verdict) -> None:
+    for write in history.writes:
+        for attempt in write.attempts:
+            if attempt.status == 200:
+                check_counts(write, attempt, history, verdict)
+    for misuse in record.of_kind("misuse"):
+        check_misuse(misuse, verdict)
+
+
+def check_counts(write: Write, attempt: Exchange, history: History, verdict: Verdict) -> None:
+    counts = {name: count for name, count in json.loads(attempt.answer).items() if count}
+    if attempt.request.key and attempt.done < write.attempts[0].sent + history.retention_s:
+        right = counts == write.counts
+    elif attempt.request.key:
+        return
+    elif any(other.status == 200 and other.done < attempt.sent for other in write.attempts):
+        right = counts == {"duplicates": write.counts["inserted"]}
+    elif all(other is attempt or other.sent > attempt.done for other in write.attempts):
+        right = counts == write.counts
+    else:
+        right = counts.get("inserted", 0) + counts.get("duplicates", 0) == write.counts["inserted"]
+    verdict.expect("write once", right, lambda: f"{attempt}: counts {counts} for a write of {write.counts}")
+
+
+def check_misuse(misuse: Exchange, verdict: Verdict) -> None:
+    if not misuse.inconclusive():
+        expected = (422, "key_reused") if misuse.request.key else (409, "conflict")
+        refused = (misuse.status, misuse.problem().get("code")) == expected
+        verdict.expect("write once", refused, lambda: f"{misuse} {misuse.answer}")

@@ -1,0 +1,104 @@
+"""Judges a record against every promise."""
+
+import collections
+import itertools
+
+from .check_calls import CallChecker
+from .check_rows import account_of, check_last_rows, check_reads, check_writes
+from .history import History
+from .record import Exchange, Record
+from .verdict import Verdict
+
+# What a correct request may be refused with, whatever has failed.
+PASSING = {(503, "unavailable"), (504, "deadline")}
+# What a key or id may be refused with. Other checks decide whether it was due.
+FINAL = {
+    "call": {(422, "key_reused"), (410, "expired")},
+    "lookup": {(404, "not_found"), (410, "expired")},
+    "receipt": {(404, "not_found"), (410, "expired")},
+    "misuse": {(422, "key_reused"), (409, "conflict")},
+}
+
+
+def judge(record: Record) -> Verdict:
+    verdict = Verdict()
+    history = History(record)
+    check_last_rows(record, history, verdict)
+    check_reads(record, history, verdict)
+    check_writes(record, history, verdict)
+    CallChecker(record, history, verdict).check()
+    for exchange in record.exchanges:
+        if exchange.status and exchange.request.kind != "setup":
+            check_form(exchange, verdict)
+    check_progress(record, history, verdict)
+    return verdict
+
+
+def check_form(exchange: Exchange, verdict: Verdict) -> None:
+    headers, problem = exchange.headers, exchange.problem()
+    rules = {}
+    if exchange.request.kind == "call":
+        rules["Tallyhost-Call-Id"] = "tallyhost-call-id" in headers
+        rules["Server-Timing"] = "server-timing" in headers
+        rules["Tallyhost-Artifact"] = ("tallyhost-artifact" in headers) == (exchange.status == 200)
+        rules["Idempotent-Replayed"] = bool(exchange.request.key) or "idempotent-replayed" not in headers
+    if exchange.status != 200:
+        refusal = (exchange.status, problem.get("code"))
+        rules["content type"] = headers.get("content-type") == "application/problem+json"
+        rules["fields"] = problem.get("status") == exchange.status and all(map(problem.get, ("reason", "detail")))
+        rules["code"] = refusal in PASSING | FINAL.get(exchange.request.kind, set())
+        rules["retryable"] = problem.get("retryable") is (refusal in PASSING)
+        rules["Retry-After"] = exchange.status != 503 or "retry-after" in headers
+    wrong = [rule for rule, holds in rules.items() if not holds]
+    verdict.expect("errors", not wrong, lambda: f"{exchange}: wrong {wrong}: {exchange.answer}")
+
+
+def check_progress(record: Record, history: History, verdict: Verdict) -> None:
+    def fail(why: str) -> None:
+        verdict.expect("progress", False, lambda: why)
+
+    verdict.checked["progress"] += len(record.named("healed"))
+    for event in record.named("stuck") + record.named("crash"):
+        fail(f"{event['event']} at {event['at']:.1f}: {event['why']}")
+    if not record.named("end"):
+        return fail("the record ends before the last reads")
+    for write in history.writes:
+        if not any(attempt.status == 200 for attempt in write.attempts):
+            fail(f"never acknowledged: {write.attempts[-1]} {write.attempts[-1].answer}")
+    last = [each for each in record.exchanges if each.sent > record.named("last_reads")[0]["at"] and each.status]
+    read = {account_of(each) for each in last if each.request.kind == "rows" and each.status == 200}
+    verdict.expect("progress", read == set(history.homes), lambda: f"unreadable accounts: {set(history.homes) - read}")
+    calls = [each for each in last if each.request.kind == "call"]
+    serving = {call.url for call in calls if call.status == 200}
+    verdict.checked["progress"] += len(serving)
+    if not serving:
+        fail("no node serves a call at the end")
+    for call in {call.url: call for call in calls if call.url not in serving}.values():
+        fail(f"still refused at the end: {call} {call.answer}")
+
+
+def summary(record: Record) -> str:
+    """What happened, for the reader. None of it is judged."""
+
+    def counted(names: list[str]) -> str:
+        return "; ".join(f"{name} x{count}" for name, count in sorted(collections.Counter(names).items()))
+
+    def outcome(exchange: Exchange) -> str:
+        return f"{exchange.status} {exchange.problem().get('reason', '')}".strip() if exchange.status else "no answer"
+
+    lines = [f"faults: {counted([event['fault'] for event in record.named('fault')]) or 'none recorded'}"]
+    for kind in ("write", "misuse", "call", "lookup", "receipt", "rows", "deploy"):
+        lines.append(f"{kind}: {counted([outcome(exchange) for exchange in record.of_kind(kind)])}")
+    wide = sorted(
+        call.done
+        for call in record.of_kind("call")
+        if call.status == 200 and "accounts" not in call.request.body and "idempotent-replayed" not in call.headers
+    )
+    gap_s, at = max(((later - earlier, earlier) for earlier, later in itertools.pairwise(wide)), default=(0, 0))
+    lines.append(f"longest time without a new result over all partitions: {gap_s:.1f} s, from {at:.1f} s")
+    if healed := [event["after_s"] for event in record.named("healed")]:
+        lines.append(f"slowest of {len(healed)} recoveries: {max(healed):.1f} s")
+    for over in record.named("faults_over"):
+        answered = {each.url for each in record.exchanges if each.sent > over["at"] and each.status}
+        lines.append(f"nodes that gave no answer at the end: {sorted(set(over['urls']) - answered) or 'none'}")
+    return "\n".join(lines)

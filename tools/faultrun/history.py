@@ -1,0 +1,108 @@
+"""The states that each account passed through, worked out from the recorded writes alone."""
+
+import bisect
+import collections
+import json
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .record import BUCKETS, Exchange, Record
+
+# A state's rows and sum of amounts in every bucket are the digits of one integer, so that states add up quickly.
+DIGIT_BITS = 64
+COUNT_BITS = 28
+
+Fingerprint = tuple[int, int]  # The count and the sum of marks.
+
+
+class Row(NamedTuple):
+    mark: int
+    bucket: int
+    amount: int
+
+    def digits(self) -> int:
+        return ((self.amount << COUNT_BITS) + 1) << (DIGIT_BITS * self.bucket)
+
+
+def ranking(digits: int) -> list[tuple[int, int]]:
+    """The (bucket, sum) of buckets that have rows: highest first, and ties to the smaller."""
+    half = 1 << (DIGIT_BITS - 1)
+    sums = []
+    for bucket in range(BUCKETS):
+        digit = (digits + half) % (2 * half) - half
+        digits = (digits - digit) >> DIGIT_BITS
+        if digit % (1 << COUNT_BITS):
+            sums.append((bucket, digit >> COUNT_BITS))
+    return sorted(sums, key=lambda entry: (-entry[1], entry[0]))
+
+
+@dataclass
+class Account:
+    """State n follows the account's n-th write. State 0 is empty."""
+
+    rows: dict[int, Row] = field(default_factory=dict)
+    fingerprints: list[Fingerprint] = field(default_factory=lambda: [(0, 0)])
+    digits: list[int] = field(default_factory=lambda: [0])
+    sent: list[float] = field(default_factory=lambda: [-math.inf])
+    acknowledged: list[float] = field(default_factory=lambda: [-math.inf])
+
+    def apply(self, changes: dict[int, Row | None], sent: float, acknowledged: float) -> None:
+        marks, digits = self.fingerprints[-1][1], self.digits[-1]
+        for row_id, new in changes.items():
+            if old := self.rows.pop(row_id, None):
+                marks, digits = marks - old.mark, digits - old.digits()
+            if new:
+                self.rows[row_id] = new
+                marks, digits = marks + new.mark, digits + new.digits()
+        self.fingerprints.append((len(self.rows), marks))
+        self.digits.append(digits)
+        self.sent.append(sent)
+        self.acknowledged.append(acknowledged)
+
+    def possible(self, began: float, ended: float) -> range:
+        """The states that a read between these times may show."""
+        return range(bisect.bisect_left(self.acknowledged, began) - 1, bisect.bisect_right(self.sent, ended))
+
+
+@dataclass
+class Write:
+    attempts: list[Exchange]
+    counts: dict[str, int]  # What its answer should say.
+
+
+def by_op(exchanges: list[Exchange]) -> dict[str, list[Exchange]]:
+    attempts = collections.defaultdict(list)
+    for exchange in exchanges:
+        attempts[exchange.request.op].append(exchange)
+    return attempts
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        [setup] = record.named("setup")
+        self.partitions: int = setup["partitions"]
+        self.retention_s: float = setup["retention_s"]
+        self.versions: dict[str, int] = setup["artifacts"]
+        self.homes = {int(account): int(home) for account, home in setup["homes"].items()}
+        self.accounts = {account: Account() for account in self.homes}
+        self.writes = [self._apply(attempts) for attempts in by_op(record.of_kind("write")).values()]
+
+    def _apply(self, attempts: list[Exchange]) -> Write:
+        request = attempts[0].request
+        changes: dict[int, dict[int, Row | None]] = collections.defaultdict(dict)
+        if request.method == "DELETE":
+            account = int(request.path.rpartition("=")[2])
+            changes[account] = dict.fromkeys(self.accounts[account].rows)
+        for row in json.loads(request.body or "[]"):
+            values = Row(row["mark"], row["bucket"], row["amount"]) if "mark" in row else None
+            changes[row["account"]][row["id"]] = values
+        acknowledged = min((attempt.done for attempt in attempts if attempt.status == 200), default=math.inf)
+        counts: collections.Counter[str] = collections.Counter()
+        for account, rows in changes.items():
+            stored = self.accounts[account].rows
+            counts.update(
+                "deleted" if not new else "replaced" if at in stored else "inserted" for at, new in rows.items()
+            )
+            self.accounts[account].apply(rows, attempts[0].sent, acknowledged)
+        return Write(attempts, dict(counts))

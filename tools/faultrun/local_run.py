@@ -1,0 +1,64 @@
+"""The whole run on this machine: a cluster, the recorder, the nemesis and optional load."""
+
+import contextlib
+import os
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .client import Client
+from .local_cluster import LocalCluster
+from .nemesis import Nemesis
+from .record import RecordWriter
+from .recorder import Recorder, SetupError, Workload
+
+
+@dataclass(frozen=True)
+class LocalRun:
+    build: Path
+    folder: Path
+    seconds: float
+    nodes: int
+    partitions: int
+    replicas: int
+    seed: int
+    rate: float
+    load: int  # Calls a second from tallybench.
+
+    def record(self, path: Path) -> None:
+        retention_s = 25 if self.seconds < 120 else 60  # So that results expire within the run.
+        with contextlib.ExitStack() as stack:
+            record = stack.enter_context(contextlib.closing(RecordWriter(path)))
+            limits = {"result_retention": f"{retention_s}s"}
+            cluster = LocalCluster(self.build / "bin/tallyhost", self.folder, limits, record)
+            stack.callback(cluster.close)
+            cluster.form(self.nodes, self.partitions, self.replicas)
+            client = Client(cluster.urls(), cluster.token, record)
+            nemesis = Nemesis(cluster, client, self.seed)
+            if not nemesis.await_health():
+                raise SetupError(f"the new cluster is not well: {cluster.ailment()}")
+            recorder = Recorder(client, Workload(self.build / "services", retention_s, self.rate))
+            stack.callback(recorder.abandon)
+            recorder.prepare()
+            with self._background_load(cluster) if self.load else contextlib.nullcontext():
+                recorder.start()
+                nemesis.run(self.seconds)
+            recorder.finish()
+
+    @contextlib.contextmanager
+    def _background_load(self, cluster: LocalCluster) -> Iterator[None]:
+        """Its own answers are not judged."""
+        environment = {**os.environ, "TALLYHOST_URL": ",".join(cluster.urls()), "TALLYHOST_TOKEN": cluster.token}
+        bench, state = str(self.build / "bin/tallybench"), f"--state={self.folder / 'tallybench.json'}"
+        deploy = [str(self.build / "bin/tallyhost"), "deploy", str(self.build / "services/risk.wasm")]
+        run = [bench, "run", state, f"--rate={self.load}", f"--write-rate={5 * self.load}", "--threads=1", "--timeline"]
+        run += [f"--seconds={self.seconds}", "--check-threads=1", "--check=100", "--exact=10", "--min-exact=0"]
+        with (self.folder / "tallybench.log").open("w") as log:
+            subprocess.run([bench, "load", state, "--rows=200000"], env=environment, stdout=log, check=True)
+            subprocess.run(deploy, env=environment, stdout=log, check=True)
+            with subprocess.Popen(run, env=environment, stdout=log, stderr=log) as process:
+                try:
+                    yield
+                finally:
+                    process.kill()

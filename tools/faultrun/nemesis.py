@@ -1,0 +1,237 @@
+"""Fails the nodes of a local cluster, in episodes.
+
+An episode harms at most one disk, which is as much as P1 allows with three replicas, while other nodes are killed,
+paused and cut off. The cluster must then heal by itself. No other machine reboots while a disk is lost, because that
+is documented to need an operator.
+"""
+
+import functools
+import random
+import signal
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+from .client import Client
+from .local_cluster import LocalCluster, Node
+
+HEAL_PATIENCE_S = 120
+FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
+
+Fault = Callable[[Node, random.Random], None]
+
+
+class Nemesis:
+    def __init__(self, cluster: LocalCluster, client: Client, seed: int) -> None:
+        self._cluster = cluster
+        self._client = client
+        self._random = random.Random(seed)
+        self._passing: list[Fault] = [self._kill, self._terminate, self._pause, self._isolate, self._cut_some]
+        self._deck: list[Callable[[], None]] = []
+
+    def run(self, seconds: float) -> None:
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            if not self._deck:
+                self._deck = self._episodes()
+                self._random.shuffle(self._deck)
+            self._deck.pop()()
+            if not self.await_health():
+                return
+            time.sleep(self._random.uniform(0, 2))
+
+    def await_health(self) -> bool:
+        began = time.monotonic()
+        well_since = None
+        while (now := time.monotonic()) < began + HEAL_PATIENCE_S:
+            self._cluster.restart_crashed()
+            ailment = self._cluster.ailment()
+            well_since = None if ailment else well_since or now
+            if well_since and now > well_since + 1:
+                self._client.record.event("healed", after_s=well_since - began)
+                return True
+            time.sleep(0.3)
+        self._client.record.event("stuck", why=ailment, state=self._cluster.ask("GET", "/v1/cluster"))
+        return False
+
+    def _episodes(self) -> list[Callable[[], None]]:
+        disks = [self._empty_disk, self._old_disk, self._old_disk, self._flip_bit]
+        mixes = [functools.partial(self._mix, fault) for fault in (*self._passing, self._reboot, *disks)]
+        return [*mixes, self._kill_all, self._split, self._ambush, self._swap_node]
+
+    def _mix(self, fault: Fault) -> None:
+        """One fault, and up to two passing ones on other nodes at about the same time."""
+        nodes = self._others()
+        faults = [fault, *self._random.choices(self._passing, k=self._random.randint(0, 2))]
+
+        def later(apply: Fault, node: Node, draw: random.Random) -> None:
+            time.sleep(draw.uniform(0, 2))
+            apply(node, draw)
+
+        victims = self._random.sample(nodes, len(faults))
+        draws = [random.Random(self._random.random()) for _ in faults]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(later, faults, victims, draws))
+
+    def _note(self, fault: str, nodes: Iterable[Node], detail: str = "") -> None:
+        ids = [node.id for node in nodes]
+        self._client.record.event("fault", fault=fault, nodes=ids, detail=detail)
+        print(f"{self._client.record.now():7.1f} s  {fault} {ids} {detail}", flush=True)
+
+    def _restart(self, node: Node, draw: random.Random) -> None:
+        time.sleep(draw.choice((0, 0.3, 2, 5)))
+        self._cluster.start(node)
+
+    def _others(self, *nodes: Node) -> list[Node]:
+        return [other for other in self._cluster.nodes.values() if other not in nodes]
+
+    # ---- Faults that pass
+
+    def _kill(self, node: Node, draw: random.Random) -> None:
+        self._note("kill -9", [node])
+        self._cluster.stop(node)
+        self._restart(node, draw)
+
+    def _terminate(self, node: Node, draw: random.Random) -> None:
+        self._note("SIGTERM", [node])
+        self._cluster.stop(node, signal.SIGTERM)
+        self._restart(node, draw)
+
+    def _pause(self, node: Node, draw: random.Random) -> None:
+        self._note("SIGSTOP", [node])
+        node.signal(signal.SIGSTOP)
+        time.sleep(draw.choice((0.3, 0.7, 2, 6)))
+        node.signal(signal.SIGCONT)
+
+    def _isolate(self, node: Node, draw: random.Random) -> None:
+        self._cut("isolate", [node], self._others(node), draw)
+
+    def _cut_some(self, node: Node, draw: random.Random) -> None:
+        others = self._others(node)
+        self._cut("cut from some", [node], draw.sample(others, len(others) // 2), draw)
+
+    def _cut(self, name: str, side: list[Node], rest: list[Node], draw: random.Random) -> None:
+        way = draw.choice(("both ways", "both ways", "outbound", "inbound"))
+        self._note(f"{name}, {way}", side, f"from {[node.id for node in rest]}")
+        cut = links(side, rest, way)
+        self._cluster.switchboard.cut(cut)
+        time.sleep(draw.choice((0.4, 1, 3, 6)))
+        self._cluster.switchboard.heal(cut)
+
+    def _reboot(self, node: Node, draw: random.Random) -> None:
+        self._note("reboot", [node])
+        self._cluster.stop(node)
+        node.forget_boot()
+        self._restart(node, draw)
+
+    # ---- Faults of one disk
+
+    def _empty_disk(self, node: Node, draw: random.Random) -> None:
+        self._note("empty disk", [node])
+        self._cluster.stop(node)
+        node.wipe()
+        if draw.random() < 0.5:
+            node.forget_boot()
+        self._restart(node, draw)
+
+    def _old_disk(self, node: Node, draw: random.Random) -> None:
+        taken = draw.choice(("stopped", "running", "long ago")[: 3 if node.copy.exists() else 2])
+        if taken == "stopped":
+            self._cluster.stop(node, signal.SIGTERM)
+            node.take_copy()
+            self._cluster.start(node)
+        elif taken == "running":
+            node.take_copy()
+        time.sleep(draw.uniform(1, 4))
+        self._restore(node, taken, draw)
+        self._restart(node, draw)
+
+    def _restore(self, node: Node, taken: str, draw: random.Random) -> None:
+        self._note(f"old disk, copied {taken}", [node])
+        self._cluster.stop(node)
+        node.restore_copy()
+        if draw.random() < 0.5:
+            node.forget_boot()
+
+    def _flip_bit(self, node: Node, draw: random.Random) -> None:
+        self._cluster.stop(node)
+        files = sorted(path for path in node.data.rglob("*") if path.is_file() and path.stat().st_size > 0)
+        part = draw.choice(sorted({path.relative_to(node.data).parts[0] for path in files}))
+        path = draw.choice([path for path in files if path.relative_to(node.data).parts[0] == part])
+        content = bytearray(path.read_bytes())
+        offset = draw.randrange(len(content.rstrip(b"\0")) or 1)
+        content[offset] ^= 1 << draw.randrange(8)
+        path.write_bytes(content)
+        self._note("flipped bit", [node], f"{path.relative_to(node.data)} at {offset}")
+        self._cluster.start(node)
+        time.sleep(FIRST_SCRUB_S)
+
+    # ---- Episodes of their own
+
+    def _kill_all(self) -> None:
+        nodes = self._others()
+        reboot = self._random.random() < 0.6
+        self._note("reboot all" if reboot else "kill all", nodes)
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        for node in nodes:
+            self._cluster.stop(node)
+            if reboot:
+                node.forget_boot()
+        for node in self._random.sample(nodes, len(nodes)):
+            self._cluster.start(node)
+            time.sleep(self._random.uniform(0, 0.3))
+
+    def _split(self) -> None:
+        side = self._random.sample(self._others(), len(self._cluster.nodes) // 2)
+        self._cut("split", side, self._others(*side), self._random)
+
+    def _ambush(self) -> None:
+        """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back."""
+        state = self._cluster.ask("GET", "/v1/cluster") or {"partitions": []}
+        groups = [group for group in state["partitions"] + state.get("result_groups", []) if group["leader"]]
+        if not groups:
+            return
+        group = self._random.choice(groups)
+        ids = [group["leader"], *(node for node in group["replicas"] if node != group["leader"])]
+        a, b, c = (self._cluster.nodes[node] for node in ids[:3])
+        self._note("ambush", [a, b, c])
+        without_a, without_c = links([a], self._others(a)), links([c], self._others(c))
+        self._cluster.switchboard.cut(without_c)
+        b.take_copy()
+        time.sleep(3)
+        self._cluster.switchboard.cut(without_a)
+        self._restore(b, "running", self._random)
+        self._cluster.stop(c)  # Or it would get the held writes after all.
+        self._cluster.start(b)
+        time.sleep(0.2)
+        self._cluster.switchboard.heal(without_c)
+        self._cluster.start(c)
+        time.sleep(4)
+        self._cluster.switchboard.heal(without_a)
+
+    def _swap_node(self) -> None:
+        old = self._random.choice(self._others())
+        new = self._cluster.new_node()
+        self._note("add", [new])
+        self._cluster.start(new)
+        self._client.urls = self._cluster.urls()
+        self._mix(self._kill)
+        if not self.await_health():
+            return
+        self._note("drain", [old])
+        if self._cluster.ask("POST", f"/v1/nodes/{old.id}/drain") is None:
+            return
+        self._mix(self._kill)
+        if not self.await_health():
+            return
+        del self._cluster.nodes[old.id]
+        self._client.urls = self._cluster.urls()
+        self._cluster.stop(old, signal.SIGTERM)
+        old.wipe()
+
+
+def links(side: list[Node], rest: list[Node], way: str = "both ways") -> set[tuple[int, int]]:
+    outbound = {(inside.id, outside.id) for inside in side for outside in rest}
+    inbound = {(to, source) for source, to in outbound}
+    return {"outbound": outbound, "inbound": inbound}.get(way, outbound | inbound)

@@ -1,0 +1,107 @@
+"""The record: gzipped JSON lines, all that the checker is told. Times are monotonic seconds."""
+
+import dataclasses
+import gzip
+import json
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT = 1
+BUCKETS = 48
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """All attempts with one `op` are the same request, whether retries, races or late replays."""
+
+    kind: str  # write, misuse, call, lookup, receipt, rows, deploy or setup
+    op: str
+    method: str
+    path: str
+    body: str = ""  # Of a deploy: the artifact's SHA-256.
+    key: str | None = None
+    receipt: bool = False
+
+
+@dataclass(slots=True)
+class Exchange:
+    request: Request
+    url: str
+    sent: float
+    done: float
+    status: int = 0  # Zero: no answer came, and `answer` says why.
+    headers: dict[str, str] = field(default_factory=dict)
+    answer: str = ""
+
+    def problem(self) -> dict[str, Any]:
+        """The fields of a refusal, if this is one."""
+        try:
+            fields = json.loads(self.answer) if self.status >= 400 else {}
+        except ValueError:
+            return {}
+        return fields if isinstance(fields, dict) else {}
+
+    def inconclusive(self) -> bool:
+        return self.status == 0 or self.problem().get("retryable") is True
+
+    def __str__(self) -> str:
+        return f"{self.request.kind} {self.request.op} at {self.url}, {self.sent:.3f}-{self.done:.3f}: {self.status}"
+
+
+@dataclass
+class Record:
+    exchanges: list[Exchange] = field(default_factory=list)
+    events: list[dict[str, Any]] = field(default_factory=list)
+
+    def named(self, name: str) -> list[dict[str, Any]]:
+        return [event for event in self.events if event["event"] == name]
+
+    def of_kind(self, *kinds: str) -> list[Exchange]:
+        return [exchange for exchange in self.exchanges if exchange.request.kind in kinds]
+
+
+class RecordWriter:
+    """Any thread may write."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = gzip.open(path, "xt", compresslevel=1)  # noqa: SIM115
+        self._lock = threading.Lock()
+        self._start = time.monotonic()
+        self.event("start", format=FORMAT, unix_time=time.time())
+
+    def now(self) -> float:
+        return time.monotonic() - self._start
+
+    def event(self, name: str, **fields: Any) -> None:
+        self._write({"event": name, "at": self.now(), **fields})
+
+    def exchange(self, exchange: Exchange) -> None:
+        self._write(dataclasses.asdict(exchange))
+
+    def close(self) -> None:
+        with self._lock:
+            self._file.close()
+
+    def _write(self, fields: dict[str, Any]) -> None:
+        line = json.dumps(fields, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+
+def read_record(path: Path) -> Record:
+    """Gives the exchanges in the order in which they were sent."""
+    record = Record()
+    with gzip.open(path, "rt") as lines:
+        for line in lines:
+            fields = json.loads(line)
+            if "event" in fields:
+                record.events.append(fields)
+            else:
+                record.exchanges.append(Exchange(Request(**fields.pop("request")), **fields))
+    if [event["format"] for event in record.named("start")] != [FORMAT]:
+        raise ValueError(f"{path} is not a record of format {FORMAT}")
+    record.exchanges.sort(key=lambda exchange: exchange.sent)
+    return record

@@ -1,0 +1,167 @@
+"""Runs the clients against any cluster. It needs only URLs and an admin's token, and knows nothing of the faults."""
+
+import hashlib
+import itertools
+import json
+import random
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from .caller import SERVICE, Caller, census
+from .client import Client
+from .record import Request
+from .writer import SCHEMA, TABLE, Writer
+
+WRITERS = 12
+CALLERS = 16
+READERS = 3
+DEPLOY_EVERY_S = 8
+SETUP_ATTEMPTS = 100
+SETTLE_S = 90  # After the faults, for the last writes, and again for the last reads.
+
+
+class SetupError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Workload:
+    services: Path  # The folder with witness_1.wasm and witness_2.wasm.
+    retention_s: float  # The cluster's result_retention.
+    rate: float  # New writes a second, and as many new calls.
+
+
+def read_rows(account: int) -> Request:
+    return Request("rows", uuid.uuid4().hex, "GET", f"{TABLE}/rows?key={account}&limit=100000")
+
+
+class Recorder:
+    """Call prepare() before the faults, start() with them, and finish() after them."""
+
+    def __init__(self, client: Client, workload: Workload) -> None:
+        self._client = client
+        self._workload = workload
+        self._run = uuid.uuid4().hex[:6]
+        self._artifacts = [(workload.services / f"witness_{version}.wasm").read_bytes() for version in (1, 2)]
+        self._deploys = 0
+        self._accounts: list[int] = []
+        self._writers: list[Writer] = []
+        self._stopping = threading.Event()
+        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + READERS + 1)
+        self._loops: list[Future[None]] = []
+
+    def prepare(self) -> None:
+        self._set_up("DELETE", f"/v1/services/{SERVICE}", may_be_absent=True)
+        self._set_up("DELETE", TABLE, may_be_absent=True)
+        self._set_up("PUT", TABLE, json.dumps(SCHEMA))
+        partitions = len(json.loads(self._set_up("GET", "/v1/cluster"))["partitions"])
+        homes = self._find_accounts(partitions)
+        self._accounts = list(homes)
+        self._client.record.event(
+            "setup",
+            partitions=partitions,
+            homes=homes,
+            retention_s=self._workload.retention_s,
+            artifacts={hashlib.sha256(wasm).hexdigest(): at + 1 for at, wasm in enumerate(self._artifacts)},
+        )
+        self._writers = [
+            Writer(self._client, f"{self._run}-w{at}", at, self._accounts[at::WRITERS], self._workload.retention_s)
+            for at in range(WRITERS)
+        ]
+        if not self._deploy() or not all(self._pool.map(Writer.fill, self._writers)):
+            raise SetupError("the first deploy or write was refused; the record has the answer")
+
+    def start(self) -> None:
+        rate = self._workload.rate
+        callers = [Caller(self._client, f"{self._run}-c{at}", self._accounts) for at in range(CALLERS)]
+        short = [account for writer in self._writers if writer.erases for account in writer.accounts]
+
+        def read() -> bool:
+            self._client.once(read_rows(random.choice(short)))
+            return True
+
+        def deploy() -> bool:
+            self._deploy()
+            return True
+
+        loops: list[tuple[Callable[[], bool], float]] = [(deploy, DEPLOY_EVERY_S)]
+        loops += [(writer.step, WRITERS / rate) for writer in self._writers]
+        loops += [(caller.step, CALLERS / rate) for caller in callers]
+        loops += [(read, 5 * READERS / rate)] * READERS
+        self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
+
+    def finish(self) -> None:
+        """Lets the open writes end, then reads every row, and calls through every node."""
+        self._client.record.event("faults_over", urls=self._client.urls)
+        self._stopping.set()
+        self._within_patience(self._loops)
+        self._client.record.event("last_reads")
+        jobs = [self._pool.submit(self._last_read, account) for account in self._accounts]
+        jobs += [self._pool.submit(self._last_call, at, url) for at, url in enumerate(self._client.urls)]
+        self._within_patience(jobs)
+        self._client.record.event("end")
+
+    def abandon(self) -> None:
+        self._stopping.set()
+        self._client.out_of_patience.set()
+        self._pool.shutdown(cancel_futures=True)
+
+    def _within_patience(self, jobs: list[Future[None]]) -> None:
+        self._client.out_of_patience.clear()
+        timer = threading.Timer(SETTLE_S, self._client.out_of_patience.set)
+        timer.start()
+        try:
+            for job in jobs:
+                job.result()
+        finally:
+            timer.cancel()
+
+    def _last_read(self, account: int) -> None:
+        self._client.retry(read_rows(account))
+
+    def _last_call(self, number: int, url: str) -> None:
+        request = census(f"{self._run}-last{number}", None)
+        if self._client.retry(request, 3, url).status != 0:  # A node that is gone for good is not waited for.
+            self._client.retry(request, url=url)
+
+    def _repeat(self, step: Callable[[], bool], mean_gap_s: float) -> None:
+        due = time.monotonic()
+        while not self._stopping.wait(max(0.0, due - time.monotonic())):
+            due = time.monotonic() + random.uniform(0, 2 * mean_gap_s)
+            if not step():
+                return
+
+    def _deploy(self) -> bool:
+        wasm = self._artifacts[self._deploys % 2]
+        self._deploys += 1
+        op = f"{self._run}-d{self._deploys}"
+        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", hashlib.sha256(wasm).hexdigest())
+        return self._client.retry(request, SETUP_ATTEMPTS, payload=wasm).status == 200
+
+    def _set_up(self, method: str, path: str, body: str = "", may_be_absent: bool = False) -> str:
+        exchange = self._client.retry(Request("setup", f"{method} {path}", method, path, body), SETUP_ATTEMPTS)
+        if exchange.status // 100 != 2 and not (may_be_absent and exchange.status == 404):
+            raise SetupError(f"{exchange} {exchange.answer}")
+        return exchange.answer
+
+    def _find_accounts(self, partitions: int) -> dict[int, int]:
+        """Gives each account's partition. Every partition gets as many, so that a missing one shows."""
+
+        def home(account: int) -> int:
+            return int(json.loads(self._set_up("GET", f"{TABLE}/rows?key={account}"))["partition"])
+
+        room = [-(-6 * WRITERS // partitions)] * partitions
+        homes: dict[int, int] = {}
+        candidates = itertools.count(1)
+        while any(room):
+            batch = list(itertools.islice(candidates, 128))
+            for account, partition in zip(batch, self._pool.map(home, batch), strict=True):
+                if room[partition] > 0:
+                    room[partition] -= 1
+                    homes[account] = partition
+        return homes

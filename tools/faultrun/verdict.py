@@ -1,0 +1,43 @@
+"""The promises, and what was found for each."""
+
+import collections
+from collections.abc import Callable
+
+PROMISES = {
+    "P1": "an acknowledged write is there at the end",
+    "P2": "a read holds every write acknowledged before it",
+    "P2 order": "a read never shows less than one that ended before it",
+    "P3": "a key or call id has one result, the same bytes each time",
+    "P3 reuse": "a used key with another body is refused",
+    "P3 expiry": "a result is kept for the retention, and only then refused",
+    "P4": "a result counts each account once, in a state that it had",
+    "P4 receipt": "a receipt lists each partition once, and an epoch has one leader",
+    "top-K": "a ranking is exact for the rows that its call counted",
+    "write once": "a write applies once and repeats its counts; an altered one is refused",
+    "artifact": "a call runs one artifact, the one that it names",
+    "deploy": "a call runs the last acknowledged deploy, or a later one",
+    "errors": "refusals and headers are as documented",
+    "progress": "no node crashes, and all serve again when the faults end",
+}
+SHOWN_VIOLATIONS = 5
+
+
+class Verdict:
+    def __init__(self) -> None:
+        self.checked: collections.Counter[str] = collections.Counter()
+        self.violations: dict[str, list[str]] = collections.defaultdict(list)
+
+    def expect(self, promise: str, holds: object, otherwise: Callable[[], str]) -> None:
+        self.checked[promise] += 1
+        if not holds:
+            self.violations[promise].append(otherwise())
+
+    def __str__(self) -> str:
+        lines = [f"{'promise':<11} {'checked':>9} {'broken':>7}"]
+        for promise, meaning in PROMISES.items():
+            lines.append(
+                f"{promise:<11} {self.checked[promise]:>9} {len(self.violations.get(promise, [])):>7}  {meaning}"
+            )
+        for promise, found in self.violations.items():
+            lines += [f"\nBROKEN {promise}: {violation[:700]}" for violation in found[:SHOWN_VIOLATIONS]]
+        return "\n".join(lines)
