@@ -51,3 +51,6 @@ partition's day. Building a day's key index and four columns in key order took a
 - *Blocks arrive roughly in time order.* An export that is sorted by account gives blocks that each span all times, and no
   range can skip any. Compaction now sorts up to eight such blocks apart at a time. In a test with 400 of them, about 13 covered
   the worst time afterwards, for at most four more rewrites of each row.
+- *A Bloom filter's false hits are harmless.* With every write keyed, each passes some block's filter now and then, and that
+  indexed the block: two partitions of over a million write ids held 67 MiB of cache, at 5.4 µs a write. A small write now checks
+  such a hit against the stored key columns: 9 MiB and 7.1 µs. With no room to cache filters either, a write takes 39 µs.
