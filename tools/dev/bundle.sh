@@ -23,8 +23,8 @@ copy_notices() {
 
 # copy_conda_notices FOLDER: the licences of the conda packages that own the libraries in FOLDER/lib.
 copy_conda_notices() {
-  local library package
-  for library in "$1"/lib/*; do echo "\"lib/${library##*/}\""; done | grep -lF --file=- -- "$conda_env"/conda-meta/*.json |
+  local library package records=("$conda_env"/conda-meta/*.json)
+  for library in "$1"/lib/*; do echo "\"lib/${library##*/}\""; done | grep -lFf - "${records[@]}" |
     xargs grep -hoP '"extracted_package_dir": "\K[^"]+' | while read -r package; do
     [[ ! -d $package/info/licenses ]] || cp -rT "$package/info/licenses" "$1/licenses/${package##*/}"
   done
