@@ -79,4 +79,5 @@ hosts 16-17% more CPU in one run, with the same median latency.
 |---|---|
 | The handshake storm | above |
 | Reading the code | under TLS, a read could send the last queued bytes without telling the owner, leaving a response unfinished |
+| `request_parser_fuzz` | a last chunk that arrived in pieces tripped an assertion in Beast 1.81, in builds that keep them |
 | A benchmark script | CLI11 set an absent `--tls` to false, so reopening a local cluster turned TLS off |

@@ -69,7 +69,7 @@ Result<fs::path> open_boot_memory(const fs::path& data_dir) {
 
   // A folder for this boot alone, in case the root was put on a file system that survives a reboot.
   const std::string boot = TH_TRY(read_local_file("/proc/sys/kernel/random/boot_id"));
-  const fs::path current = folder / boot.substr(0, boot.find('\n'));
+  fs::path current = folder / boot.substr(0, boot.find('\n'));
   TH_TRY(make_private(current));
   return current;
 }

@@ -73,6 +73,8 @@ RequestParser::~RequestParser() = default;
 Result<std::size_t> RequestParser::feed(std::string_view bytes) {
   const Limits& limits = beast_->limits;
   const bool in_body = has_head();
+  // Beast asserts that it never sees only a part of the shortest last chunk, "0\r\n\r\n".
+  if (in_body && beast_->chunked() && bytes.size() < 5 && bytes.starts_with('0')) return 0;
   std::size_t used = 0;
   error_code error;
   while (!error && used < bytes.size() && !done() && has_head() == in_body) {

@@ -39,8 +39,8 @@ Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
   }
   resources.lock = TH_TRY(lock_data_folder(config.data_dir));
   resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir));
-  resources.clients = TH_TRY(Listener::open(loop, config.listen));
-  resources.peers = TH_TRY(Listener::open(loop, config.peer_listen));
+  resources.clients = TH_TRY(Listener::bind(loop, config.listen));
+  resources.peers = TH_TRY(Listener::bind(loop, config.peer_listen));
   return resources;
 }
 
@@ -78,6 +78,7 @@ class Runtime {
  public:
   Runtime(EventLoop& loop, const NodeConfig& config, Resources& resources, const NodeOptions& options)
       : loop_(loop),
+        listeners_{resources.peers.get(), resources.clients.get()},
         pools_(loop, config.cores),
         io_(loop, IoThreads::count_for(config.cores)),
         disk_(config.data_dir),
@@ -107,6 +108,8 @@ class Runtime {
   Result<> run(const NodeOptions& options) {
     const StopSignal signal(loop_, [this] { stop(); });
     node_ = TH_TRY(Node::open(env_, options));
+    // Only now: during recovery, a refusal sends peers and clients elsewhere at once, where a queue would hold them.
+    for (Listener* const listener : listeners_) TH_TRY(listener->listen());
     server_.start(node_->http());
     const ProcessMonitor monitor(loop_, metrics_);
     log::info("serving clients at {} and peers at {}", options.cluster.profile.url, options.cluster.profile.address);
@@ -122,6 +125,7 @@ class Runtime {
   }
 
   EventLoop& loop_;
+  std::array<Listener*, 2> listeners_;
   Metrics metrics_;
   ThreadPools pools_;
   IoThreads io_;

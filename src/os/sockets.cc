@@ -80,12 +80,24 @@ void limit_silence(int socket, Duration silence) {
 std::string remote_address(int socket) { return to_string(address_of(socket, getpeername)); }
 
 Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Address& address) {
+  auto listener = TH_TRY(bind(loop, address));
+  TH_TRY(listener->listen());
+  return listener;
+}
+
+Result<std::unique_ptr<Listener>> Listener::bind(EventLoop& loop, const Address& address) {
   const Endpoint endpoint = TH_TRY(resolve(address));
   Descriptor socket = make_socket(endpoint);
-  if (!socket || bind(socket.get(), generic(endpoint), endpoint.size) != 0 || listen(socket.get(), 65535) != 0) {
+  if (!socket || ::bind(socket.get(), generic(endpoint), endpoint.size) != 0) {
     return system_failure("listen on", to_string(address), errno);
   }
   return std::make_unique<Listener>(loop, std::move(socket));
+}
+
+Result<> Listener::listen() {
+  if (::listen(socket_.get(), 65535) == 0) return {};
+  const int number = errno;
+  return system_failure("listen on", to_string(address_of(socket_.get(), getsockname)), number);
 }
 
 std::uint16_t Listener::port() const { return address_of(socket_.get(), getsockname).port; }

@@ -28,10 +28,13 @@ std::string remote_address(int socket);
 class Listener final : Poller::Watcher {
  public:
   static Result<std::unique_ptr<Listener>> open(EventLoop& loop, const Address& address);
+  // Takes the port, but refuses connections until listen(), which must come before the loop runs.
+  static Result<std::unique_ptr<Listener>> bind(EventLoop& loop, const Address& address);
   Listener(EventLoop& loop, Descriptor socket) : loop_(loop), socket_(std::move(socket)), pause_(loop) {}
   ~Listener() override { loop_.poller().forget(socket_.get()); }
 
   std::uint16_t port() const;
+  Result<> listen();
   // Until this is called, connections wait in the kernel.
   void start(Fn<void(Descriptor)> accepted);
 
