@@ -22,3 +22,8 @@ ever finished. Reports no longer depend on unrelated changes.
 length of the queue, and believed it until that much time had passed again. An idle node answered `overloaded` for seconds.
 2 of 1,200 seeds, as it had to happen just before the faults ended. A report now expires unless it is repeated.
 `AReportCountsOnlyWhileItIsRepeated`.
+
+**A retry was refused as a misuse of its own key.** Another request under the same key reached a new leader that had not yet
+applied the stored result, missed it in its unfenced look-up, and so counted as the key's owner. The true retry then got
+`422` in place of its result, which breaks P3. 1 of 6,000 seeds. The refusal now follows a fenced look-up.
+`ARetryGetsItsResultWhileAnotherRequestMisusesItsKey`.

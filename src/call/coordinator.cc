@@ -53,8 +53,7 @@ void Coordinator::execute(Arrival arrival, Term term) {
 void Coordinator::join(Running& running, Arrival arrival) {
   TH_PROBE("retry_joined_running_call");
   if (arrival.call.key->fingerprint != running.fingerprint && running.execution->owns_key()) {
-    return arrival.respond(
-        refusal(running.id, fail(Code::key_reused, "key_reused", "a different request is running under this key")));
+    return refuse_rival(running.id, std::move(arrival));
   }
   if (const Result<> room = admission_.admit(FlowId{}, {}, running_calls_); !room) {
     return arrival.respond(refusal(running.id, std::unexpected(room.error())));
@@ -86,16 +85,40 @@ void Coordinator::release_key(const Digest& key, const CallOutcome& outcome) {
   }
 }
 
-void Coordinator::read(const CallId& id, Respond respond) {
-  auto look_up = [this, id, respond = std::move(respond)](std::vector<Fenced> fenced) mutable {
-    const auto machine = fenced[0].passed ? parts_.replicas.machine(id.group) : nullptr;
-    if (!machine) return respond(fenced[0].hint);
-    offload(
-        env_, Pool::request,
-        [machine, id] { return CallOutcome{.id = id, .result = static_cast<const ResultStore&>(*machine).read(id)}; },
-        std::move(respond));
+// The running request may be the intruder, whose unfenced look-up missed the result of this one.
+void Coordinator::refuse_rival(const CallId& running, Arrival arrival) {
+  auto find = [key = *arrival.call.key, running](const ResultStore& results) -> CallOutcome {
+    PublishOutcome stored = results.find(key);
+    if (!stored) return refusal(running, std::unexpected(std::move(stored).error()));
+    if (!*stored) {
+      return refusal(running, fail(Code::key_reused, "key_reused", "a different request is running under this key"));
+    }
+    (*stored)->receipt.reset();
+    return {.id = (*stored)->id, .result = **std::move(stored), .replayed = true};
   };
-  parts_.replicas.fence({id.group}, env_.limits.fence_patience, std::move(look_up));
+  look_up(arrival.group, std::move(find), std::move(arrival.respond));
+}
+
+void Coordinator::read(const CallId& id, Respond respond) {
+  auto find = [id](const ResultStore& results) { return CallOutcome{.id = id, .result = results.read(id)}; };
+  look_up(id.group, std::move(find), std::move(respond));
+}
+
+void Coordinator::look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> find, Respond respond) {
+  auto fenced = [this, group, find = std::move(find), respond = std::move(respond)](std::vector<Fenced> fence) mutable {
+    const auto machine = fence[0].passed ? parts_.replicas.machine(group) : nullptr;
+    if (!machine) return respond(fence[0].hint);
+    auto work = [machine, find = std::move(find)]() mutable {
+      CallOutcome outcome = find(static_cast<const ResultStore&>(*machine));
+      const Code code = outcome.result ? Code::internal : outcome.result.error().code;
+      if (code == Code::corrupt || code == Code::io) {  // Another replica will take over.
+        outcome.result = fail(Code::unavailable, "result_store", "{}", outcome.result.error().detail);
+      }
+      return outcome;
+    };
+    offload(env_, Pool::request, std::move(work), std::move(respond));
+  };
+  parts_.replicas.fence({group}, env_.limits.fence_patience, std::move(fenced));
 }
 
 void Coordinator::count_calls(int change) {

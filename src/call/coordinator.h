@@ -44,7 +44,10 @@ class Coordinator {
   void execute(Arrival arrival, Term term);
   void join(Running& running, Arrival arrival);
   void release_key(const Digest& key, const CallOutcome& outcome);
+  void refuse_rival(const CallId& running, Arrival arrival);
   void read(const CallId& id, Respond respond);
+  // Answers from the group's store, after a fence.
+  void look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> find, Respond respond);
   void count_calls(int change);
 
   Env& env_;

@@ -78,6 +78,25 @@ TEST_P(Publication, K3_LateRepliesToARefusedAttemptFillNoSlotOfTheNext) {
   EXPECT_THAT(await(reply), HasStatus(200));
 }
 
+TEST_P(Publication, ARetryGetsItsResultWhileAnotherRequestMisusesItsKey) {
+  const CallNumber number = stage.callers.prepare({});
+  const GroupId group = start_and_hold(number, NodeId(5), 10s);
+  const NodeId next = bed.voters(group)[1];
+  bed.host(next).stall(Pool::apply);  // So its look-ups miss the result.
+  lift("replies");
+  net.release();
+  ASSERT_THAT(await(first_reply), HasStatus(200));
+  move_leader(group, next);
+
+  hold("replies", is<Replies>);
+  HttpRequest intruder = ask({.k = 1});
+  intruder.headers.emplace_back("idempotency-key", fmt::format("call-{}", number));
+  bed.send(next, intruder, 10s, [](const Reply& /*reply*/) {});
+  ASSERT_TRUE(run_until_held(is<Replies>));
+  bed.host(next).stall(Pool::apply, false);
+  EXPECT_THAT(await(send(number, next)), HasStatus(200));
+}
+
 class Expiry : public Publication {
  protected:
   Expiry() { world.limits().result_retention = 4s; }

@@ -22,6 +22,10 @@ Shape random_shape(fake::Random random) {
               .replicas = draw({3, 3, 3, 3, 3, 5}),
               .zones = draw({1, 1, 3})};
   shape.nodes = std::max(5U, shape.gateways + shape.replicas + draw({0, 1, 1, 2, 3}));
+  if (random.chance(0.01)) {  // Large enough for relayed sweeps and for nodes that only coordinate.
+    shape.nodes = 36;
+    shape.partitions = 24;
+  }
   return shape;
 }
 
@@ -167,10 +171,14 @@ class RandomRun {
     if (count > 0) stage_.callers.revisit(count - 1 - random_.below(std::min(count, random_.one_of({8UL, count}))));
   }
 
+  HttpRequest any_change() {
+    if (random_.chance(0.5)) return deploy(guests()[random_.below(guests().size())].wasm);
+    if (random_.chance(0.3)) return add_column();
+    return random_.chance(0.6) ? create_table("scratch") : drop_table("scratch");
+  }
+
   void change_catalog() {
-    HttpRequest request = random_.chance(0.6)   ? deploy(guests()[random_.below(guests().size())].wasm)
-                          : random_.chance(0.6) ? create_table("scratch")
-                                                : drop_table("scratch");
+    HttpRequest request = any_change();
     const std::string what = fmt::format("{} {}", request.method, request.target);
     log::info("{}", what);
     bed_.send(random_.pick(bed_.nodes()), std::move(request), 30s, [this, what](const Reply& reply) {

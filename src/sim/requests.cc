@@ -35,6 +35,12 @@ HttpRequest create_table(std::string_view name) {
   return with_body("PUT", fmt::format("/v1/tables/{}", name), "application/json", Bytes(kSchema));
 }
 
+HttpRequest add_column() {
+  HttpRequest request = create_table();
+  request.body.insert(request.body.find("}]") + 1, R"(, {"name": "note", "type": "string", "nullable": true})");
+  return request;
+}
+
 HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/v1/tables/{}", name)}; }
 
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table) {

@@ -12,6 +12,8 @@ inline constexpr std::string_view kTable = "marks";
 
 HttpRequest get(std::string target);
 HttpRequest create_table(std::string_view name = kTable);
+// Appends a nullable column to the table. Harmless to repeat.
+HttpRequest add_column();
 HttpRequest drop_table(std::string_view name);
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table = kTable);
 // Uses only the account and the row of each.
