@@ -88,6 +88,9 @@ class LocalCluster:
         if formed.returncode != 0:
             raise RuntimeError(formed.stderr)
         self.token = formed.stdout.strip()
+        token_file = self._folder / "admin.token"  # For a look at the cluster while it runs.
+        token_file.touch(mode=0o600)
+        token_file.write_text(self.token)
 
     def urls(self) -> list[str]:
         return [node.url for node in self.nodes.values()]
@@ -150,9 +153,10 @@ class LocalCluster:
                 whole = len(group["replicas"]) >= state["replicas"] and set(group["replicas"]) <= set(self.nodes)
                 if not group["leader"] or group["lagging"] or group["awaited"] or not whole:
                     return f"{kind}: {group}"
+        removed = {node["id"] for node in state["nodes"] if node["state"] == "removed"}
         for node in self.nodes.values():
             status, _, answer = http_request(node.url, "GET", "/readyz", {})
-            if status != 200:
+            if status != 200 and node.id not in removed:
                 return f"node {node.id} is not ready: {answer}"
         return next((f"node {node['id']} drains" for node in state["nodes"] if node["state"] == "draining"), None)
 

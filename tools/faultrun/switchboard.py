@@ -7,30 +7,34 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import socket
+import struct
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Iterator
 from multiprocessing.connection import Connection
-from pathlib import Path
 
 Address = tuple[str, int]
 Link = tuple[int, int]  # From one node to another.
 
 
-def socket_owner(port: int, to: Address, pids: dict[int, int]) -> int | None:
-    """The node whose process connected from this port."""
-    remote = "".join(f"{int(part):02X}" for part in reversed(to[0].split("."))) + f":{to[1]:04X}"
-    table = Path("/proc/net/tcp").read_text()
-    found = table.find(f":{port:04X} {remote} ")
-    if found < 0:
-        return None
-    name = f"socket:[{table[found : found + 200].split()[8]}]"
-    for node, pid in pids.items():
-        with contextlib.suppress(OSError):
-            for entry in os.listdir(f"/proc/{pid}/fd"):
-                with contextlib.suppress(OSError):
-                    if os.readlink(f"/proc/{pid}/fd/{entry}") == name:
-                        return node
-    return None
+def socket_inode(source: Address, to: Address) -> int | None:
+    """Asks sock_diag(7) about one connection. Reading /proc/net/tcp takes seconds on a busy machine."""
+    netlink_sock_diag, by_family, is_request, any_state, no_cookie = 4, 20, 1, 0xFFFFFFFF, b"\xff" * 8
+    ends = struct.pack(
+        "!HH16s16s4x8s", source[1], to[1], socket.inet_aton(source[0]), socket.inet_aton(to[0]), no_cookie
+    )
+    request = struct.pack("=BB2xI", socket.AF_INET, socket.IPPROTO_TCP, any_state) + ends
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_sock_diag) as link:
+        link.send(struct.pack("=IHH8x", 16 + len(request), by_family, is_request) + request)
+        reply = link.recv(4096)
+    return struct.unpack_from("=I", reply, 84)[0] if struct.unpack_from("=H", reply, 4)[0] == by_family else None
+
+
+def open_files(pid: int) -> Iterator[str]:
+    with contextlib.suppress(OSError):
+        for entry in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):
+                yield os.readlink(f"/proc/{pid}/fd/{entry}")
 
 
 class Relay:
@@ -38,6 +42,7 @@ class Relay:
 
     def __init__(self) -> None:
         self._pids: dict[int, int] = {}
+        self._owners: dict[str, int] = {}
         self._cut: set[Link] = set()
         self._changed = asyncio.Event()
         self._servers: list[asyncio.Server] = []
@@ -51,19 +56,15 @@ class Relay:
 
     async def listen(self, node: int, front: Address, back: Address) -> None:
         async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            port = writer.get_extra_info("peername")[1]
-            owner: list[int | None] = []
-
-            async def caller() -> int | None:  # Looked up once, and only if a cut needs it.
-                if not owner:
-                    owner.append(await asyncio.to_thread(socket_owner, port, front, dict(self._pids)))
-                return owner[0]
-
             with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
                 back_reader, back_writer = await asyncio.open_connection(*back)
+                source = writer.get_extra_info("peername")
+                caller = self._owner(socket_inode(source, front)) if source else None
+                if caller is None:  # It has hung up.
+                    back_writer.close()
+                    return
                 await asyncio.gather(
-                    self._pump(reader, back_writer, node, caller, inbound=True),
-                    self._pump(back_reader, writer, node, caller, inbound=False),
+                    self._pump(reader, back_writer, (caller, node)), self._pump(back_reader, writer, (node, caller))
                 )
 
         self._servers.append(await asyncio.start_server(accept, *front))
@@ -76,21 +77,17 @@ class Relay:
         self._changed.set()
         self._changed = asyncio.Event()
 
-    async def _pump(
-        self,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-        node: int,
-        caller: Callable[[], Awaitable[int | None]],
-        inbound: bool,
-    ) -> None:
+    def _owner(self, inode: int | None) -> int | None:
+        name = f"socket:[{inode}]"
+        if inode and name not in self._owners:
+            self._owners = {file: node for node, pid in self._pids.items() for file in open_files(pid)}
+        return self._owners.get(name)
+
+    async def _pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, link: Link) -> None:
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while True:
                 data = await reader.read(1 << 16)
-                while self._cut:
-                    other = await caller()
-                    if ((other, node) if inbound else (node, other)) not in self._cut:
-                        break
+                while link in self._cut:
                     await self._changed.wait()
                 if not data:
                     return
