@@ -35,8 +35,8 @@ replicas a destination at a time. Planning each step among the nodes that happen
 **The preferred leader asks for its groups.** Only it knows that it is warm and has been steady. It waits twice as long after
 each new loss, so a node that keeps pausing stops costing elections.
 
-**Slow means late, not busy.** A node's lag is its loop's lateness, the wait on its log thread and its share of a sweep's
-round trip, judged against the median. Scan backlog is left out: a hot partition would make its next leader slow too, and
+**Slow means late, not busy.** A node's loop's lateness plus the wait on its log thread, and its share of a sweep's round
+trip, are each judged against the median. Scan backlog is left out: a hot partition would make its next leader slow too, and
 circle the group.
 
 **Under load.** 12 nodes grew to 24 and shrank back on one 32-core machine, with the `hour` ledger, 100 calls/s and 5,000

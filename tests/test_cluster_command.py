@@ -10,7 +10,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-
 from harness import TALLYHOST, Cluster, Ports, eventually, send, tallyhost
 
 

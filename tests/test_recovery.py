@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-
 from harness import eventually
 from traffic import ALL_TIME, Ledger, Traffic
 

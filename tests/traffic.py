@@ -37,7 +37,9 @@ class Ledger:
 
     def write(self, rows: int = 100, **options: Any) -> None:
         self.sent = self.acknowledged + rows
-        answer = self.cluster.insert("activity", map(activity_row, range(self.acknowledged + 1, self.sent + 1)), **options)
+        answer = self.cluster.insert(
+            "activity", map(activity_row, range(self.acknowledged + 1, self.sent + 1)), **options
+        )
         assert answer["inserted"] + answer["duplicates"] == rows
         self.acknowledged = self.sent
 
