@@ -36,6 +36,8 @@ std::uint32_t append_array(Bytes& chunk, const std::vector<T>& values) {
 
 class Generator {
  public:
+  explicit Generator(bool sparse_ids) : sparse_ids_(sparse_ids) {}
+
   Partitions partitions(const abi::Input& input, std::uint32_t count, std::uint32_t rows_each) {
     Partitions all(count);
     for (std::vector<Chunk>& chunks : all) {
@@ -71,17 +73,22 @@ class Generator {
 
   std::int64_t draw(std::string_view column) {
     if (column == "kind") return kind_(random_);
-    if (column == "merchant_id") return merchant_(random_) * 7919 % 200'000;
     if (column == "amount") return testing::random_amount(random_, 0.08);
-    std::uint64_t id = (salt_ + static_cast<std::uint64_t>(account_(random_))) * 0xbf58476d1ce4e5b9;
-    id = (id ^ (id >> 31)) * 0x94d049bb133111eb;
-    return static_cast<std::int64_t>(id >> 1);
+    if (column == "account_id") return scramble(salt_ + static_cast<std::uint64_t>(account_(random_)));
+    const std::int64_t merchant = merchant_(random_) * 7919 % 200'000;
+    return sparse_ids_ ? scramble(static_cast<std::uint64_t>(merchant)) : merchant;
   }
 
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  static std::int64_t scramble(std::uint64_t id) {
+    id *= 0xbf58476d1ce4e5b9;
+    return static_cast<std::int64_t>((id ^ (id >> 31)) * 0x94d049bb133111eb >> 1);
+  }
+
+  std::mt19937_64 random_{1};
   Zipf kind_{5, 1.7};
   Zipf merchant_{200'000, 1};
   Zipf account_{8333, 0.7};
+  bool sparse_ids_;
   std::uint64_t salt_ = 0;
 };
 
@@ -129,12 +136,12 @@ abi::Plan plan_for(const Program& program, const std::string& path, const std::s
 }
 
 void report(const Program& program, const std::string& path, std::uint32_t partitions, std::uint32_t rows_each,
-            std::uint32_t instances = 1) {
+            std::uint32_t instances = 1, bool sparse_ids = false) {
   const abi::Plan plan = plan_for(program, path);
   // Several sets of rows in turn, or the branch predictor would learn a small one by heart.
   constexpr std::size_t kSets = 8;
   const Partitions all =
-      Generator().partitions(program.manifest().stages[plan.stage].inputs[0], kSets * partitions, rows_each);
+      Generator(sparse_ids).partitions(program.manifest().stages[plan.stage].inputs[0], kSets * partitions, rows_each);
   const auto share = [&](std::size_t run, std::size_t instance) {
     return Replay(
         std::span(all).subspan(run % kSets * partitions + instance * (partitions / instances), partitions / instances));
@@ -164,9 +171,9 @@ void report(const Program& program, const std::string& path, std::uint32_t parti
   const abi::Reduction merged{plan.state, settle({&told, 1}, kAllowance.budget).value().partial};
   const double reduce_us =
       typical_us([&](std::size_t /*run*/) { program.reduce(plan.stage, merged, kAllowance).value(); });
-  fmt::print("| {} | {} x {} | {} | {:.1f} | {:.1f} | {:.2f} | {} | {:.1f} |\n", path, partitions, rows_each, instances,
-             guest_us - copy_us, host_us, (guest_us - copy_us + host_us) * 1000 / partitions / rows_each,
-             told.reply.size(), reduce_us);
+  fmt::print("| {} | {} x {} | {} | {:.1f} | {:.1f} | {:.2f} | {} | {:.1f} |\n",
+             path + (sparse_ids ? ", sparse ids" : ""), partitions, rows_each, instances, guest_us - copy_us, host_us,
+             (guest_us - copy_us + host_us) * 1000 / partitions / rows_each, told.reply.size(), reduce_us);
 }
 
 void report_handler(const Program& program, std::size_t accounts) {
@@ -193,6 +200,8 @@ int main(int count, char** arguments) {
     th::report(*program, path, 25, 500);
     th::report(*program, path, 100, 2500);
     th::report(*program, path, 100, 2500, 4);
+    th::report(*program, path, 100, 2500, 100);
+    if (path == "/top-merchants") th::report(*program, path, 100, 2500, 1, true);
     th::report(*program, path, 4, 2500);
     th::report(*program, path, 1, 50);
   }

@@ -157,6 +157,28 @@ def test_risk_velocity(twin, accounts):
 
 
 @pytest.mark.parametrize(
+    ("day", "merchant", "refund_percent"),
+    [
+        pytest.param(1, "floor(pow(1e6, hash(i, 1) / pow(2, 64)))", 40, id="zipf"),
+        pytest.param(2, "hash(i, 1) % 1000000", 40, id="flat"),
+        pytest.param(3, "hash(i, 1) % 1000000", 100, id="only_a_shuffle_can_rank_refunds"),
+    ],
+)
+def test_risk_ranks_a_million_merchants(twin, accounts, day, merchant, refund_percent):
+    period = {"from": f"2027-01-0{day}T00:00:00Z", "to": f"2027-01-0{day}T00:00:01Z"}
+    twin.db.execute(f"""CREATE OR REPLACE TABLE many AS SELECT
+        {day}0000000 + i AS txn_id, hash(i, 0) % 100000 AS account_id, '{period["from"]}' AS ts,
+        ({merchant})::BIGINT AS merchant_id,
+        (1 + hash(i, 2) % 10000)::BIGINT * if(hash(i, 3) % 100 < {refund_percent}, -1, 1) AS amount,
+        'purchase' AS kind, 'GB' AS country, 0 AS risk_score FROM range(1500000) AS numbers(i)""")
+    twin.db.execute(f"COPY many TO '{twin.folder / 'many.csv'}'")
+    twin.cluster.cli("load", "activity", twin.folder / "many.csv")
+    ranking = twin.sql("SELECT merchant_id, sum(amount) AS sum FROM many GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1000")
+    for k in (20, 1000):
+        assert twin.post("risk/top-merchants", {**period, "k": k}) == {"top": ranking[:k]}
+
+
+@pytest.mark.parametrize(
     ("route", "change", "detail"),
     [
         ("summary", {"k": 5}, "k is not a known field"),
@@ -206,7 +228,8 @@ def test_spend_by_currency_and_country(twin, periods):
 @pytest.mark.parametrize("p", [0, 10, 50, 99, 100])
 def test_percentile_of_amounts(twin, periods, p):
     for body, where in periods:
-        ranked = f"SELECT amount, row_number() OVER (ORDER BY amount) AS i, count(*) OVER () AS n FROM payments WHERE {where}"
+        ranks = "row_number() OVER (ORDER BY amount) AS i, count(*) OVER () AS n"
+        ranked = f"SELECT amount, {ranks} FROM payments WHERE {where}"
         [row] = twin.sql(f"SELECT min(amount) AS amount FROM ({ranked}) WHERE i * 100 >= n * {p}")
         assert twin.post("payments/percentile", {**body, "p": p, "exact": True})["amount"] == row["amount"]
         near = twin.post("payments/percentile", {**body, "p": p})
@@ -258,10 +281,8 @@ def devices(twin):
 def test_days_of_a_device_have_exact_float_sums(twin, devices):
     for device in devices[:12]:
         values = "coalesce(list(celsius) FILTER (celsius NOTNULL), []) AS values"
-        days = twin.sql(
-            f"SELECT date_trunc('day', ts)::TIMESTAMP AS day, {values} FROM readings WHERE device = ? GROUP BY 1 ORDER BY 1",
-            device,
-        )
+        rows = "FROM readings WHERE device = ? GROUP BY 1 ORDER BY 1"
+        days = twin.sql(f"SELECT date_trunc('day', ts)::TIMESTAMP AS day, {values} {rows}", device)
         answer = json.loads(twin.get(f"sensors/devices/{quote(device, safe='')}/days").body, parse_int=float)
         assert answer == [
             {"day": stamp(day), "count": len(values), "sum": math.fsum(values), "min": min(values), "max": max(values)}

@@ -17,7 +17,7 @@ struct Instance {
   std::size_t chunk_rows = 0;
   std::string output;
 };
-Instance instance;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+Instance instance;
 
 template <class T>
 std::uint32_t append(std::string& chunk, const std::vector<T>& values) {

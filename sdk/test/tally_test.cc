@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "fake_host.h"
 
@@ -176,6 +177,31 @@ TEST(KeyIndex, N7_KeysWithEqualHashesStayApart) {
   }
   EXPECT_FALSE(integers.find(1));
   EXPECT_FALSE(strings.find("300"));
+}
+
+TEST(KeyIndex, SpreadsKeysThatStepEvenly) {
+  for (const std::int64_t step : {1LL, 1000LL, 832'040LL, 2'971'215'073LL, 1LL << 22, 1LL << 48}) {
+    std::set<std::uint64_t> slots;
+    for (std::int64_t i = 0; i < 4096; ++i) slots.insert(detail::QuickHash{}(i * step) >> 50);
+    EXPECT_GT(slots.size(), 3400) << step;
+  }
+}
+
+struct CountedHash {
+  static inline std::size_t calls = 0;
+  std::uint64_t operator()(const auto& key) const {
+    if (++calls > 2'000'000) throw Failed("the table is rebuilt too often");
+    return detail::QuickHash{}(key);
+  }
+};
+
+TEST(KeyIndex, GrowsWithAFewHashesAKey) {
+  detail::IntIndex<CountedHash> integers;
+  detail::BytesIndex<CountedHash> strings;
+  for (std::uint32_t i = 0; i < 300'000; ++i) {
+    ASSERT_EQ(integers.insert(std::int64_t{i} * 1000), i);
+    ASSERT_EQ(strings.insert(std::to_string(i)), i);
+  }
 }
 
 struct Visits {

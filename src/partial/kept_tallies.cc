@@ -95,7 +95,12 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
                     TH_TRY(decode<disclosure::Question>(question)));
 }
 
-std::uint64_t KeptTallies::size_bytes() const { return tallies_->bytes().capacity(); }
+std::uint64_t KeptTallies::size_bytes() const {
+  std::uint64_t total = tallies_->bytes().capacity();
+  for (const abi::TallyView& tally : tallies_->views())
+    total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
+  return total;
+}
 
 Result<Bytes> merge_slice(std::string_view /*question*/, std::span<const Bytes> answers, const abi::Budget& budget) {
   MergedTallies merged;

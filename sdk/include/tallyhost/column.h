@@ -14,9 +14,9 @@ namespace detail {
 
 template <std::size_t N>
 struct ColumnName {
-  constexpr ColumnName(const char (&given)[N]) { std::copy_n(given, N, text); }  // NOLINT: from a string literal
+  constexpr ColumnName(const char (&given)[N]) { std::copy_n(given, N, text); }
   constexpr std::string_view view() const { return {text, N - 1}; }
-  char text[N]{};  // NOLINT(modernize-avoid-c-arrays)
+  char text[N]{};
 };
 
 template <class T>
@@ -108,7 +108,7 @@ struct Column {
   class Bound {
    public:
     template <class Given>
-    Bound(const Given& given) {  // NOLINT(google-explicit-constructor)
+    Bound(const Given& given) {
       if constexpr (detail::Optional<Given>) {
         if (given) values_ = Bound(*given).values_;
       } else {

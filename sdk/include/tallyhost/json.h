@@ -172,7 +172,7 @@ void write_json(std::string& out, const T& value) {
 class Json {
  public:
   template <class T>
-  Json(const T& value) {  // NOLINT(google-explicit-constructor)
+  Json(const T& value) {
     detail::write_json(text_, value);
   }
   static Json verbatim(std::string text) {
@@ -206,7 +206,7 @@ Json table(const Entries& entries, const Names&... given) {
   for (const auto& [key, value] : entries) {
     using Key = std::remove_cvref_t<decltype(key)>;
     using Value = std::remove_cvref_t<decltype(value)>;
-    constexpr std::size_t kParts = std::tuple_size_v<std::conditional_t<detail::Tuple<Key>, Key, std::tuple<Key>>>;
+    constexpr std::size_t kParts = detail::kKeyParts<Key>;
     static_assert(sizeof...(Names) == kParts + 1 || (sizeof...(Names) == kParts && detail::Record<Value>),
                   "table() takes a name for each part of the key, then one for the value unless it is a struct");
     std::size_t used = 0;

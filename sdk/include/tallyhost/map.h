@@ -9,6 +9,17 @@
 #include "tallyhost/values.h"
 
 namespace tallyhost {
+namespace detail {
+
+template <class T>
+concept AnyText = std::is_same_v<T, Text> || std::is_same_v<T, std::optional<Text>>;
+
+// Equal only for equal parts of a key, and never zero for a string.
+inline std::uint64_t id_of(const Text& text) { return text.id(); }
+inline std::uint64_t id_of(const std::optional<Text>& text) { return text ? text->id() : UINT64_MAX; }
+std::uint64_t id_of(const Countable auto& number) { return static_cast<std::uint64_t>(to_int(number)); }
+
+}  // namespace detail
 
 // A fast hash map that keeps the order of insertion. A key is a number, time, decimal, string, optional or tuple of
 // these. References to values last until the next insertion.
@@ -85,13 +96,27 @@ class Map {
     }
   }
 
-  // A cell of a string column is hashed once a chunk, not once a row.
+  // A key with cells of string columns is encoded and hashed about once a chunk, not once a row.
   template <class Given>
   std::uint32_t row_of(const Given& key) {
-    if constexpr (std::is_same_v<Given, Text>) {
-      if (recent_.empty()) recent_.resize(kRecentTexts);
-      Recent& recent = recent_[key.id() % kRecentTexts];
-      if (recent.id != key.id()) recent = {key.id(), index_.insert(encode(key))};
+    if constexpr (detail::Tuple<Given> && detail::Tuple<Key>) {
+      return std::apply([&](const auto&... parts) { return this->row_of_parts(key, parts...); }, key);
+    } else {
+      return row_of_parts(key, key);
+    }
+  }
+
+  template <class Given, class... Parts>
+  std::uint32_t row_of_parts(const Given& key, const Parts&... parts) {
+    if constexpr ((detail::AnyText<Parts> || ...) && ((detail::AnyText<Parts> || detail::Countable<Parts>) && ...)) {
+      if (recent_.empty()) recent_.resize(kRecentKeys);
+      const Ids ids{detail::id_of(parts)...};
+      std::uint64_t hash = 0;
+      for (const std::uint64_t id : ids) hash = (hash + id) * detail::QuickHash::kOdd;
+      Recent& recent = recent_[hash >> (64 - std::countr_zero(kRecentKeys))];
+      std::uint64_t difference = 0;
+      for (std::size_t i = 0; i < ids.size(); ++i) difference |= ids[i] ^ recent.ids[i];
+      if (difference != 0) recent = {ids, index_.insert(encode(key))};
       return recent.row;
     } else {
       return index_.insert(encode(key));
@@ -102,9 +127,10 @@ class Map {
   std::vector<Value> values_;
 
  private:
-  static constexpr std::size_t kRecentTexts = 128;
+  using Ids = std::array<std::uint64_t, detail::kKeyParts<Key>>;
+  static constexpr std::size_t kRecentKeys = detail::Tuple<Key> ? 1024 : 128;
   struct Recent {
-    std::uint64_t id = 0;
+    Ids ids{};
     std::uint32_t row = 0;
   };
   std::vector<Recent> recent_;

@@ -63,7 +63,7 @@ concept Fits =
     (std::is_same_v<T, std::int64_t> && AnyInt<Given>) || (std::floating_point<T> && std::is_arithmetic_v<Given>);
 
 // Two 64-bit cells in one vector register.
-using Pair = long long __attribute__((vector_size(16), may_alias));  // NOLINT(google-runtime-int)
+using Pair = long long __attribute__((vector_size(16), may_alias));
 
 // Whether every value is at least -bound and below bound, which is a power of two.
 template <class T>

@@ -91,8 +91,7 @@ class Tally : protected Map<Key, Value> {
 
   // The map with everything in it.
   Base& whole() const {
-    auto& self =
-        const_cast<Tally&>(*this);  // NOLINT(cppcoreguidelines-pro-type-const-cast): the contents stay the same
+    auto& self = const_cast<Tally&>(*this);  // The contents stay the same
     if constexpr (kLoneSum) self.front_.drain(self.spill());
     return self;
   }

@@ -28,7 +28,9 @@ class Ranked : public Tally<Key, Value, Front> {
   // How many keys the reducer gets. Every partition must give the same number. Without this call it gets them all.
   void keep(std::int64_t count) {
     if (count < 1) fail("keep() needs a count of at least 1");
-    keep_ = static_cast<std::uint32_t>(std::min<std::int64_t>(count, abi::kKeepAll));
+    const auto wanted = static_cast<std::uint32_t>(std::min<std::int64_t>(count, abi::kKeepAll));
+    if (keep_ != abi::kKeepAll && keep_ != wanted) fail("keep() was given two different counts");
+    keep_ = wanted;
   }
 
   void write(Writer& out, abi::TallyHeader header) {

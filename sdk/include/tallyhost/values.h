@@ -36,7 +36,7 @@ class Text {
   Text(std::string_view view, std::uint64_t id) : view_(view), id_(id) {}
 
   std::string_view view() const { return view_; }
-  operator std::string_view() const { return view_; }  // NOLINT(google-explicit-constructor)
+  operator std::string_view() const { return view_; }
   bool operator==(std::string_view other) const { return view_ == other; }
   bool operator==(const Text& other) const { return view_ == other.view_; }
   // Never zero, and within an invocation equal only for equal strings. Lets a map skip hashing.
@@ -55,8 +55,8 @@ class Int {
   static constexpr std::int64_t kHighest = Highest;
 
   Int() = default;
-  Int(std::int64_t value) : value_(value), set_(true) {}  // NOLINT(google-explicit-constructor)
-  operator std::int64_t() const { return value_; }        // NOLINT(google-explicit-constructor)
+  Int(std::int64_t value) : value_(value), set_(true) {}
+  operator std::int64_t() const { return value_; }
   bool has_value() const { return set_; }
 
  private:
@@ -73,7 +73,7 @@ class Keys {
   static constexpr std::size_t kMost = Most;
 
   Keys() = default;
-  Keys(List list) : list_(std::move(list)) {}  // NOLINT(google-explicit-constructor)
+  Keys(List list) : list_(std::move(list)) {}
   static Keys withheld() {
     Keys keys;
     keys.withheld_ = true;
@@ -98,6 +98,8 @@ template <class T>
 concept Vector = abi::shape::is<T, std::vector>;
 template <class T>
 concept Tuple = abi::shape::is<T, std::tuple> || abi::shape::is<T, std::pair>;
+template <class Key>
+inline constexpr std::size_t kKeyParts = std::tuple_size_v<std::conditional_t<Tuple<Key>, Key, std::tuple<Key>>>;
 template <class T>
 concept Stringy = std::is_convertible_v<const T&, std::string_view> && !std::is_null_pointer_v<T>;
 template <class T>

@@ -58,7 +58,7 @@ Verdict read_decimal(JsonReader& in, T& value) {
   const int decimals = point == std::string_view::npos ? 0 : static_cast<int>(text.size() - point - 1);
   if (decimals > T::kScale) return wrong();
   std::int64_t units = 0;
-  for (const char digit : std::string(text).append(static_cast<std::size_t>(T::kScale - decimals), '0')) {
+  for (const char digit : std::string(text) + std::string(static_cast<std::size_t>(T::kScale - decimals), '0')) {
     if (digit < '0') continue;
     if (units >= power_of_ten(17)) return wrong();
     units = units * 10 + (digit - '0');

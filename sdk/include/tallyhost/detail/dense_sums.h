@@ -22,7 +22,7 @@ T* fresh_zeros(std::size_t count) {
   constexpr std::size_t kPageBytes = 65536;
   const std::size_t first = __builtin_wasm_memory_grow(0, (count * sizeof(T) + kPageBytes - 1) / kPageBytes);
   if (first == SIZE_MAX) fail("out of memory", abi::Failure::memory);
-  return reinterpret_cast<T*>(first * kPageBytes);  // NOLINT(performance-no-int-to-ptr)
+  return reinterpret_cast<T*>(first * kPageBytes);
 #else
   static std::vector<std::vector<T> > blocks;
   return blocks.emplace_back(count).data();

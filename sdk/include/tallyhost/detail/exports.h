@@ -77,7 +77,7 @@ TH_EXPORT("th_reduce") void th_reduce(std::uint32_t stage, const char* data, std
 }
 
 // Weak, so that each source file of a service may define them.
-// NOLINTBEGIN(misc-definitions-in-headers, bugprone-reserved-identifier, cert-dcl50-cpp)
+// NOLINTBEGIN(misc-definitions-in-headers)
 __attribute__((weak)) void* operator new(std::size_t size) {
   void* const memory = std::malloc(size == 0 ? 1 : size);
   if (memory == nullptr) tallyhost::fail("out of memory", tallyhost::abi::Failure::memory);
@@ -88,6 +88,6 @@ extern "C" __attribute__((weak)) void abort_message(const char* format, ...) { t
 extern "C" __attribute__((weak)) void __assert_fail(const char* condition, const char* file, int line, const char*) {
   tallyhost::fail(std::string(file) + ':' + std::to_string(line) + ": assertion failed: " + condition);
 }
-// NOLINTEND(misc-definitions-in-headers, bugprone-reserved-identifier, cert-dcl50-cpp)
+// NOLINTEND(misc-definitions-in-headers)
 
 #endif

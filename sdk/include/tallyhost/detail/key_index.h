@@ -19,7 +19,11 @@ namespace tallyhost::detail {
 struct QuickHash {
   static constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
 
-  std::uint64_t operator()(std::int64_t key) const { return static_cast<std::uint64_t>(key) * kOdd; }
+  // One multiplication alone would bunch up keys that step by certain amounts.
+  std::uint64_t operator()(std::int64_t key) const {
+    const std::uint64_t bits = static_cast<std::uint64_t>(key) * kOdd;
+    return (bits ^ (bits >> 32)) * kOdd;
+  }
   std::uint64_t operator()(std::string_view key) const {
     std::uint64_t hash = key.size() * kOdd;
     for (; key.size() >= 8; key.remove_prefix(8)) {
@@ -33,9 +37,13 @@ struct QuickHash {
   }
 };
 
-// A table of this many slots holds `keys`. Small tables stay sparse, as a collision costs more than their memory.
+// Small tables stay sparse, as a collision costs more than their memory.
+inline std::size_t keys_that_fit(std::size_t slots) { return slots / (slots <= 65536 ? 4 : 2); }
+
 inline std::size_t slots_for(std::size_t keys) {
-  return std::bit_ceil(keys + std::max(keys / 2, std::min<std::size_t>(3 * keys, 49152)));
+  std::size_t slots = 8;
+  while (keys_that_fit(slots) < keys) slots *= 2;
+  return slots;
 }
 
 // Indexes by the key itself while the keys lie close together, and by open addressing otherwise.
@@ -46,9 +54,16 @@ class IntIndex {
   std::int64_t key(std::size_t row) const { return keys_[row]; }
 
   std::uint32_t insert(std::int64_t key) {
-    std::uint32_t row = 0;
-    insert_all(1, [key](std::size_t /*i*/) { return key; }, &row);
-    return row;
+    if (direct_ ? offset(key) >= slots_.size() : size_ == room_) [[unlikely]] {
+      rebuild(0, 1, [key](std::size_t /*i*/) { return key; });
+    }
+    const std::size_t slot = slot_of(key);
+    if (slots_[slot] == 0) {
+      keys_.push_back(key);
+      slots_[slot] = ++size_;
+      if (!direct_) slot_keys_[slot] = key;
+    }
+    return slots_[slot] - 1;
   }
 
   // Sets rows[i] to the row of key(i).
@@ -84,6 +99,7 @@ class IntIndex {
     } else if (size_ != 0) {
       std::memset(slots_.data(), 0, slots_.size() * sizeof slots_[0]);
     }
+    keys_.clear();
     size_ = 0;
   }
 
@@ -149,7 +165,7 @@ class IntIndex {
 
   template <class Key>
   void record_keys(std::size_t count, Key key, const std::uint32_t* rows) {
-    if (keys_.size() < size_) keys_.resize(size_);
+    keys_.resize(size_);
     std::int64_t* const keys = keys_.data();
 #pragma clang loop unroll_count(4)
     for (std::size_t i = 0; i < count; ++i) keys[rows[i]] = key(i);
@@ -177,7 +193,7 @@ class IntIndex {
     const std::size_t slots = direct_ ? static_cast<std::size_t>(spread) + 1 + 2 * margin : hashed;
     base_ = lowest - margin;
     shift_ = static_cast<std::uint8_t>(64 - std::countr_zero(hashed));
-    room_ = std::max({keys, hashed / 3, hashed > 65536 ? hashed / 2 : 0});
+    room_ = keys_that_fit(hashed);
     slots_ = std::vector<std::uint32_t>();  // Freed first, for the new table to reuse.
     slot_keys_ = std::vector<std::int64_t>();
     slots_.resize(slots);
@@ -212,7 +228,7 @@ class BytesIndex {
   std::int64_t end(std::size_t row) const { return ends_[row]; }
 
   std::uint32_t insert(std::string_view key) {
-    if (slots_.size() < 2 * (ends_.size() + 1)) grow();
+    if (keys_that_fit(slots_.size()) <= ends_.size()) grow();
     std::uint32_t& entry = slots_[probe(key)];
     if (entry == 0) {
       bytes_.append(key);

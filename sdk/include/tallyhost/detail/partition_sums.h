@@ -59,6 +59,7 @@ class PartitionSums {
   // Calls visit(key, sum) for each key whose sum reached the bar, and perhaps others, then empties the table.
   template <class Visit>
   void end_partition(Visit visit) {
+    const bool oversized = slots_.size() > kCachedSlots && slots_.size() > 64 * rows_;
     if (screen_.size() != 0) {
       const std::size_t held = screen_.size();
       screen_.drop_below(bar_);
@@ -76,6 +77,7 @@ class PartitionSums {
       }
       empty();
     }
+    if (oversized) slots_.clear();
     rows_ = 0;
   }
 

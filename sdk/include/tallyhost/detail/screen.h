@@ -60,7 +60,7 @@ class Screen {
  private:
   static constexpr int kBucketBits = 10;
   static std::size_t bucket(std::int64_t key) {
-    return static_cast<std::size_t>(QuickHash{}(key) >> (64 - kBucketBits));
+    return static_cast<std::size_t>(static_cast<std::uint64_t>(key) * QuickHash::kOdd >> (64 - kBucketBits));
   }
 
   std::vector<std::int64_t> keys_;

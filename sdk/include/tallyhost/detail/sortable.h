@@ -30,12 +30,14 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
     const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
     out.append(std::bit_cast<std::array<char, 8>>(bits).data(), 8);
   } else if constexpr (std::is_same_v<T, std::string>) {
-    for (const char byte : std::string_view(value)) {
-      out += byte;
-      if (byte == '\0') out += '\1';
+    const std::string_view text = value;
+    std::size_t at = out.size();
+    out.resize(at + text.size() + static_cast<std::size_t>(std::ranges::count(text, '\0')) + 2);
+    char* const bytes = out.data();
+    for (const char byte : text) {
+      bytes[at++] = byte;
+      if (byte == '\0') bytes[at++] = '\1';
     }
-    out += '\0';
-    out += '\0';
   } else if constexpr (AnyKeys<T>) {
     out += static_cast<char>(with_keys);
     if (with_keys) put_sortable<typename T::List>(out, value.list());
