@@ -65,6 +65,15 @@ def test_down_signals_no_stranger(cluster, tmp_path):
     assert all(cluster.running(node) for node in cluster.ids)
 
 
+def test_up_leaves_the_nodes_running_if_its_token_is_no_longer_valid(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.down()
+    file = cluster.dir / "cluster.json"
+    file.write_text(file.read_text().replace(cluster.token, "revoked"))
+    assert "put a valid one there" in cluster.cli("cluster", "up", check=False).stderr
+    assert cluster.running(1)
+
+
 def test_a_taken_port_is_named(tmp_path):
     with contextlib.closing(Ports()) as ports, socket.create_server(("127.0.0.1", ports.first + 3)):
         refused = tallyhost("cluster", "up", "--dir", tmp_path, "--base-port", ports.first, check=False)

@@ -74,6 +74,11 @@ Result<> up(const std::string& dir, const LocalRequest& request) {
   for (const auto& node : cluster.file().nodes) ids.push_back(node.id);
   const std::vector<ClusterFile::Node> started = TH_TRY(cluster.start(ids));
   if (const Result<> serving = await_service(cluster); !serving) {
+    if (serving.error().code == Code::unauthenticated && cluster.formed()) {
+      return fail(Code::unauthenticated, "token",
+                  "the nodes are running, but refuse the token in {}; put a valid one there",
+                  (cluster.dir() / "cluster.json").string());
+    }
     if (serving.error().reason != "no_leader") std::ignore = stop_nodes(started);
     return serving;
   }
