@@ -30,6 +30,7 @@ def refusal(*arguments):
     return done.stderr
 
 
+@pytest.mark.smoke
 def test_the_tutorial_works_as_written(tmp_path):
     ports = Ports()
     environment = {**os.environ, "PATH": f"{TALLYHOST.parent}:{os.environ['PATH']}"}

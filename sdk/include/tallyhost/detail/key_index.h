@@ -22,7 +22,7 @@ struct QuickHash {
   // One multiplication alone would bunch up keys that step by certain amounts.
   std::uint64_t operator()(std::int64_t key) const {
     const std::uint64_t bits = static_cast<std::uint64_t>(key) * kOdd;
-    return (bits ^ (bits >> 32)) * kOdd;
+    return (bits ^ (bits >> 27)) * 0xbf58476d1ce4e5b9;
   }
   std::uint64_t operator()(std::string_view key) const {
     std::uint64_t hash = key.size() * kOdd;
