@@ -7,7 +7,6 @@ import ssl
 import subprocess
 
 import pytest
-
 from harness import PATIENCE_S, TALLYHOST, Ports, eventually, send, tallyhost
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}

@@ -7,7 +7,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-
 from harness import ROOT, Cluster, eventually, tallyhost
 
 SCHEMA = {

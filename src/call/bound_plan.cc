@@ -42,7 +42,8 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
   return std::visit(
       [&]<class Key>(std::vector<Key>& list) -> Result<Targets> {
         if (list.size() > limits.plan_keys) {
-          return fail(Code::budget, "keys", "the plan lists {} keys, and the limit is {}", list.size(), limits.plan_keys);
+          return fail(Code::budget, "keys", "the plan lists {} keys, and the limit is {}", list.size(),
+                      limits.plan_keys);
         }
         if constexpr (std::is_same_v<Key, double>) {
           return fail(Code::failed, "bad_plan", "partition keys are integers or strings");
@@ -53,7 +54,8 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
       *keys);
 }
 
-Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const abi::Plan& plan, std::size_t number) {
+Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const abi::Plan& plan,
+                            std::size_t number) {
   if (std::ranges::find(scope.version->tables, input.table) == scope.version->tables.end()) {
     return fail(Code::failed, "bad_plan", "the service was not granted the table {}", input.table);
   }

@@ -76,7 +76,8 @@ void Calls::forward(Number number, Pending& pending) {
 }
 
 void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
-  if (reply && std::holds_alternative<CallOutcome>(*reply)) return finish(number, std::get<CallOutcome>(*std::move(reply)));
+  if (reply && std::holds_alternative<CallOutcome>(*reply))
+    return finish(number, std::get<CallOutcome>(*std::move(reply)));
   Pending& pending = pending_.at(number);
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));

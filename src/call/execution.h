@@ -49,7 +49,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void admit(std::shared_ptr<const Program> program);
   void run_handler();
   Allowance allowance() const;
-  Result<Next> bind(Result<abi::Decision> decision) const;
+  Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
   void gather();
   void reduce(Bytes partial);

@@ -5,7 +5,12 @@
 namespace th {
 
 Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Instant deadline, Done<Bytes> done)
-    : env_(env), waves_(waves), scatter_(scatter), budget_(budget), deadline_(deadline), done_(std::move(done)),
+    : env_(env),
+      waves_(waves),
+      scatter_(scatter),
+      budget_(budget),
+      deadline_(deadline),
+      done_(std::move(done)),
       work_(std::make_shared<Work>(this, Combiner(budget))) {
   for (std::uint32_t part = 0; part < scatter.parts().size(); ++part) {
     if (!scatter.parts()[part].report) continue;

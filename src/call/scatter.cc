@@ -28,8 +28,15 @@ std::string name_partitions(const std::vector<PartitionId>& partitions) {
 
 Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan,
                  Instant deadline, Done<> done)
-    : env_(env), router_(router), waves_(waves), scope_(scope), plan_(plan), deadline_(deadline),
-      done_(std::move(done)), gate_(plan.targets.partitions, scope.catalog->partitions), retry_timer_(env.loop) {
+    : env_(env),
+      router_(router),
+      waves_(waves),
+      scope_(scope),
+      plan_(plan),
+      deadline_(deadline),
+      done_(std::move(done)),
+      gate_(plan.targets.partitions, scope.catalog->partitions),
+      retry_timer_(env.loop) {
   if (plan.targets.partitions.empty()) {
     retry_timer_.start({}, [this] { done_({}); });
     return;
@@ -53,7 +60,8 @@ void Scatter::ask(std::span<const std::uint32_t> positions) {
     const NodeId host = router_.leader(group_of(plan_.targets.partitions[position]));
     const auto [share, added] = share_of.try_emplace(host, shares.size());
     if (added) {
-      shares.emplace_back(host, Targets{}).second.partitions.reserve(positions.size() / scope_.catalog->nodes.size() + 2);
+      shares.emplace_back(host, Targets{})
+          .second.partitions.reserve(positions.size() / scope_.catalog->nodes.size() + 2);
     }
     shares[share->second].second.append(plan_.targets, position);
   }
@@ -114,7 +122,8 @@ Result<> Scatter::take(Part& part, Report report) {
   part.report = std::make_shared<const Report>(std::move(report));
   // Combiner holds the call to the cap exactly. This stops far larger replies from piling up before that.
   if (received_bytes_ > 2 * scope_.budget.call_bytes + 1_MiB) {
-    return fail(Code::budget, "partial_bytes", "the partials exceed the call's cap of {} bytes", scope_.budget.call_bytes);
+    return fail(Code::budget, "partial_bytes", "the partials exceed the call's cap of {} bytes",
+                scope_.budget.call_bytes);
   }
   return {};
 }
@@ -138,7 +147,8 @@ Error Scatter::explain_wait() const {
     const PartitionId partition = plan_.targets.partitions[position];
     if (!gate_.filled(partition)) (!refused_.empty() && refused_[position] ? leaderless : slow).push_back(partition);
   }
-  if (!leaderless.empty()) return {Code::unavailable, "no_leader", "no leader answered for " + name_partitions(leaderless)};
+  if (!leaderless.empty())
+    return {Code::unavailable, "no_leader", "no leader answered for " + name_partitions(leaderless)};
   if (slow.empty()) return {Code::deadline, "slow_partitions", "the deadline passed while merging the partials"};
   return {Code::deadline, "slow_partitions", "the deadline passed while waiting for " + name_partitions(slow)};
 }

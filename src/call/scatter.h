@@ -29,7 +29,7 @@ class Scatter final : Waves::Asker {
 
   const std::deque<Part>& parts() const { return parts_; }
   // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
-  void evict(std::uint32_t part);
+  void evict(std::uint32_t number);
 
   // Why the gate is not full, for the caller whose deadline has come.
   Error explain_wait() const;

@@ -34,8 +34,8 @@ class Waves {
   Waves(Env& env, Bus& bus, Router& router, Admission& admission);
 
   // These set the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
-  AskId order(NodeId host, Order order, Asker& asker, std::uint32_t tag);
-  AskId question(NodeId host, Question question, Asker& asker, std::uint32_t tag);
+  AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
+  AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   void cancel(AskId id);
   // Rides with a later wave.
   void release(KeptSource source);

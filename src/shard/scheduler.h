@@ -18,13 +18,13 @@ class Scheduler {
   Scheduler(Env& env, Pool pool);
 
   enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
-  void submit(FlowId flow, Duration expected, Place place, Task task);
+  void submit(FlowId id, Duration expected, Place place, Task task);
 
   // How many more tasks could start now without waiting for a core.
   unsigned idle_workers() const;
   // For each flow whose new work would wait noticeably, how long.
   std::vector<Backlog> backlogs() const;
-  Duration backlog(FlowId flow) const;
+  Duration backlog(FlowId id) const;
 
  private:
   struct Queued {
