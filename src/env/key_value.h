@@ -8,7 +8,7 @@
 namespace th {
 
 // An ordered map on disk, one a node. Calls block and are safe from any thread.
-// A power loss keeps some prefix of the batches, and at least those written before the last flush().
+// A crash keeps some prefix of the batches, and at least those written before the last flush().
 class KeyValueStore {
  public:
   struct Change {

@@ -49,7 +49,10 @@ void Disk::lose_power() {
     names_.emplace(path, inode ? std::make_shared<Inode>(*inode) : nullptr);
   }
   durable_names_ = names_;
+  lose_unflushed_batches();
+}
 
+void Disk::lose_unflushed_batches() {
   const std::size_t kept = random_.chance(0.5) ? 0 : random_.between(0, undo_batches_.size());
   for (; undo_batches_.size() > kept; undo_batches_.pop_back()) {
     for (auto undo = undo_batches_.back().rbegin(); undo != undo_batches_.back().rend(); ++undo) {

@@ -41,6 +41,8 @@ class Disk {
   std::uint64_t syncs() const { return syncs_; }
 
   void lose_power();
+  // The real store keeps no log of its own, so a crash is enough for this.
+  void lose_unflushed_batches();
   void flip_bit(const std::string& path, std::uint64_t offset, unsigned bit = 0);
   // Reads of one random pair fail with Code::corrupt until it is erased or replaced. False if there is no pair.
   bool damage_key_value();

@@ -22,6 +22,7 @@ Env& Host::boot() {
 void Host::crash() {
   if (!up()) return;
   end_process();
+  disk_.lose_unflushed_batches();
   world_.net().close_connections(id_);
 }
 

@@ -50,7 +50,7 @@ class Host {
     return keep(std::make_unique<T>(std::forward<Args>(args)...));
   }
 
-  // Both may be called from a task of the process itself. A crash keeps unsynced writes and boot memory, and peers see
+  // Both may be called from a task of the process itself. A crash keeps unsynced files and boot memory, and peers see
   // their connections break. A power loss keeps neither for sure, and peers hear nothing until the next boot.
   void crash();
   void power_loss();

@@ -187,6 +187,7 @@ TEST_F(Results, AStoreFromAnotherHistoryIsDamage) {
   a.run({publish(key("k"), 1, "first")});
   const Checkpoint checkpoint = a.checkpoint();
   a.run({publish(key("j"), 2, "second")});
+  ASSERT_TRUE(a.env->key_values.flush());
   a.log.back() = publish(key("i"), 2, "other");
   EXPECT_EQ(a.boot(checkpoint).error().code, Code::corrupt);
 }

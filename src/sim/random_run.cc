@@ -39,6 +39,7 @@ class RandomRun {
     log::info("{} nodes, {} gateways, {} partitions, {} replicas", shape.nodes, shape.gateways, shape.partitions,
               shape.replicas);
     shrink_limits(world_.limits(), random_);
+    world_.limits().default_budget.call_bytes *= 1 + shape.partitions / 9;  // Each host sends its own words.
     const Counts probes_before = probe_counts();
     if (random_.chance(0.15)) interrupt_formation();
     if (random_.chance(0.25)) stage_.writers.flatten();
@@ -114,6 +115,7 @@ class RandomRun {
     for (const NodeId via : bed_.nodes()) {
       ask_through(via, calls.emplace_back(stage_.callers.prepare({.k = calls.size() % 3})), 10);
       revisit();
+      world_.run_for(10ms);  // All at once, a large cluster's calls may exceed a shrunken Limits::running_calls.
     }
     const auto answered = [&](Callers::CallNumber call) { return stage_.callers.published(call); };
     if (!world_.run_until([&] { return !clean() || std::ranges::all_of(calls, answered); }, 10s)) {
