@@ -47,6 +47,11 @@ Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Li
 // The token or right may be newer than this node's copy of the catalog.
 bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_token" || refusal.code == Code::forbidden; }
 
+HttpResponse turn_away(ApiParts& parts, const HttpRequest& request, const Error& error) {
+  const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
+  return failed_call ? refuse_unstarted_call(parts, error) : problem(error);
+}
+
 }  // namespace
 
 struct Api::Parts {
@@ -76,9 +81,10 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
   if (allowed) return std::nullopt;
   // There is no waiting for a fresh catalog here, with the body on its way.
   if (may_be_stale(allowed.error()) && !parts_->shared.cluster.ready()) {
-    return problem({Code::unavailable, "not_ready", "this node is catching up, and cannot check the token yet"});
+    return turn_away(parts_->shared, head,
+                     {Code::unavailable, "not_ready", "this node is catching up, and cannot check the token yet"});
   }
-  return problem(allowed.error());
+  return turn_away(parts_->shared, head, allowed.error());
 }
 
 void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
@@ -88,7 +94,8 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
 void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond) {
   parts_->shared.cluster.refresh(
       kRefreshTimeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
-        fresh ? dispatch(std::move(request), std::move(respond), true) : respond(problem(fresh.error()));
+        fresh ? dispatch(std::move(request), std::move(respond), true)
+              : respond(turn_away(parts_->shared, request, fresh.error()));
       });
 }
 
@@ -104,7 +111,7 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
       return retry_when_fresh(std::move(request), std::move(respond));
     if (caller.error().code == Code::forbidden)
       log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
-    return respond(problem(caller.error()));
+    return respond(turn_away(parts, request, caller.error()));
   }
 
   Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),

@@ -100,6 +100,12 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
+HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error) {
+  const CallId id{GroupId{}, Term{}, parts.env.loop.random()};
+  log::info("call {} refused, {}: {}", to_string(id), error.reason, error.detail);
+  return render_outcome({.id = id, .result = std::unexpected(error)}, Duration::zero());
+}
+
 Result<> get_call(ApiParts& parts, Exchange& exchange) {
   return read_call(parts, exchange, [](const StoredResult& result) {
     HttpResponse response = render_result(result);

@@ -40,6 +40,8 @@ std::span<const Endpoint> endpoints();
 
 // Makes the change and acknowledges it.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
+// For a call that this node cannot even authenticate yet. Its id names only the line in the log.
+HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
 Handler call_service, get_call, get_receipt;                                         // call_endpoints.cc
 Handler list_tables, get_table, put_table, drop_table;                               // table_endpoints.cc
