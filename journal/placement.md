@@ -39,13 +39,17 @@ each new loss, so a node that keeps pausing stops costing elections.
 trip, are each judged against the median. Scan backlog is left out: a hot partition would make its next leader slow too, and
 circle the group.
 
-**Under load.** 12 nodes grew to 24 and shrank back on one 32-core machine, with the `hour` ledger, 100 calls/s and 5,000
-rows/s. Other work shared the machine, and the same run was made twice:
+**Under load.** 12 nodes grew to 24 and shrank back on one 32-core machine, with the `hour` ledger and 5,000 rows/s of writes.
+Other work shared the machine. These are all the runs:
 
-| Machine's load average | Grow, shrink | Calls missed | p99 of calls, of writes |
-|---|---|---|---|
-| 55 to 126 | 41 s, 39 s | 34 of 10,065 | 403 ms, 243 ms |
-| 26 to 42 | 35 s, 39 s | 0 of 11,112 | 44 ms, 22 ms |
+| Calls/s | Machine's load average | Grow, shrink | Calls missed | p99 of calls, of writes |
+|---|---|---|---|---|
+| 100 | 55 to 126 | 41 s, 39 s | 34 of 10,065 | 403 ms, 243 ms |
+| 100 | 26 to 42 | 35 s, 39 s | 0 of 11,112 | 44 ms, 22 ms |
+| 300 | 37 to 41 | 36 s, 41 s | 59 of 30,238 | 312 ms, 67 ms |
 
-The misses fell in three seconds in which writes took 260 to 770 ms. Most named a few partitions without a leader. A
-hand-over takes several syncs in a row, so one that meets a stalled disk probably outlasts the deadline; that was not confirmed.
+The first run's misses fell in three seconds in which writes took 260 to 770 ms. Most named a few partitions without a leader.
+A hand-over takes several syncs in a row, so one that meets a stalled disk probably outlasts the deadline; that was not
+confirmed. The last run's were mostly `overloaded`, in three seconds of the shrinking. Leaderships piling up on one node were
+suspected, but in the simulator no node leads more than its share of twelve at any sampled moment. That leaves a lack of CPU,
+which only a quiet machine can confirm.

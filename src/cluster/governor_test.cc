@@ -54,6 +54,28 @@ TEST(Governing, GrowsAndShrinksWithoutALateWrite) {
   EXPECT_EQ(writer.late, 0);
 }
 
+TEST(Governing, NoNodeLeadsFarMoreThanItsShareWhileTheClusterIsResized) {
+  TestBed bed;
+  bed.zones = 3;
+  ASSERT_TRUE(bed.start(12, 480));
+  const auto most_led_until_settled = [&] {
+    std::size_t most = 0;
+    for (int i = 0; i < 150; ++i) {
+      bed.world.run_for(200ms);
+      std::map<std::uint32_t, std::size_t> led;
+      for (std::uint32_t id = 0; id < 480; ++id) ++led[bed.leader_of(group_of(PartitionId(id)))];
+      led.erase(0);
+      for (const auto& [id, count] : led) most = std::max(most, count);
+    }
+    EXPECT_TRUE(bed.catalog().moving.empty());
+    return most;
+  };
+  bed.boot(13, 24);
+  EXPECT_LE(most_led_until_settled(), 48) << "the share is 40";
+  for (std::uint32_t id = 13; id <= 24; ++id) ASSERT_TRUE(bed.change(1, DrainNode{NodeId(id)}));
+  EXPECT_LE(most_led_until_settled(), 48);
+}
+
 TEST(Governing, ANodeThatStaysAwayIsReplacedAndGetsItsShareBack) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 30s;
