@@ -50,16 +50,6 @@ void Net::release(Match match) {
   }
 }
 
-std::size_t Net::connections(NodeId node) const {
-  const auto links = links_.find(node);
-  if (links == links_.end()) return 0;
-  std::size_t count = 0;
-  for (const auto& [to, link] : links->second) {
-    for (const Connection& connection : link.lanes) count += connection.open && to != node ? 1 : 0;
-  }
-  return count;
-}
-
 void Net::send(Packet packet) {
   const bool remote = packet.from != packet.to;
   Link& path = link(packet.from, packet.to);

@@ -64,8 +64,6 @@ class Net {
 
   std::uint64_t messages_sent() const { return messages_sent_; }
   std::uint64_t bytes_sent() const { return bytes_sent_; }
-  // How many (peer, lane) pairs the node has sent to since it booted.
-  std::size_t connections(NodeId node) const;
 
  private:
   friend class Host;

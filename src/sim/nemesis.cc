@@ -28,6 +28,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"roll_back", &Nemesis::roll_back},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
           {"flip_bit", &Nemesis::flip_bit},
+          {"lose_part_of_disk", &Nemesis::lose_part_of_disk},
           {"transfer_leadership", &Nemesis::transfer_leadership},
           {"restart_gracefully", &Nemesis::restart_gracefully},
           {"add_node", &Nemesis::add_node},

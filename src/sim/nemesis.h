@@ -68,6 +68,7 @@ class Nemesis {
   void restore_later(NodeId node, Duration delay);
   void roll_back_in_ambush();
   void flip_bit();
+  void lose_part_of_disk();
 
   // nemesis_operator.cc
   void transfer_leadership();

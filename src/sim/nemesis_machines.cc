@@ -149,4 +149,27 @@ void Nemesis::flip_bit() {
   if (random_.chance(0.5)) bed_.host(node).crash();
 }
 
+// As after a repair of the file system, or a copy that was made while the node ran.
+void Nemesis::lose_part_of_disk() {
+  const NodeId node = victim();
+  fake::Disk& disk = bed_.host(node).disk();
+  if (disk.paths().empty() || !may_destroy(node)) return;
+  flipped_.insert(node);
+  bed_.host(node).crash();
+  fake::Disk::Image image = disk.copy();
+  const std::string path = random_.pick(disk.paths());
+  if (random_.chance(0.3)) {
+    log::info("  the key-value store is gone");
+    image.pairs.clear();
+  } else if (random_.chance(0.5)) {
+    log::info("  {} is gone", path);
+    image.files.erase(path);
+  } else {
+    Bytes& content = image.files.at(path).value();
+    content.resize(random_.below(content.size()));
+    log::info("  {} is cut to {} bytes", path, content.size());
+  }
+  disk.restore(image);
+}
+
 }  // namespace th::sim
