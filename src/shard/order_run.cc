@@ -130,7 +130,12 @@ void OrderRun::run_slice() {
       error_ = std::move(partial).error();
     }
   }
-  if (shards_left() > 0) add_worker(Scheduler::Place::front, env_.limits.scan_slice);
+  // Work that outlasts a slice is worth every idle worker.
+  if (const std::size_t left = shards_left(); left > 0) {
+    for (std::size_t more = std::min<std::size_t>(left, 1 + scheduler_.idle_workers()); more > 0; --more) {
+      add_worker(Scheduler::Place::front, env_.limits.scan_slice);
+    }
+  }
   if (--slices_ == 0) finish();
 }
 

@@ -23,6 +23,7 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     }
     Flow& flow = flows_[id];
     flow.served = std::max(flow.served, served_floor_);
+    if (flow.queue.empty()) flow.queued_since = env_.loop.now();
     flow.queue.insert(place == Place::front ? flow.queue.begin() : flow.queue.end(), {std::move(task), expected});
     flow.queued += expected;
     ++queued_;
@@ -84,11 +85,12 @@ unsigned Scheduler::idle_workers() const {
   return width_ - static_cast<unsigned>(std::min<std::size_t>(width_, running_ + queued_));
 }
 
-// While this flow's queue drains, each other flow gets as much time, or all that it needs.
+// While this flow's queue drains, each other flow gets as much time, or all that it needs. A queue counts for no
+// more than it has lasted, since the burst after a failover drains by itself and needs no refusals.
 Duration Scheduler::wait_of(const Flow& flow) const {
   Duration total{};
   for (const auto& [id, other] : flows_) total += std::min(other.queued, flow.queued);
-  return total / std::max(width_, running_);
+  return std::min(total / std::max(width_, running_), env_.loop.now() - flow.queued_since);
 }
 
 std::vector<Backlog> Scheduler::backlogs() const {

@@ -34,6 +34,7 @@ class Scheduler {
   struct Flow {
     std::deque<Queued> queue;
     Duration queued{};  // Expected, in all.
+    Instant queued_since;
     Duration served{};
     unsigned running = 0;
     bool long_tasks = false;

@@ -30,15 +30,20 @@ TEST_F(SchedulerTest, RunsAFlowInOrderWithStartedCallsFirst) {
   EXPECT_EQ(scheduler_.idle_workers(), env_.executor.width(Pool::scan));
 }
 
-TEST_F(SchedulerTest, AShortFlowsBacklogIsNotTheLongFlows) {
-  for (int i = 0; i < 100; ++i) submit(1, back, 'a');
+TEST_F(SchedulerTest, ABacklogIsTheFlowsOwnAndNoLongerThanItHasLasted) {
+  for (int i = 0; i < 1000; ++i) submit(1, back, 'a');
   submit(2, back, 'b');
-  const unsigned width = env_.executor.width(Pool::scan);
-  EXPECT_EQ(scheduler_.backlog(FlowId(1)), Duration(10100ms) / width);
-  EXPECT_EQ(scheduler_.backlog(FlowId(2)), Duration(200ms) / width);
+  EXPECT_EQ(scheduler_.backlog(FlowId(1)), 0ms);
   EXPECT_EQ(scheduler_.idle_workers(), 0U);
+
+  world_.host(NodeId(1)).pause();
   world_.run_for(1s);
-  EXPECT_EQ(ran_.size(), 101U);
+  EXPECT_EQ(scheduler_.backlog(FlowId(1)), 1s);
+  EXPECT_EQ(scheduler_.backlog(FlowId(2)), Duration(200ms) / env_.executor.width(Pool::scan));
+
+  world_.host(NodeId(1)).resume();
+  world_.run_for(1s);
+  EXPECT_EQ(ran_.size(), 1001U);
   EXPECT_TRUE(scheduler_.backlogs().empty());
 }
 

@@ -9,8 +9,6 @@
 namespace th {
 namespace {
 
-// Taken for a flow that has not run yet: enough to spread a wide order over the idle workers.
-constexpr std::chrono::nanoseconds kUnknownShardCost = 300us;
 // Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
@@ -131,14 +129,11 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
   const std::pair kind(accepted.job.flow, accepted.order.targets.keys.has_value());
-  const auto known = shard_costs_.find(kind);
-  const auto expected = (known == shard_costs_.end() ? kUnknownShardCost : known->second) * shards.size();
+  const auto expected = shard_costs_[kind].get() * shards.size();
   auto on_outcome = [this, kind, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
-      const std::chrono::nanoseconds cost = std::chrono::nanoseconds(outcome.worked) / outcome.details.size();
-      auto& average = shard_costs_.try_emplace(kind, cost).first->second;
-      average += (cost - average) / 32;
+      shard_costs_[kind].add(CostEstimate::Cost(outcome.worked) / outcome.details.size());
     }
     complete(report, std::move(outcome), deadline, wants_receipt);
     reply(coordinator, std::move(report));

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "deploy/deployer.h"
+#include "shard/cost_estimate.h"
 #include "shard/kept_store.h"
 #include "shard/order_run.h"
 #include "shard/reply_box.h"
@@ -48,8 +49,8 @@ class ShardHost {
   Scheduler scheduler_;
   KeptStore kept_;
   std::map<NodeId, ReplyBox> boxes_;
-  // The recent worker time of one partition, by flow and by whether the plan had keys.
-  std::map<std::pair<FlowId, bool>, std::chrono::nanoseconds> shard_costs_;
+  // By flow and by whether the plan had keys.
+  std::map<std::pair<FlowId, bool>, CostEstimate> shard_costs_;
   std::size_t open_orders_ = 0;
   prometheus::Counter& waves_;
   prometheus::Counter& invocations_;

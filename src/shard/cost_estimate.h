@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+namespace th {
+
+// The recent worker time of one partition, for one kind of order. A few slow runs, as on a new leader with a cold
+// cache or in a process that was paused, must not pass for the usual cost: multiplied by a queue, they would look like
+// overload. So a sample far above the average counts only once it keeps coming.
+class CostEstimate {
+ public:
+  using Cost = std::chrono::nanoseconds;
+
+  Cost get() const { return average_; }
+
+  void add(Cost sample) {
+    if (sample <= kOutlierFactor * average_) {
+      outliers_ = 0;
+      samples_ = std::min(samples_ + 1, kWindow);
+      average_ += (sample - average_) / samples_;
+      return;
+    }
+    least_outlier_ = outliers_ == 0 ? sample : std::min(least_outlier_, sample);
+    if (++outliers_ < kOutliersToBelieve) return;
+    average_ = least_outlier_;
+    outliers_ = samples_ = 0;
+  }
+
+ private:
+  static constexpr int kWindow = 32;
+  static constexpr int kOutlierFactor = 8;
+  static constexpr int kOutliersToBelieve = 3;
+
+  // Until there is a sample: enough to spread a wide order over the idle workers.
+  Cost average_ = std::chrono::microseconds(200);
+  Cost least_outlier_{};
+  int samples_ = 0;
+  int outliers_ = 0;
+};
+
+}  // namespace th
