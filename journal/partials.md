@@ -57,3 +57,4 @@ costs about 70 µs. Opening later would move that cost to the wide calls of a sm
   large map was rebuilt for each new key. An earlier disagreement between them had looped for ever. One formula now gives both, and a test counts hashes.
 - Found by AddressSanitizer: a decimal argument was read from a destroyed temporary.
 - Found against DuckDB: a list in a query was split before it was decoded, so `a%2Cb`, as common clients send it, was one value and matched nothing.
+- Found in review: unknown query parameters were ignored beside a body, so a misspelt filter gave an unfiltered answer. They are now a `400`.

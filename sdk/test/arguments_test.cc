@@ -91,6 +91,7 @@ TEST(Arguments, ComeFromThePathAndQueryToo) {
   EXPECT_EQ(parse("", "id=1&text=%4"), "text must have two hex digits after each %");
   EXPECT_EQ(parse("", "id=1+2"), "id must be a single value");
   EXPECT_EQ(parse("", "id=1&kk=2").substr(0, 23), "kk is not a known field");
+  EXPECT_EQ(parse(R"({"id": 1})", "kk=2").substr(0, 23), "kk is not a known field");
   EXPECT_EQ(parse(R"({"id": 1})", "id=2"), "id is given twice");
 }
 

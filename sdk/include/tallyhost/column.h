@@ -113,6 +113,8 @@ struct Column {
         if (given) values_ = Bound(*given).values_;
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
+        static_assert(std::is_convertible_v<Given, Operand>,
+                      "compare a column with a value of its own type, such as a Time or Decimal<2>{1250} for 12.50");
         values_.push_back(given);
       }
     }

@@ -95,12 +95,11 @@ class RecordFiller {
  public:
   explicit RecordFiller(T& record) : record_(record) {}
 
-  static bool has(std::string_view name) { return std::ranges::find(kNames, name) != kNames.end(); }
-
   // `read` takes the member and returns a Verdict.
   template <class Read>
   Verdict set(std::string_view name, Read read) {
-    if (!has(name)) return Complaint{std::string(name), "is not a known field. The fields are: " + all_names()};
+    if (std::ranges::find(kNames, name) == kNames.end())
+      return Complaint{std::string(name), "is not a known field. The fields are: " + all_names()};
     Verdict wrong;
     std::size_t index = 0;
     each_field(record_, [&](std::string_view each, auto& member) {
@@ -274,16 +273,15 @@ Verdict read_arguments(const Request& request, std::string_view pattern, Args& a
     if (!expected.starts_with('{')) continue;
     if (Verdict wrong = parameter(expected.substr(1, expected.size() - 2), segment, false)) return wrong;
   }
-  JsonReader body(request.body);
-  body.take("\xef\xbb\xbf");
-  const bool has_body = !body.at_end();
   for (std::string_view query = request.query; !query.empty();) {
     std::string_view pair = take_until(query, '&');
     const std::string_view name = take_until(pair, '=');
-    if (name.empty() || (has_body && !filler.has(name))) continue;
+    if (name.empty()) continue;
     if (Verdict wrong = parameter(name, pair, true)) return wrong;
   }
-  if (has_body) {
+  JsonReader body(request.body);
+  body.take("\xef\xbb\xbf");
+  if (!body.at_end()) {
     if (Verdict wrong = filler.read_object(body)) return wrong;
     if (!body.at_end()) return malformed(body);
   }

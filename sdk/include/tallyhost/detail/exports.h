@@ -83,7 +83,10 @@ __attribute__((weak)) void* operator new(std::size_t size) {
   if (memory == nullptr) tallyhost::fail("out of memory", tallyhost::abi::Failure::memory);
   return memory;
 }
-__attribute__((weak)) void std::__libcpp_verbose_abort(const char* format, ...) { tallyhost::fail(format); }
+__attribute__((weak)) void std::__libcpp_verbose_abort(const char* format, ...) {
+  const std::string_view message = format;
+  tallyhost::fail(message.substr(0, message.find(" with message")));  // The rest is a placeholder.
+}
 extern "C" __attribute__((weak)) void abort_message(const char* format, ...) { tallyhost::fail(format); }
 extern "C" __attribute__((weak)) void __assert_fail(const char* condition, const char* file, int line, const char*) {
   tallyhost::fail(std::string(file) + ':' + std::to_string(line) + ": assertion failed: " + condition);
