@@ -85,7 +85,7 @@ void Caller::handle(const FlightPtr& flight, Response response) {
     return;
   }
   const bool broken = response.status == 0;
-  if (!broken) ++record.refusals;
+  if (!broken && ++record.refusals == 1) record.refused_after_us = age_us(*flight);
   const bool in_time = age_us(*flight) < policy_.deadline_ms * kMillisecondUs;
   if (in_time && broken && record.attempts - record.refusals > kPromptRetries) {
     client_.at(now_us() + kReconnectPauseUs, [this, flight] {

@@ -17,6 +17,7 @@ class Caller {
  public:
   Caller(const Target& target, const Traffic& traffic, const Progress& progress, const CallPolicy& policy);
 
+  void open(size_t connections) { client_.open(connections); }
   // One call an arrival, whether or not earlier ones were answered. Returns when all have ended.
   void run(Arrivals arrivals, Random random, std::string_view types, int64_t start_us);
   // Makes one call and waits for it. With `again`, it reuses the last call's key.

@@ -27,6 +27,8 @@ using Error = boost::system::error_code;
 using Socket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
 
 constexpr size_t kMaxInFlight = 16'384;
+constexpr size_t kMaxDials = 8;  // to one node at a time, or a stall becomes a storm of TLS handshakes
+constexpr int64_t kOpenTimeoutUs = 2 * kSecondUs;
 constexpr size_t kReadBytes = 4096;
 
 struct Connection {
@@ -47,7 +49,17 @@ struct Node {
   std::string host, authority;
   tcp::resolver::results_type addresses;
   std::vector<std::unique_ptr<Connection>> idle;
+  size_t dials = 0;
+  std::deque<std::function<void()>> waiting;  // for an idle connection, or for their turn to dial
   int64_t shunned_until_us = 0;
+
+  void wake_waiting() {
+    while (!waiting.empty() && (!idle.empty() || dials < kMaxDials)) {
+      const std::function<void()> resume = std::move(waiting.front());
+      waiting.pop_front();
+      resume();
+    }
+  }
 };
 
 Node resolve(asio::io_context& io, const std::string& url) {
@@ -71,7 +83,7 @@ struct Client::Pool {
   size_t in_flight = 0;
 };
 
-// One request on one connection. Its pending operations keep it alive.
+// One request on one connection. Its pending operations keep it alive. Without a request, it only dials.
 class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(Pool& pool, Node& node, std::shared_ptr<const Request> request, std::function<void(Response)> done)
@@ -81,16 +93,9 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     ++pool_->in_flight;
     timer_.expires_after(std::chrono::microseconds(timeout_us));
     timer_.async_wait([self = shared_from_this()](Error cancelled) {
-      if (!cancelled && self->connection_) self->fail("timeout");
+      if (!cancelled && self->done_) self->fail("timeout");
     });
-    if (node_->idle.empty()) {
-      connection_ = std::make_unique<Connection>(pool_->io);
-      asio::async_connect(connection_->socket, node_->addresses, then(&Exchange::connected));
-    } else {
-      connection_ = std::move(node_->idle.back());
-      node_->idle.pop_back();
-      write();
-    }
+    acquire();
   }
 
  private:
@@ -100,22 +105,54 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
     void operator()(Error error, const auto&... /*results*/) const {
       if (!self->done_) return;
+      if (error) self->node_->idle.clear();  // they most likely broke as well
       error ? self->fail(error.message()) : (*self.*next)();
     }
   };
   Step then(void (Exchange::*next)()) { return {shared_from_this(), next}; }
 
+  void acquire() {
+    if (!done_) return;
+    if (request_ && !node_->idle.empty()) {
+      connection_ = std::move(node_->idle.back());
+      node_->idle.pop_back();
+      write();
+    } else if (node_->dials < kMaxDials) {
+      ++node_->dials;
+      dialling_ = true;
+      connection_ = std::make_unique<Connection>(pool_->io);
+      asio::async_connect(connection_->socket, node_->addresses, then(&Exchange::connected));
+    } else {
+      node_->waiting.emplace_back([self = shared_from_this()] { self->acquire(); });
+    }
+  }
+
+  void end_dial() {
+    if (std::exchange(dialling_, false)) --node_->dials;
+    node_->wake_waiting();
+  }
+
   void connected() {
     Error ignored;
     std::ignore = connection_->socket.set_option(tcp::no_delay(true), ignored);
     if (!node_->secure) {
-      write();
+      opened();
       return;
     }
     auto& tls = connection_->tls.emplace(connection_->socket, pool_->tls);
     SSL_set_tlsext_host_name(tls.native_handle(), node_->host.c_str());
     tls.set_verify_callback(asio::ssl::host_name_verification(node_->host));
-    tls.async_handshake(asio::ssl::stream_base::client, then(&Exchange::write));
+    tls.async_handshake(asio::ssl::stream_base::client, then(&Exchange::opened));
+  }
+
+  void opened() {
+    end_dial();
+    if (request_) {
+      write();
+      return;
+    }
+    node_->idle.push_back(std::move(connection_));
+    finish({});
   }
 
   void write() {
@@ -138,6 +175,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void received() {
     if (response_.keep_alive()) node_->idle.push_back(std::move(connection_));
     connection_.reset();
+    node_->wake_waiting();
     finish({.status = response_.result_int(),
             .body = std::move(response_.body()),
             .replayed = response_["Idempotent-Replayed"] == "true"});
@@ -145,10 +183,10 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void fail(std::string cause) {
     Error ignored;
-    std::ignore = connection_->socket.close(ignored);
-    node_->idle.clear();  // they most likely broke as well
+    if (connection_) std::ignore = connection_->socket.close(ignored);
     node_->shunned_until_us = now_us() + kSecondUs;
     finish({.body = std::move(cause)});
+    end_dial();
   }
 
   void finish(Response response) {
@@ -163,6 +201,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   std::function<void(Response)> done_;
   asio::steady_timer timer_;
   std::unique_ptr<Connection> connection_;
+  bool dialling_ = false;
   std::string head_;
   http::response<http::string_body> response_;
 };
@@ -192,6 +231,19 @@ Client::Client(const Target& target) : pool_(std::make_unique<Pool>()) {
 }
 
 Client::~Client() = default;
+
+void Client::open(size_t connections) {
+  const size_t each = 1 + (connections / pool_->nodes.size());
+  for (size_t opened = 0; opened < each; opened += kMaxDials) {
+    for (size_t node = 0; node < pool_->nodes.size(); ++node) {
+      if (pool_->nodes[node].idle.size() < opened) continue;  // it does not answer
+      for (size_t i = opened; i < std::min(each, opened + kMaxDials); ++i) {
+        send(node, nullptr, kOpenTimeoutUs, [](const Response&) {});
+      }
+    }
+    run();
+  }
+}
 
 size_t Client::pick(size_t except) {
   const size_t count = pool_->nodes.size();

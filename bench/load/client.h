@@ -41,6 +41,8 @@ class Client {
   explicit Client(const Target& target);
   ~Client();
 
+  // Opens about this many connections, spread over the nodes, and waits for them.
+  void open(size_t connections);
   // The next node in turn, passing over `except` and shunned nodes while there are others.
   size_t pick(size_t except = kNoNode);
   // Keeps new requests away from a node for a second. A broken connection does this by itself.

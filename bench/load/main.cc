@@ -91,6 +91,7 @@ void locate_cluster(Arguments& args) {
     setup.cluster_file = args.dir / "cluster.json";
     const Json cluster = read_json(setup.cluster_file);
     setup.target.token = cluster.at("token");
+    if (setup.target.ca_file.empty() && cluster.value("ca", Json()).is_string()) setup.target.ca_file = cluster["ca"];
     setup.target.urls.clear();
     for (const Json& node : cluster.at("nodes")) setup.target.urls.push_back(node.at("url"));
   }

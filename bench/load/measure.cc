@@ -10,6 +10,8 @@ namespace {
 constexpr int64_t kLeadUs = 20 * kMillisecondUs;  // for the threads to start
 constexpr int64_t kWriteTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kSampleEveryUs = 250 * kMillisecondUs;
+constexpr double kPooledS = 0.25;  // connections are opened beforehand for this much of the calls
+constexpr double kMaxPooled = 4000;
 constexpr int kMaxTopUpFailures = 20;
 
 void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::microseconds(time_us - now_us())); }
@@ -91,6 +93,8 @@ Json measure(Setup& setup, const RunOptions& options) {
 
   std::deque<Caller> callers;
   while (callers.size() < options.threads) callers.emplace_back(setup.target, traffic, progress, options.policy);
+  const double pooled = std::min(kMaxPooled, kPooledS * std::ranges::max(options.schedule, {}, &Phase::rate).rate);
+  for (Caller& caller : callers) caller.open(static_cast<size_t>(pooled) / callers.size());
   const Schedule bodies = {{options.write_rate / static_cast<double>(options.write_body_rows), run_us}};
   Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)),
                 reserve_writes(setup, options));

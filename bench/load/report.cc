@@ -5,13 +5,16 @@
 namespace tallybench {
 namespace {
 
+constexpr int64_t kTenthUs = kSecondUs / 10;
+
 class Tally {
  public:
   void add(const Record& record, int64_t deadline_ms) {
     attempts_ += record.attempts;
     refused_attempts_ += record.refusals;
     lags_us_.push_back(record.lag_us);
-    (record.answered ? answers_us_ : refusals_us_).push_back(record.latency_us);
+    if (record.answered) answers_us_.push_back(record.latency_us);
+    if (record.refusals > 0) refusals_us_.push_back(record.refused_after_us);
     if (!record.answered) {
       ++misses_[record.text];
     } else if (record.latency_us > deadline_ms * kMillisecondUs) {
@@ -34,6 +37,10 @@ class Tally {
             {"latency", percentiles(answers_us_)},
             {"refusal_latency", percentiles(refusals_us_)},
             {"driver_lag", percentiles(lags_us_)}};
+  }
+
+  Json brief() const {
+    return {{"missed", std::ssize(lags_us_) - on_time_}, {"p50_ms", percentiles(answers_us_)["p50_ms"]}};
   }
 
  private:
@@ -71,8 +78,10 @@ Json summarise_calls(const Records& records, int64_t length_us, int64_t deadline
   Tally overall;
   std::map<char, Tally> classes;
   std::vector<Tally> timeline((length_us + kSecondUs - 1) / kSecondUs);
+  std::vector<Tally> tenths(10 * timeline.size());
   for (const Record& record : records) {
     if (!record.timed) continue;
+    tenths.at(record.scheduled_us / kTenthUs).add(record, deadline_ms);
     overall.add(record, deadline_ms);
     classes[record.question.call.type].add(record, deadline_ms);
     timeline.at(record.scheduled_us / kSecondUs).add(record, deadline_ms);
@@ -80,6 +89,7 @@ Json summarise_calls(const Records& records, int64_t length_us, int64_t deadline
   Json report = {{"overall", overall.json(length_us)}, {"classes", Json::object()}};
   for (const auto& [type, tally] : classes) report["classes"][std::string(1, type)] = tally.json(length_us);
   for (const Tally& second : timeline) report["timeline"].push_back(second.json(kSecondUs));
+  for (const Tally& tenth : tenths) report["tenths"].push_back(tenth.brief());
   return report;
 }
 

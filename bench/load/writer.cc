@@ -6,13 +6,16 @@ namespace tallybench {
 namespace {
 
 constexpr int64_t kPatienceUs = 30 * kSecondUs;
+constexpr size_t kConnections = 48;
 constexpr int64_t kFirstPauseUs = 20 * kMillisecondUs;
 
 }  // namespace
 
 Writer::Writer(const Target& target, const Ledger& ledger, Progress& progress, Arrivals arrivals,
                const Options& options)
-    : client_(target), ledger_(&ledger), progress_(&progress), arrivals_(std::move(arrivals)), options_(options) {}
+    : client_(target), ledger_(&ledger), progress_(&progress), arrivals_(std::move(arrivals)), options_(options) {
+  client_.open(kConnections);
+}
 
 WriteLog Writer::run(int64_t start_us) {
   start_us_ = start_us;

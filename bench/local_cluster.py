@@ -1,0 +1,184 @@
+"""A local cluster with a ledger, and the driver beside it on cores of its own. Standard library only."""
+
+import argparse
+import contextlib
+import json
+import os
+import shlex
+import ssl
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+BENCH = Path(__file__).resolve().parent
+DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
+PATIENCE_S = 120
+
+
+def add_cluster_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--size", choices=["hour", "day", "full"], default="day")
+    parser.add_argument("--ledger", default="", help="more ledger options, as in --ledger='--account-skew 0'")
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--partitions", type=int, default=1200)
+    parser.add_argument("--up", default="", help="more options for `cluster up`, as in --up='--tls'")
+    parser.add_argument("--cores", type=int, help="cores for the servers (default: 7 in 8; the driver gets the rest)")
+    parser.add_argument("--base-port", type=int, default=8100)
+    parser.add_argument("--build", type=Path, default=BENCH.parent / "build", help="the build folder to measure")
+    parser.add_argument("--scratch", type=Path, help="where the data goes; it is removed afterwards")
+    parser.add_argument("--dir", type=Path, help="keep the loaded cluster in this folder, and reuse it next time")
+
+
+def resolve_cluster_options(args: argparse.Namespace) -> None:
+    args.ledger, args.up = shlex.split(args.ledger), shlex.split(args.up)
+    if not any(option.startswith(("--hours", "--rows")) for option in args.ledger):
+        args.ledger += ["--size", args.size]
+    allowed = sorted(os.sched_getaffinity(0))
+    count = args.cores or len(allowed) - len(allowed) // DRIVER_CORE_SHARE
+    args.server_cores, args.driver_cores = allowed[:count], allowed[count:] or allowed
+
+
+def announce(command: Sequence[object], cores: Sequence[int]) -> list[str]:
+    print("$", shlex.join(map(str, command)), flush=True)
+    pinning = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+    return [*pinning, *map(str, command)]
+
+
+def execute(*command: object, cores: Sequence[int] = (), folder: Path | None = None) -> None:
+    subprocess.run(announce(command, cores), cwd=folder, check=True)
+
+
+def build_driver() -> Path:
+    """Always this checkout's driver, so that two builds are measured in the same way."""
+    folder = BENCH.parent / "build"
+    if not (folder / "build.ninja").exists():
+        folder /= "tallybench"
+        execute("cmake", "-S", BENCH / "load", "-B", folder, "-G", "Ninja", "--log-level=WARNING")
+    execute("ninja", "-C", folder, "--quiet", "tallybench")
+    return folder / "bin" / "tallybench"
+
+
+@dataclass
+class Load:
+    """A run of the driver whose timed part has begun. Its report is there once it has ended."""
+
+    started_unix_s: float
+    report: dict[str, Any] = field(default_factory=dict)
+
+    def elapsed_s(self) -> float:
+        return time.time() - self.started_unix_s
+
+    def sleep_until(self, elapsed_s: float) -> None:
+        time.sleep(max(0, elapsed_s - self.elapsed_s()))
+
+
+class Cluster:
+    def __init__(self, args: argparse.Namespace, driver: Path, folder: Path) -> None:
+        self.args, self.driver, self.folder = args, driver, folder
+        self.tallyhost, self.risk_service = args.build / "bin/tallyhost", args.build / "services/risk.wasm"
+        if not (self.tallyhost.exists() and self.risk_service.exists()):
+            raise SystemExit(f"{args.build} lacks bin/tallyhost or services/risk.wasm: run ./dev build")
+
+    @contextlib.contextmanager
+    def running(self, *options: object) -> Iterator[None]:
+        try:
+            self.cli("cluster", "up", "--base-port", self.args.base_port, *options)
+            yield
+        finally:
+            subprocess.run([self.tallyhost, "cluster", "down", "--dir", self.folder], check=False)
+
+    def cli(self, *arguments: object) -> None:
+        execute(self.tallyhost, *arguments, "--dir", self.folder, cores=self.args.server_cores)
+
+    def _driver_command(self, arguments: Sequence[object]) -> list[str]:
+        command = [self.driver, *arguments, "--dir", self.folder, "--json", self.folder / "report.json"]
+        return announce(command, self.args.driver_cores)
+
+    def _read(self, name: str) -> Any:
+        return json.loads((self.folder / name).read_text())
+
+    def drive(self, *arguments: object) -> Any:
+        subprocess.run(self._driver_command(arguments), check=True)
+        return self._read("report.json")
+
+    @contextlib.contextmanager
+    def under_load(self, *options: object) -> Iterator[Load]:
+        command = self._driver_command(["run", *options])
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            assert process.stderr
+            for line in process.stderr:
+                if line.startswith("timed part started at"):
+                    break
+                sys.stderr.write(line)
+            else:
+                raise subprocess.CalledProcessError(process.wait(), command)
+            load = Load(float(line.split()[4].rstrip(",")))
+            try:
+                load.sleep_until(0)
+                yield load
+            except BaseException:
+                process.terminate()
+                raise
+            sys.stderr.write(process.stderr.read())
+        if process.returncode:
+            raise subprocess.CalledProcessError(process.returncode, command)
+        load.report = self._read("report.json")
+
+    def node_ids(self) -> list[int]:
+        return [node["id"] for node in self._read("cluster.json")["nodes"]]
+
+    def send_signal(self, node: int, number: int) -> None:
+        os.kill(self._read("cluster.json")["nodes"][node - 1]["pid"], number)
+
+    def request(self, path: str, body: Any = None, node: int = 1, **headers: str) -> Any:
+        file = self._read("cluster.json")
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        headers |= {"Authorization": f"Bearer {file['token']}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(file["nodes"][node - 1]["url"] + path, data, headers)
+        tls = ssl.create_default_context(cafile=file["ca"]) if file.get("ca") else None
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+        return opener.open(request, timeout=PATIENCE_S)
+
+    def status(self) -> Any:
+        with self.request("/v1/cluster") as response:
+            return json.load(response)
+
+    def total(self, metric: str) -> float:
+        """The sum of a metric's series over all nodes."""
+        lines = []
+        for node in self.node_ids():
+            with self.request("/metrics", node=node) as response:
+                lines += response.read().decode().splitlines()
+        name = f"tallyhost_{metric}"
+        return sum(float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{")))
+
+    def await_settled(self) -> None:
+        """Waits until every node is ready, and every group has all its replicas and its preferred leader."""
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                status = self.status()
+                groups = [*status["result_groups"], *status["partitions"]]
+                if all(node["reachable"] and node["ready"] for node in status["nodes"]) and all(
+                    group["leader"] == group["preferred"] and not group["lagging"] for group in groups
+                ):
+                    return
+            time.sleep(0.5)
+        raise SystemExit(f"the cluster did not settle in {PATIENCE_S} s")
+
+
+@contextlib.contextmanager
+def ledger_cluster(args: argparse.Namespace, driver: Path, folder: Path, ledger: Sequence[object]) -> Iterator[Cluster]:
+    """Starts a cluster with the risk service. It is loaded unless the folder already holds a ledger."""
+    cluster = Cluster(args, driver, folder)
+    with cluster.running("--nodes", args.nodes, "--partitions", args.partitions, *args.up):
+        if not (folder / "tallybench.json").exists():
+            cluster.drive("load", *ledger)
+        cluster.cli("deploy", cluster.risk_service)
+        cluster.await_settled()
+        yield cluster

@@ -1,0 +1,157 @@
+"""What happens to a loaded cluster at its peak rate. Each scenario returns its line of the report."""
+
+import os
+import signal
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from local_cluster import Cluster
+
+Report = dict[str, Any]
+
+LEAD_S = 2  # of undisturbed load before a fault
+RESTART_S = 12  # about how long a node takes to go, come back and lead again
+DOWN_S = 1
+PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
+CALM_S, STORM_S = 6, 15
+
+
+def describe(reports: Sequence[Report]) -> str:
+    """Misses with their causes, and the worst latencies of these runs."""
+    calls = [report["overall"] for report in reports]
+    misses: Counter[str] = sum((Counter(each["misses"]) for each in calls), Counter())
+    causes = f" ({', '.join(f'{cause} {count}' for cause, count in misses.most_common())})" if misses else ""
+    p99, p999, longest = (max(each["latency"][key] for each in calls) for key in ("p99_ms", "p999_ms", "max_ms"))
+    write_p99 = max(report["writes"]["latency"]["p99_ms"] for report in reports)
+    return (
+        f"{misses.total()} of {sum(each['offered'] for each in calls)} missed{causes}, "
+        f"p99 {p99:.0f}, p99.9 {p999:.0f}, max {longest:.0f}, write p99 {write_p99:.0f} ms"
+    )
+
+
+def recovery_s(report: Report, calm_until_s: int, since_s: float) -> float:
+    """How long after `since_s` a tenth of a second last had a miss, or a median above the calm seconds' p99."""
+    calm_p99_ms = statistics.median(second["latency"]["p99_ms"] for second in report["timeline"][:calm_until_s])
+    tenths = enumerate(report["tenths"], start=1)
+    last = max((end for end, tenth in tenths if tenth["missed"] or tenth["p50_ms"] > calm_p99_ms), default=0)
+    return max(0, last / 10 - since_s)
+
+
+def restart_under_load(cluster: Cluster, count: int, stop: Callable[[int], int]) -> str:
+    """Stops a node, starts it and lets the cluster settle, `count` times. `stop` gets the turn and gives the node."""
+    reports: list[Report] = []
+    returns_s: list[float] = []
+    while len(returns_s) < count:
+        seconds = LEAD_S + RESTART_S * (count - len(returns_s))
+        with cluster.under_load("--rate", cluster.args.peak, "--seconds", seconds, "--timeline") as load:
+            load.sleep_until(LEAD_S)
+            while len(returns_s) < count and load.elapsed_s() < seconds - RESTART_S / 2:
+                print(f"stopping a node at {load.elapsed_s():.1f} s", flush=True)
+                node = stop(len(returns_s))
+                time.sleep(DOWN_S)
+                start = time.monotonic()
+                cluster.cli("cluster", "start-node", node)
+                cluster.await_settled()
+                returns_s.append(time.monotonic() - start)
+        reports.append(load.report)
+    return f"{describe(reports)}; leading again {statistics.median(returns_s):.1f} s after a start"
+
+
+def kills(cluster: Cluster) -> str:
+    """Takes the catalog's leader, a coordinator and the next node by turns."""
+
+    def kill(turn: int) -> int:
+        status, ids = cluster.status(), cluster.node_ids()
+        coordinator = status["result_groups"][turn % len(status["result_groups"])]["leader"]
+        node: int = (status["catalog"]["leader"], coordinator, ids[-1 - turn // 3 % len(ids)])[turn % 3]
+        cluster.send_signal(node, signal.SIGKILL)
+        cluster.cli("cluster", "stop-node", node)  # waits until its files are closed
+        return node
+
+    return f"{cluster.args.kills} kills, {restart_under_load(cluster, cluster.args.kills, kill)}"
+
+
+def rolling(cluster: Cluster) -> str:
+    def stop(turn: int) -> int:
+        node = cluster.node_ids()[turn]
+        cluster.cli("cluster", "stop-node", node)
+        return node
+
+    return restart_under_load(cluster, len(cluster.node_ids()), stop)
+
+
+def pause(cluster: Cluster) -> str:
+    """Pauses a coordinator, which also leads its share of the partitions."""
+    node = cluster.status()["result_groups"][0]["leader"]
+    with cluster.under_load("--rate", cluster.args.peak, "--seconds", 60, "--hedge-ms", HEDGE_MS, "--timeline") as load:
+        load.sleep_until(PAUSE_AT_S)
+        cluster.send_signal(node, signal.SIGSTOP)
+        try:
+            time.sleep(PAUSE_S)
+        finally:
+            cluster.send_signal(node, signal.SIGCONT)
+    share, recovered_s = load.report["overall"]["on_time_share"], recovery_s(load.report, PAUSE_AT_S, PAUSE_AT_S)
+    return f"{share:.3%} on time, normal {recovered_s:.1f} s after it began; {describe([load.report])}"
+
+
+def deploys(cluster: Cluster) -> str:
+    """A custom section makes each artifact a new one, which is compiled and warmed and shares no cached work."""
+    file, times_s = cluster.folder / "risk.wasm", []
+    with cluster.under_load("--rate", cluster.args.peak, "--seconds", LEAD_S + 30, "--timeline") as load:
+        for turn in range(3):
+            section = b"\x05nonce" + os.urandom(16)
+            file.write_bytes(cluster.risk_service.read_bytes() + bytes([0, len(section)]) + section)
+            load.sleep_until(LEAD_S + 10 * turn)
+            start = time.monotonic()
+            cluster.cli("deploy", file)
+            times_s.append(f"{time.monotonic() - start:.1f}")
+    return f"live after {', '.join(times_s)} s; {describe([load.report])}"
+
+
+def overload(cluster: Cluster) -> str:
+    peak, goodput = cluster.args.peak, cluster.args.goodput
+    schedule = f"{peak}:{CALM_S}s,{3 * goodput}:{STORM_S}s,{peak}:{CALM_S}s"
+    report = cluster.drive("run", "--rate", schedule, "--retry-refusals", "--threads", 4, "--timeline")
+    storm = report["timeline"][CALM_S : CALM_S + STORM_S]
+    held, attempts = (statistics.mean(second[key] for second in storm) for key in ("on_time", "attempts"))
+    refusal = report["overall"]["refusal_latency"]
+    return (
+        f"{held:.0f} calls/s on time ({held / goodput:.0%} of the goodput) of {attempts:.0f} attempts/s, "
+        f"first refusal p50 {refusal['p50_ms']:.1f}, p99 {refusal['p99_ms']:.1f} ms, "
+        f"normal {recovery_s(report, CALM_S, CALM_S + STORM_S):.1f} s after the end"
+    )
+
+
+def steady(cluster: Cluster) -> str:
+    before = cluster.total("elections_total")
+    report = cluster.drive("run", "--rate", cluster.args.peak, "--seconds", cluster.args.steady_seconds)
+    return (
+        f"{cluster.total('elections_total') - before:.0f} elections in {cluster.args.steady_seconds} s, "
+        f"{1000 * report['cluster_cores'] / cluster.args.peak:.1f} ms of CPU a call, "
+        f"p50 {report['overall']['latency']['p50_ms']:.1f} ms; {describe([report])}"
+    )
+
+
+def network(cluster: Cluster) -> str:
+    """All bytes between nodes while only one class runs, less those of an idle cluster."""
+
+    def sent_bytes(action: Callable[[], object]) -> tuple[float, float]:
+        before, start = cluster.total("peer_sent_bytes_total"), time.monotonic()
+        action()
+        return cluster.total("peer_sent_bytes_total") - before, time.monotonic() - start
+
+    def measure(name: str) -> str:
+        options = ["--rate", 100, "--seconds", 3, "--warmup", 0, "--write-rate", 0, "--min-exact", 0, "--exact", 10]
+        report: Report = {}
+        sent, seconds = sent_bytes(lambda: report.update(cluster.drive("run", "--class", name, *options)))
+        each = (sent - idle_bytes * seconds / idle_s) / report["overall"]["offered"]
+        return f"{name} {each / 1024:.0f} KiB for {report['overall']['rows_matched'] / 1e6:.2f} M rows"
+
+    idle_bytes, idle_s = sent_bytes(lambda: time.sleep(2))
+    return ", ".join(map(measure, "ABCD"))
+
+
+SCENARIOS = {each.__name__: each for each in (steady, network, deploys, overload, pause, kills, rolling)}
