@@ -44,6 +44,15 @@ Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Li
   return fail(Code::too_large, "body_bytes", "the body may have {} bytes", limits.*endpoint.body_limit);
 }
 
+// This comes before the token is looked at, since the backup's principals arrive last.
+Result<> check_open(const Endpoint& endpoint, const Catalog& catalog) {
+  if (!catalog.restoring) return {};
+  for (const std::string_view open : {"/v1/restores", "/v1/cluster", "/v1/nodes", "/v1/activity", "/metrics"}) {
+    if (endpoint.pattern.starts_with(open)) return {};
+  }
+  return endpoint.need == Need::nothing && endpoint.handler != get_ready ? Result<>() : check_whole(catalog);
+}
+
 // The token or right may be newer than this node's copy of the catalog.
 bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_token" || refusal.code == Code::forbidden; }
 
@@ -63,6 +72,7 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
     : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone),
                         KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics)},
                        Access(options.formation_token)}) {
+  serve_fences(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
     done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
   });
@@ -74,6 +84,7 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
   const auto found = match(head);
   if (!found) return found.error();
   const Result<> allowed = [&]() -> Result<> {
+    TH_TRY(check_open(*found->endpoint, *parts_->shared.cluster.catalog()));
     TH_TRY(parts_->access.authorize(parts_->shared.cluster.catalog(), head, found->endpoint->need, found->subject()));
     const auto size_bytes = parse_count(head.header("content-length").value_or("0"), "Content-Length");
     return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts_->shared.env.limits);
@@ -104,6 +115,8 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
   auto found = match(request);
   if (!found) return respond(std::move(found).error());
   const Endpoint& endpoint = *found->endpoint;
+  if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
+    return respond(problem(open.error()));
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {

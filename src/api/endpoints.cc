@@ -38,6 +38,16 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/nodes/{id}/drain", Need::admin, drain_node},
       {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
 
+      {"POST", "/v1/backup/catalog", Need::admin, back_up_catalog},
+      {"GET", "/v1/backup/artifacts/{id}", Need::admin, back_up_artifact},
+      {"POST", "/v1/backup/groups/{id}", Need::admin, open_snapshot},
+      {"GET", "/v1/backup/snapshots/{id}", Need::admin, read_snapshot},
+      {"DELETE", "/v1/backup/snapshots/{id}", Need::admin, close_snapshot},
+      {"PUT", "/v1/restores/{id}", Need::admin, begin_restore},
+      {"PUT", "/v1/restores/{id}/groups/{name}", Need::admin, restore_step, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/services/{name}", Need::admin, restore_version, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/catalog", Need::admin, finish_restore, &Limits::body_bytes},
+
       {"GET", "/", Need::nothing, get_console},
       {"GET", "/console.js", Need::nothing, get_console_script},
       {"GET", "/console.css", Need::nothing, get_console_style},

@@ -5,6 +5,7 @@
 #include "api/call_metrics.h"
 #include "api/exchange.h"
 #include "call/calls.h"
+#include "catalog/restore.h"
 #include "deploy/deployer.h"
 #include "ingest/ingest.h"
 #include "ingest/key_reader.h"
@@ -43,13 +44,20 @@ Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange chang
 // For a call that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
-Handler call_service, get_call, get_receipt;                                         // call_endpoints.cc
-Handler list_tables, get_table, put_table, drop_table;                               // table_endpoints.cc
-Handler insert_rows, delete_rows, delete_key, read_key;                              // row_endpoints.cc
-Handler list_services, get_service, put_service, roll_back_service, remove_service;  // service_endpoints.cc
-Handler list_principals, put_principal, remove_principal, make_token, revoke_token;  // access_endpoints.cc
-Handler get_health, get_ready, get_metrics, get_activity;                            // monitoring_endpoints.cc
-Handler get_console, get_console_script, get_console_style, get_openapi;             // console_endpoints.cc
-Handler get_cluster, form_cluster, drain_node, lose_node;                            // cluster_endpoints.cc
+// Answers the other nodes' FenceGroup.
+void serve_fences(ApiParts& parts);
+// The number of a partition's group or of a result group.
+Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
+
+Handler call_service, get_call, get_receipt;                                              // call_endpoints.cc
+Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
+Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
+Handler list_services, get_service, put_service, roll_back_service, remove_service;       // service_endpoints.cc
+Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc
+Handler get_health, get_ready, get_metrics, get_activity;                                 // monitoring_endpoints.cc
+Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
+Handler get_cluster, form_cluster, drain_node, lose_node;                                 // cluster_endpoints.cc
+Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
+Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc
 
 }  // namespace th

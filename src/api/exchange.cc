@@ -1,6 +1,7 @@
 #include "api/exchange.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <charconv>
@@ -54,6 +55,11 @@ Result<std::map<std::string, std::string>> Exchange::options() const {
     }
   }
   return all;
+}
+
+Result<std::uint64_t> Exchange::number(const std::string& name) const {
+  if (std::uint64_t value = 0; absl::SimpleAtoi(TH_TRY(options())[name], &value)) return value;
+  return fail(Code::bad_request, "bad_number", "{} must be a whole number", name);
 }
 
 Result<std::optional<std::string>> Exchange::idempotency_key() const {

@@ -20,6 +20,8 @@ struct Exchange {
 
   // The query, decoded. A name given twice is an error.
   Result<std::map<std::string, std::string>> options() const;
+  // A whole number that the query must give.
+  Result<std::uint64_t> number(const std::string& name) const;
   Result<std::optional<std::string>> idempotency_key() const;
   Result<std::optional<Duration>> deadline(const Limits& limits) const;
 

@@ -36,7 +36,7 @@ void Coordinator::accept(Arrival arrival) {
 }
 
 void Coordinator::execute(Arrival arrival, Term term) {
-  const CallId id{arrival.group, term, ++last_serial_};
+  const CallId id{arrival.group, Term(term.value + parts_.cluster.catalog()->restored_term.value), ++last_serial_};
   const std::optional<CallKey> key = arrival.call.key;
   const auto execution = std::make_shared<Execution>(
       parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, running_calls_},

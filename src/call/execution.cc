@@ -1,6 +1,7 @@
 #include "call/execution.h"
 
 #include "base/check.h"
+#include "catalog/restore.h"
 
 namespace th {
 namespace {
@@ -24,6 +25,10 @@ void Execution::start() {
 
 void Execution::resolve(bool catalog_is_fresh) {
   scope_.catalog = parts_.cluster.catalog();
+  if (const Result<> whole = check_whole(*scope_.catalog); !whole) return refuse(whole.error());
+  if (setup_.id.term <= scope_.catalog->restored_term) {
+    return refuse({Code::unavailable, "restoring", "the call arrived before the restore had finished"});
+  }
   const std::string& name = setup_.call.request.service;
   const auto service = scope_.catalog->services.find(name);
   if (service == scope_.catalog->services.end()) {

@@ -91,6 +91,12 @@ struct ChangeOutcome {
   Result<> outcome;
 };
 
+// A restore that has begun and not finished.
+struct Restoring {
+  std::string backup;
+  std::map<std::string, ServiceInfo> services;  // Compiled so far.
+};
+
 using Placement = std::vector<std::vector<NodeId>>;
 
 // One version of the catalog. Every node keeps a copy, which may be a little behind.
@@ -112,6 +118,11 @@ struct Catalog {
   PrincipalId last_principal;
   std::vector<ChangeOutcome> outcomes;  // Of every change after version `forgotten`, oldest first.
   std::uint64_t forgotten = 0;
+
+  bool ever_deployed = false;
+  std::optional<Restoring> restoring;
+  std::string restored_from;
+  Term restored_term;  // Added to the term of each new call id, which so comes after every restored one.
 
   // Null if there is no such node.
   const NodeInfo* find(NodeId node) const;

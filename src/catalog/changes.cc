@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "catalog/commands.h"
+#include "catalog/restore.h"
 
 namespace th {
 namespace {
@@ -76,6 +77,7 @@ Result<> run(Catalog& catalog, const RemoveTable& remove) {
 Result<> run(Catalog& catalog, const ActivateService& activate) {
   TH_TRY(check_room(catalog.services, activate.name, "services"));
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
+  catalog.ever_deployed = true;
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;
   versions.emplace_back(activate.version).number = number;
   if (versions.size() > kServiceVersionsKept) versions.erase(versions.begin());
@@ -173,6 +175,10 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   return {};
 }
 
+template <class Change>
+constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std::is_same_v<Change, DeclareLost> ||
+                                        requires(Change change) { change.backup; };
+
 }  // namespace
 
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared) {
@@ -188,7 +194,12 @@ Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLo
 }
 
 Result<> apply_change(Catalog& catalog, const CatalogChange& change) {
-  return std::visit([&](const auto& asked) { return run(catalog, asked); }, change);
+  return std::visit(
+      [&]<class Change>(const Change& asked) -> Result<> {
+        if (!kAllowedWhileRestoring<Change>) TH_TRY(check_whole(catalog));
+        return run(catalog, asked);
+      },
+      change);
 }
 
 }  // namespace th

@@ -53,7 +53,26 @@ struct DeclareLost {
   Incarnation running;  // Filled in by Cluster::change().
 };
 
-using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
-                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost>;
+// Closes a new cluster to all but the restore of this backup.
+struct BeginRestore {
+  std::string backup;
+  std::uint32_t partitions = 0;
+};
+// A service's versions come in order, and keep their numbers.
+struct RestoreVersion {
+  std::string backup;
+  std::string service;
+  ServiceVersion version;
+};
+// Every group is filled. Opens the cluster with the tables and principals of `saved`.
+struct FinishRestore {
+  std::string backup;
+  Catalog saved;
+  Term newest_term;  // Of all the restored call ids.
+};
+
+using CatalogChange =
+    std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
+                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore>;
 
 }  // namespace th

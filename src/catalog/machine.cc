@@ -1,6 +1,6 @@
 #include "catalog/machine.h"
 
-#include "base/codec.h"
+#include "base/stored.h"
 
 namespace th {
 namespace {
@@ -20,11 +20,7 @@ Result<> CatalogMachine::restore(const Checkpoint& checkpoint) {
   for (const CheckpointFile& file : checkpoint.files) {
     const Bytes bytes = TH_TRY(read_file(disk_, folder_ + "/" + file.name));
     if (checksum(bytes) != file.sum) return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder_, file.name);
-    stored = TH_TRY(decode<CatalogFile>(bytes));
-  }
-  if (stored.format > CatalogFile().format) {
-    return fail(Code::failed, "newer_format", "the catalog has format {}, which this release cannot read",
-                stored.format);
+    stored = TH_TRY(decode_versioned<CatalogFile>(bytes, "the catalog"));
   }
   const std::lock_guard lock(mutex_);
   history_.reset(std::move(stored.catalog));
@@ -37,7 +33,7 @@ Result<std::vector<Bytes>> CatalogMachine::apply(std::span<const Command> comman
   for (const Command& command : commands) {
     const std::lock_guard lock(mutex_);
     const std::optional<Result<>> outcome = command.bytes.empty() ? Result<>() : history_.apply(command.bytes);
-    if (!outcome) return fail(Code::corrupt, "undecodable", "catalog entry {} cannot be read", command.index);
+    if (!outcome) return fail(Code::failed, kNewerFormat, "catalog entry {} is of a newer release", command.index);
     outcomes.push_back(encode(*outcome));
     applied_ = command.index;
   }

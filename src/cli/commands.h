@@ -23,6 +23,8 @@ void add_cluster_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_declare_lost_command(CLI::App& app);
+void add_backup_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_new_command(CLI::App& app);
 void add_build_command(CLI::App& app);

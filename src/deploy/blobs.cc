@@ -22,9 +22,13 @@ Blob share(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes))
 
 std::set<Digest> listed_blobs(const Catalog& catalog) {
   std::set<Digest> listed;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) listed.insert({version.artifact, version.native});
-  }
+  const auto list = [&](const std::map<std::string, ServiceInfo>& services) {
+    for (const auto& [name, service] : services) {
+      for (const ServiceVersion& version : service.versions) listed.insert({version.artifact, version.native});
+    }
+  };
+  list(catalog.services);
+  if (catalog.restoring) list(catalog.restoring->services);
   return listed;
 }
 

@@ -54,6 +54,7 @@ ServiceVersion as_listed(const Catalog& catalog, const std::string& name, Servic
 struct Deployer::Job {
   std::string service;
   std::vector<std::string> grantable_tables;
+  std::optional<RestoreVersion> restored;
   Done<ServiceVersion> done;
   ServiceVersion version;
   Blob wasm;
@@ -90,6 +91,7 @@ Deployer::JobPtr Deployer::admit(Deployment deployment, Done<ServiceVersion> don
   ++running_;
   return std::make_shared<Job>(Job{.service = std::move(deployment.service),
                                    .grantable_tables = std::move(deployment.grantable_tables),
+                                   .restored = std::move(deployment.restored),
                                    .done = std::move(done),
                                    .version = {.deployed_by = std::move(deployment.principal)},
                                    .wasm = std::make_shared<const Bytes>(std::move(deployment.wasm)),
@@ -179,8 +181,9 @@ void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
 
 void Deployer::store(const JobPtr& job) {
   const Catalog& catalog = *cluster_.catalog();
-  auto tables =
-      deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables, env_.limits.budget_ceiling);
+  auto tables = job->restored ? job->restored->version.tables
+                              : deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables,
+                                                       env_.limits.budget_ceiling);
   if (!tables) return finish(job, std::unexpected(std::move(tables).error()));
   job->version.tables = *std::move(tables);
   job->storing_began = env_.loop.now();
@@ -205,6 +208,11 @@ void Deployer::warm(const JobPtr& job) {
 void Deployer::activate(const JobPtr& job) {
   if (env_.loop.now() - job->storing_began > env_.limits.unlisted_artifact_life / 2) {
     return finish(job, fail(Code::unavailable, "stalled", "the deploy stalled for so long that its files may be gone"));
+  }
+  if (job->restored) {
+    job->restored->version.artifact = job->version.artifact;
+    job->restored->version.native = job->version.native;
+    return cluster_.change(*job->restored, step(job, [this](const JobPtr& kept) { finish(kept, kept->version); }));
   }
   job->version.deployed_us = env_.loop.wall_us();
   cluster_.change(ActivateService{job->service, job->version}, step(job, [this](const JobPtr& live) {

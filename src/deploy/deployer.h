@@ -12,6 +12,8 @@ struct Deployment {
   Bytes wasm;
   std::string principal;
   std::vector<std::string> grantable_tables;  // What the principal may let the service read; "*" for all.
+  // From a backup: it keeps its number, grants and history, and goes live with the rest of the restore.
+  std::optional<RestoreVersion> restored;
 };
 
 // Compiles once, checks the manifest against the tables, stores the artifact on a majority of the catalog's replicas,
@@ -25,6 +27,8 @@ class Deployer {
   // Makes an earlier version live again, as a new version. Zero means the one before the live one.
   void roll_back(const std::string& service, std::uint32_t number, const std::string& principal,
                  Done<ServiceVersion> done);
+
+  deploy::Blobs& blobs() { return artifacts_.blobs(); }
 
  private:
   struct Job;

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "replica/restore_step.h"
 #include "rows/schema.h"
 #include "rows/write_outcome.h"
 
@@ -57,7 +58,7 @@ struct AgeWrites {
 };
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
-// or dropped gives Code::not_found.
-using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites>;
+// or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep>;
 
 }  // namespace th

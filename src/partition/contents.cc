@@ -1,6 +1,7 @@
 #include "partition/contents.h"
 
 #include "base/codec.h"
+#include "partition/restore.h"
 #include "rows/scan_spec.h"
 
 namespace th {
@@ -58,23 +59,6 @@ Result<Bytes> apply_once(Contents& contents, const Write& write) {
   return encoded;
 }
 
-Outcome put_table(Contents& contents, const PutTable& put) {
-  if (!put.table || contents.dropped.contains(put.table)) return unknown_table(put.table);
-  const auto known = contents.tables.find(put.table);
-  if (known != contents.tables.end() && put.version <= known->second.version) return {};
-  TH_TRY(validate(put.schema));
-  if (known == contents.tables.end()) {
-    contents.tables.emplace(
-        put.table, Contents::UserTable{put.version, {contents.home, contents.shapes->get(put.table, put.schema)}});
-  } else if (rows::extends(put.schema, known->second.rows.shape().schema)) {
-    known->second.version = put.version;
-    known->second.rows.reshape(contents.shapes->get(put.table, put.schema));
-  } else {
-    return fail(Code::conflict, "schema_conflict", "a table can only gain nullable columns");
-  }
-  return {};
-}
-
 void drop_table(Contents& contents, TableId table) {
   contents.dropped.insert(table);
   if (auto entry = contents.tables.extract(table)) entry.mapped().rows.retire();
@@ -88,13 +72,30 @@ Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
 
 }  // namespace
 
+Outcome Contents::put_table(const PutTable& put) {
+  if (!put.table || dropped.contains(put.table)) return unknown_table(put.table);
+  const auto known = tables.find(put.table);
+  if (known != tables.end() && put.version <= known->second.version) return {};
+  TH_TRY(validate(put.schema));
+  if (known == tables.end()) {
+    tables.emplace(put.table, UserTable{put.version, {home, shapes->get(put.table, put.schema)}});
+  } else if (rows::extends(put.schema, known->second.rows.shape().schema)) {
+    known->second.version = put.version;
+    known->second.rows.reshape(shapes->get(put.table, put.schema));
+  } else {
+    return fail(Code::conflict, "schema_conflict", "a table can only gain nullable columns");
+  }
+  return {};
+}
+
 Result<Bytes> Contents::apply(const PartitionCommand& command) {
   using Applied = Result<Bytes>;
   return std::visit(Overloaded{
                         [&](const WriteRows& write) -> Applied { return apply_once(*this, write); },
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase); },
-                        [&](const PutTable& put) -> Applied { return encode(put_table(*this, put)); },
+                        [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
+                        [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },
                         [&](const DropTable& drop) -> Applied {
                           drop_table(*this, drop.table);
                           return encode(Outcome());

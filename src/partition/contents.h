@@ -7,6 +7,12 @@
 
 namespace th {
 
+// How far a restore from a backup has come.
+struct Restored {
+  std::uint64_t steps = 0;
+  Bytes partial_block;
+};
+
 // The replicated state of a partition, and what each command does to it. One thread at a time.
 struct Contents {
   struct UserTable {
@@ -16,6 +22,7 @@ struct Contents {
 
   // Returns the encoded outcome. An error is a local fault.
   Result<Bytes> apply(const PartitionCommand& command);
+  Result<WriteOutcome> put_table(const PutTable& put);
 
   // Those of users, then those of the write memory.
   template <class Visit>
@@ -30,6 +37,7 @@ struct Contents {
   std::map<TableId, UserTable> tables;
   std::set<TableId> dropped;
   WriteMemory writes;
+  Restored restored;
 };
 
 }  // namespace th

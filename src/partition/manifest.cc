@@ -1,36 +1,15 @@
 #include "partition/manifest.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/stored.h"
 
 namespace th {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMostInlineBytes = 4_KiB;
-
-struct BlockRecord {
-  std::string file_name;
-  rows::BlockSummary summary;
-  std::vector<std::uint32_t> dead_stretches;
-};
-
-struct TableRecord {
-  TableId id;
-  std::uint64_t version = 0;
-  Schema schema;
-  std::vector<BlockRecord> blocks;
-};
-
-struct Manifest {
-  std::vector<TableRecord> tables;
-  std::vector<TableId> dropped;
-  std::int64_t write_clock_us = 0;
-  std::vector<BlockRecord> keyed_writes;
-  std::vector<BlockRecord> unkeyed_writes;
-};
 
 // Checkpoint::meta. A manifest that is too large for the log is one of the checkpoint's files instead.
 struct Meta {
@@ -58,7 +37,8 @@ class Saver {
 
  private:
   Result<> save_all(Checkpoint& checkpoint) {
-    Manifest manifest{.dropped = frozen_.dropped, .write_clock_us = frozen_.write_clock_us};
+    Manifest manifest{
+        .dropped = frozen_.dropped, .write_clock_us = frozen_.write_clock_us, .restored = frozen_.restored};
     for (const auto& [id, version, layout] : frozen_.tables) {
       manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout, checkpoint))});
     }
@@ -106,25 +86,8 @@ class Saver {
   std::vector<std::pair<const rows::Block*, std::string>> written_;
 };
 
-std::unexpected<Error> damaged(const rows::BlockHome& home, std::string_view what) {
-  return fail(Code::corrupt, "bad_checkpoint", "the checkpoint in {} is damaged: {}", home.folder, what);
-}
-
-Result<Manifest> read_manifest(const Checkpoint& checkpoint, const rows::BlockHome& home) {
-  if (checkpoint.meta.empty()) return Manifest();
-  const Meta meta = TH_TRY(decode<Meta>(checkpoint.meta));
-  if (meta.format > kFormat) {
-    return fail(Code::failed, "newer_format", "{} has format {}, and this release reads up to {}", home.folder,
-                meta.format, kFormat);
-  }
-  if (meta.manifest) return decode<Manifest>(*meta.manifest);
-  const auto file =
-      std::ranges::find_if(checkpoint.files, [](const CheckpointFile& one) { return one.name.ends_with(".manifest"); });
-  if (file == checkpoint.files.end()) return damaged(home, "it names no manifest");
-  const auto bytes = read_file(home.env.disk, home.folder + "/" + file->name);
-  if (!bytes) return damaged(home, bytes.error().detail);
-  if (checksum(*bytes) != file->sum) return damaged(home, file->name);
-  return decode<Manifest>(*bytes);
+std::unexpected<Error> damaged(std::string_view folder, std::string_view what) {
+  return fail(Code::corrupt, "bad_checkpoint", "the checkpoint in {} is damaged: {}", folder, what);
 }
 
 // `present` are the sorted names in the folder.
@@ -133,26 +96,48 @@ Result<rows::Table> load_table(const std::shared_ptr<const rows::BlockHome>& hom
                                const std::vector<std::string>& present) {
   std::vector<rows::Segment> segments;
   for (BlockRecord& record : records) {
-    if (!std::ranges::binary_search(present, record.file_name)) return damaged(*home, record.file_name + " is missing");
-    auto dead = std::make_shared<rows::RowSet>();
-    if (!rows::plausible(record.summary, *shape) || !dead->add_stretches(record.dead_stretches, record.summary.rows) ||
-        dead->size() == record.summary.rows) {
-      return damaged(*home, "the summary of " + record.file_name);
-    }
+    if (!std::ranges::binary_search(present, record.file_name))
+      return damaged(home->folder, record.file_name + " is missing");
+    const auto dead = check_block(record.summary, record.dead_stretches, *shape);
+    if (!dead) return damaged(home->folder, "the summary of " + record.file_name);
     segments.push_back(
         {std::make_shared<const rows::Block>(home, shape, std::move(record.summary), std::move(record.file_name)),
-         dead->size() > 0 ? dead : nullptr});
+         *dead});
   }
   return rows::Table(home, std::move(shape), std::move(segments));
 }
 
 }  // namespace
 
+Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint) {
+  if (checkpoint.meta.empty()) return Manifest();
+  const Meta meta = TH_TRY(decode_versioned<Meta>(checkpoint.meta, folder));
+  if (meta.manifest) return decode<Manifest>(*meta.manifest);
+  const auto file =
+      std::ranges::find_if(checkpoint.files, [](const CheckpointFile& one) { return one.name.ends_with(".manifest"); });
+  if (file == checkpoint.files.end()) return damaged(folder, "it names no manifest");
+  const auto bytes = read_file(disk, folder + "/" + file->name);
+  if (!bytes) return damaged(folder, bytes.error().detail);
+  if (checksum(*bytes) != file->sum) return damaged(folder, file->name);
+  return decode<Manifest>(*bytes);
+}
+
+std::optional<rows::DeadRows> check_block(const rows::BlockSummary& summary,
+                                          const std::vector<std::uint32_t>& dead_stretches, const rows::Shape& shape) {
+  auto dead = std::make_shared<rows::RowSet>();
+  if (!rows::plausible(summary, shape) || !dead->add_stretches(dead_stretches, summary.rows) ||
+      dead->size() == summary.rows) {
+    return std::nullopt;
+  }
+  return dead->size() > 0 ? rows::DeadRows(std::move(dead)) : rows::DeadRows();
+}
+
 FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
     : index(applied),
       home(contents.home),
       dropped(contents.dropped.begin(), contents.dropped.end()),
-      write_clock_us(contents.writes.clock_us()) {
+      write_clock_us(contents.writes.clock_us()),
+      restored(contents.restored) {
   contents.for_each_table([](rows::Table& table) { table.seal(); });
   for (const auto& [id, table] : contents.tables) tables.push_back({id, table.version, table.rows.version().layout});
   keyed_writes = contents.writes.keyed().version().layout;
@@ -165,7 +150,7 @@ Result<Checkpoint> save_contents(const FrozenContents& frozen, std::string_view 
 
 Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_ptr<const rows::BlockHome>& home,
                                const std::shared_ptr<rows::Shapes>& shapes) {
-  Manifest manifest = TH_TRY(read_manifest(checkpoint, *home));
+  Manifest manifest = TH_TRY(read_manifest(home->env.disk, home->folder, checkpoint));
   const auto present = checkpoint.meta.empty() ? std::vector<std::string>() : TH_TRY(home->env.disk.list(home->folder));
   const auto write_shape = WriteMemory::shape(*shapes);
   rows::Table keyed = TH_TRY(load_table(home, write_shape, std::move(manifest.keyed_writes), present));
@@ -173,9 +158,10 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
   Contents contents{.home = home,
                     .shapes = shapes,
                     .dropped = {manifest.dropped.begin(), manifest.dropped.end()},
-                    .writes = {std::move(keyed), std::move(unkeyed), manifest.write_clock_us}};
+                    .writes = {std::move(keyed), std::move(unkeyed), manifest.write_clock_us},
+                    .restored = std::move(manifest.restored)};
   for (TableRecord& record : manifest.tables) {
-    if (!record.id || !validate(record.schema)) return damaged(*home, "a table's schema");
+    if (!record.id || !validate(record.schema)) return damaged(home->folder, "a table's schema");
     rows::Table table =
         TH_TRY(load_table(home, shapes->get(record.id, record.schema), std::move(record.blocks), present));
     contents.tables.emplace(record.id, Contents::UserTable{record.version, std::move(table)});

@@ -7,6 +7,28 @@
 
 namespace th {
 
+struct BlockRecord {
+  std::string file_name;
+  rows::BlockSummary summary;
+  std::vector<std::uint32_t> dead_stretches;
+};
+
+struct TableRecord {
+  TableId id;
+  std::uint64_t version = 0;
+  Schema schema;
+  std::vector<BlockRecord> blocks;
+};
+
+struct Manifest {
+  std::vector<TableRecord> tables;
+  std::vector<TableId> dropped;
+  std::int64_t write_clock_us = 0;
+  std::vector<BlockRecord> keyed_writes;
+  std::vector<BlockRecord> unkeyed_writes;
+  Restored restored;
+};
+
 // Contents at one log entry, with every row in a block.
 struct FrozenContents {
   struct UserTable {
@@ -23,12 +45,18 @@ struct FrozenContents {
   std::vector<UserTable> tables;
   std::vector<TableId> dropped;
   std::int64_t write_clock_us;
+  Restored restored;
   std::shared_ptr<const rows::Layout> keyed_writes;
   std::shared_ptr<const rows::Layout> unkeyed_writes;
 };
 
 // Writes the blocks that are in no file yet, under names that start with `unique`. A failure leaves no new file.
 Result<Checkpoint> save_contents(const FrozenContents& frozen, std::string_view unique);
+
+Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint);
+// The dead rows of a block, or nothing if the description cannot be that of a block of this table.
+std::optional<rows::DeadRows> check_block(const rows::BlockSummary& summary,
+                                          const std::vector<std::uint32_t>& dead_stretches, const rows::Shape& shape);
 
 // Reads no block, but checks that each is there.
 Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_ptr<const rows::BlockHome>& home,

@@ -1,9 +1,9 @@
 #include "partition/partition.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/stored.h"
 #include "partition/manifest.h"
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
@@ -85,7 +85,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   for (const Command& command : commands) {
     Bytes& outcome = outcomes.emplace_back();
     if (!command.bytes.empty()) {
-      const auto decoded = TH_TRY(decode<PartitionCommand>(command.bytes));
+      const auto decoded = TH_TRY(decode_entry<PartitionCommand>(command.bytes));
       outcome = TH_TRY(contents_->apply(decoded));
       frees_files = frees_files || std::holds_alternative<DropTable>(decoded);
     }

@@ -26,6 +26,8 @@ class WriteMemory {
 
   bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }
   std::int64_t clock_us() const { return clock_us_; }
+  // For a restore, while it is empty.
+  void set_clock(std::int64_t clock_us) { clock_us_ = clock_us; }
   rows::Table& keyed() { return keyed_; }
   rows::Table& unkeyed() { return unkeyed_; }
 

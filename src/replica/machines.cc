@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/stored.h"
 
 namespace th::replica {
 namespace {
@@ -71,7 +72,7 @@ Result<> Machines::open() {
   for (const auto& [id, replica] : groups_.all()) {
     replica->machine = make(id, replica);
     const Result<> restored = restore_machine(env_.disk, id, *replica->machine, replica->base.checkpoint);
-    if (!restored && restored.error().reason == "newer_format") return restored;
+    if (!restored && restored.error().reason == kNewerFormat) return restored;
     finish_restore(*replica, restored);
   }
   return {};
@@ -108,6 +109,7 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
 
 // After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
 void Machines::recover(Replica& replica, const Error& cause) {
+  if (cause.reason == kNewerFormat) return env_.halt(cause);
   const bool passing =
       cause.code == Code::disk_full || (cause.code == Code::io && ++replica.local_faults <= kLocalFaultsBeforeRepair);
   if (!passing) return report_damage(replica, cause);

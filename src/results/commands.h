@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "replica/restore_step.h"
 #include "tallyhost/abi/messages.h"
 
 namespace th {
@@ -14,7 +15,7 @@ namespace th {
 // Given out by the leader of a result group, and so never twice: a term has one leader, in one run of its process.
 struct CallId {
   GroupId group;
-  Term term;
+  Term term;                 // Plus Catalog::restored_term.
   std::uint64_t serial = 0;  // Counts up from a random start.
   auto operator<=>(const CallId&) const = default;
 };
@@ -64,6 +65,6 @@ struct AgeResults {
   std::int64_t tombstone_retention_us = 0;
 };
 
-using ResultCommand = std::variant<Publish, AgeResults>;
+using ResultCommand = std::variant<Publish, AgeResults, RestoreStep>;
 
 }  // namespace th

@@ -58,21 +58,28 @@ Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const
   return std::unexpected(dumped.error());
 }
 
+Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(FileSystem& disk, const Keys& keys,
+                                                            const std::string& folder, const CheckpointFile& file) {
+  const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder, file.name); };
+  const Result<Bytes> bytes = read_file(disk, folder + "/" + file.name);
+  if (!bytes && bytes.error().code == Code::io) return std::unexpected(bytes.error());
+  if (!bytes || checksum(*bytes) != file.sum) return damaged();
+  std::vector<std::pair<Bytes, Bytes>> records;
+  for (abi::Reader reader(*bytes); !reader.rest().empty();) {
+    reader.get(records.emplace_back());
+    if (!reader.ok() || !records.back().first.starts_with(keys.begin())) return damaged();
+  }
+  return records;
+}
+
 Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files) {
   const Bytes progress_key = keys.progress();
   std::optional<Bytes> progress;
   // First, so that it is missing if the store is set aside at any point of the load.
   TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
   for (const CheckpointFile& file : files) {
-    const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder, file.name); };
-    const Result<Bytes> bytes = read_file(env.disk, folder + "/" + file.name);
-    if (!bytes && bytes.error().code == Code::io) return std::unexpected(bytes.error());
-    if (!bytes || checksum(*bytes) != file.sum) return damaged();
-
     std::vector<KeyValueStore::Change> batch;
-    for (abi::Reader reader(*bytes); !reader.rest().empty();) {
-      auto [key, value] = reader.get<std::pair<Bytes, Bytes>>();
-      if (!reader.ok() || !key.starts_with(keys.begin())) return damaged();
+    for (auto& [key, value] : TH_TRY(read_dump_file(env.disk, keys, folder, file))) {
       if (key == progress_key) {
         progress = std::move(value);
       } else if (key != keys.origin()) {

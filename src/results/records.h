@@ -21,6 +21,13 @@ struct Progress {
   std::uint64_t command_sum = 0;  // Of that command, to notice a store that came from another history.
   CallOrder newest;
   std::uint64_t keys_written = 0;  // Less those swept. It only paces the sweep.
+  std::uint64_t restored_steps = 0;
+};
+
+// Checkpoint::meta.
+struct CheckpointMeta {
+  std::uint32_t format = kFormat;
+  LogIndex written;  // The store must have reached this command.
 };
 
 // The keys of one group, which are one range of the store.
@@ -47,6 +54,11 @@ class Keys {
       for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
     }
     return key;
+  }
+
+  // Whether it is the key of a result or of a KeyRecord.
+  bool is_record(std::string_view key) const {
+    return key.starts_with(results_begin()) || key.starts_with(key_records_begin());
   }
 
  private:

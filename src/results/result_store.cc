@@ -6,19 +6,16 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "results/dump.h"
+#include "base/stored.h"
+#include "results/restore.h"
 
 namespace th {
 namespace {
 
+using results::CheckpointMeta;
 using results::get_record;
 using results::KeyRecord;
 using results::Progress;
-
-struct CheckpointMeta {
-  std::uint32_t format = results::kFormat;
-  LogIndex written;  // The store must have reached this command.
-};
 
 std::unexpected<Error> lost(GroupId group, std::string_view what) {
   return fail(Code::corrupt, "results_lost", "the result store of group {} {}", group, what);
@@ -56,10 +53,14 @@ class ResultStore::Batch {
   Result<Bytes> add(const Command& command) {
     if (command.index <= store_.progress_.index) return skip(command);
     if (command.bytes.empty()) return Bytes();
-    const ResultCommand decoded = TH_TRY(decode<ResultCommand>(command.bytes));
+    const ResultCommand decoded = TH_TRY(decode_entry<ResultCommand>(command.bytes));
     progress.index = command.index;
     progress.command_sum = checksum(command.bytes);
     if (const auto* const publication = std::get_if<Publish>(&decoded)) return encode(TH_TRY(publish(*publication)));
+    if (const auto* const step = std::get_if<RestoreStep>(&decoded)) {
+      return apply_step<results::RestoredRecords>(*step, progress.restored_steps,
+                                                  std::bind_front(&Batch::restore, this));
+    }
     ageing = std::get<AgeResults>(decoded);
     retention.age(*ageing, progress.newest);
     retention_changed_ = true;
@@ -114,6 +115,19 @@ class ResultStore::Batch {
       ++progress.keys_written;
     }
     return PublishOutcome();
+  }
+
+  Result<> restore(results::RestoredRecords restored) {
+    for (auto& [key, value] : restored.records) {
+      if (!store_.keys_.is_record(key)) return fail(Code::bad_request, "bad_step", "a record is of another group");
+      put(std::move(key), std::move(value));
+    }
+    if (!restored.ending) return {};
+    retention = std::move(restored.ending->retention);
+    retention_changed_ = true;
+    progress.newest = restored.ending->newest;
+    progress.keys_written = restored.ending->keys_written;
+    return {};
   }
 
   template <class Record>
@@ -227,11 +241,8 @@ Result<> ResultStore::restore(const Checkpoint& checkpoint) {
 }
 
 Result<> ResultStore::load(const Checkpoint& checkpoint) {
-  const auto meta = checkpoint.meta.empty() ? CheckpointMeta() : TH_TRY(decode<CheckpointMeta>(checkpoint.meta));
-  if (meta.format > results::kFormat) {
-    return fail(Code::failed, "newer_format", "result group {} has format {}, and this release reads up to {}", group_,
-                meta.format, results::kFormat);
-  }
+  const auto meta =
+      checkpoint.meta.empty() ? CheckpointMeta() : TH_TRY(decode_versioned<CheckpointMeta>(checkpoint.meta, folder_));
   if (!meta.written) return clear();
   if (!checkpoint.files.empty()) {
     TH_TRY(clear());

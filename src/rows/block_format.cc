@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/hash.h"
+#include "base/stored.h"
 #include "rows/column_codec.h"
 #include "rows/key_filter.h"
 
@@ -44,11 +44,7 @@ Result<std::vector<Section>> parse_head(std::string_view head, const BlockSummar
     return fail(Code::corrupt, "checksum", "its head is damaged");
   }
   const std::string_view encoded = head.substr(kMagic.size());
-  Head parsed = TH_TRY(decode<Head>(encoded));
-  if (parsed.format > kFormat) {
-    return fail(Code::failed, "newer_format", "it has format {}, and this release reads up to {}", parsed.format,
-                kFormat);
-  }
+  Head parsed = TH_TRY(decode_versioned<Head>(encoded, "a block"));
   const std::uint64_t body_bytes = summary.size_bytes - head.size();
   bool sound = parsed.rows == summary.rows && parsed.sections.size() == summary.columns;
   for (Section& section : parsed.sections) {

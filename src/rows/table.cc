@@ -201,6 +201,12 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
   version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
 }
 
+void Table::add_block(BlockImage image, DeadRows dead) {
+  std::vector<Segment> segments = version_.layout->segments;
+  segments.push_back({std::make_shared<const Block>(home_, version_.layout->shape, std::move(image)), std::move(dead)});
+  set_segments(std::move(segments));
+}
+
 void Table::seal() {
   if (!memory_) return;
   if (auto block = seal_memory(version_, home_)) {

@@ -28,6 +28,8 @@ class Table {
   // The new schema extends() the old.
   void reshape(std::shared_ptr<const Shape> shape);
 
+  // Adds a block whose live rows all have new primary keys.
+  void add_block(BlockImage image, DeadRows dead);
   // Turns the memory table into a block.
   void seal();
   // Swaps the merged blocks for their sources, unless one of them has gone. Rows deleted meanwhile stay deleted.

@@ -1,0 +1,83 @@
+#include "catalog/restore.h"
+
+#include <algorithm>
+
+namespace th {
+namespace {
+
+bool has_token(const Catalog& catalog, const Digest& hash) {
+  return std::ranges::any_of(catalog.principals, [&](const auto& named) {
+    return std::ranges::count(named.second.tokens, hash, &TokenInfo::hash) > 0;
+  });
+}
+
+// So that whoever restores is not locked out. They join the backup's "admin", and with it its idempotency keys.
+void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens) {
+  std::erase_if(tokens, [&](const TokenInfo& token) { return has_token(catalog, token.hash); });
+  if (tokens.empty()) return;
+  std::string name = "admin";
+  for (unsigned number = 2; catalog.principals.contains(name) && !catalog.principals[name].rights.admin; ++number) {
+    name = fmt::format("admin-{}", number);
+  }
+  PrincipalInfo& admin = catalog.principals[name];
+  if (!admin.id) admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
+  admin.tokens.insert(admin.tokens.end(), tokens.begin(), tokens.end());
+}
+
+}  // namespace
+
+Result<> check_restoring(const Catalog& catalog, std::string_view backup) {
+  if (catalog.restoring && catalog.restoring->backup == backup) return {};
+  return fail(Code::not_found, "no_restore", "the cluster is not being restored from backup {}", backup);
+}
+
+Result<> check_whole(const Catalog& catalog) {
+  if (!catalog.restoring) return {};
+  return fail(Code::unavailable, "restoring", "the cluster is being restored from backup {}",
+              catalog.restoring->backup);
+}
+
+Result<> run(Catalog& catalog, const BeginRestore& begin) {
+  const auto refuse = [](std::string_view why) {
+    return fail(Code::conflict, "not_empty", "the cluster {}; a restore needs a new one", why);
+  };
+  if (check_restoring(catalog, begin.backup)) return {};
+  if (catalog.restoring) return refuse("holds a part of backup " + catalog.restoring->backup);
+  if (catalog.restored_from == begin.backup) return refuse("has already been restored from this backup");
+  if (catalog.last_table || catalog.ever_deployed || catalog.principals.size() > 1 || !catalog.restored_from.empty()) {
+    return refuse("has or has had tables, services or further principals");
+  }
+  if (begin.partitions != catalog.partitions) {
+    return fail(Code::conflict, "partitions_differ", "the backup has {} partitions and the cluster has {}",
+                begin.partitions, catalog.partitions);
+  }
+  catalog.restoring = Restoring{begin.backup};
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RestoreVersion& restore) {
+  TH_TRY(check_restoring(catalog, restore.backup));
+  std::vector<ServiceVersion>& versions = catalog.restoring->services[restore.service].versions;
+  if (versions.empty() || versions.back().number < restore.version.number) versions.push_back(restore.version);
+  return {};
+}
+
+Result<> run(Catalog& catalog, const FinishRestore& finish) {
+  if (catalog.restored_from == finish.backup) return {};
+  TH_TRY(check_restoring(catalog, finish.backup));
+  const std::vector<TokenInfo> tokens = catalog.principals.begin()->second.tokens;
+  const Catalog& saved = finish.saved;
+  catalog.tables = saved.tables;
+  catalog.table_jobs = saved.table_jobs;
+  catalog.last_table = saved.last_table;
+  catalog.principals = saved.principals;
+  catalog.last_principal = saved.last_principal;
+  keep_admin_tokens(catalog, tokens);
+  catalog.services = std::move(catalog.restoring->services);
+  catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
+  catalog.restored_from = finish.backup;
+  catalog.restoring.reset();
+  return {};
+}
+
+}  // namespace th

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "catalog/changes.h"
+
+// The catalog's part in a restore: it closes the cluster, and opens it with the backup's names in one change.
+namespace th {
+
+// Code::not_found unless this backup is on its way in.
+Result<> check_restoring(const Catalog& catalog, std::string_view backup);
+// A retryable refusal while any is.
+Result<> check_whole(const Catalog& catalog);
+
+Result<> run(Catalog& catalog, const BeginRestore& begin);
+Result<> run(Catalog& catalog, const RestoreVersion& restore);
+Result<> run(Catalog& catalog, const FinishRestore& finish);
+
+}  // namespace th

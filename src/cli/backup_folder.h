@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "catalog/catalog.h"
+#include "cli/client.h"
+#include "env/files.h"
+#include "replica/state_machine.h"
+
+// What `backup` and `restore` share. docs/formats/backup.md describes the folder.
+namespace th::backup {
+
+// Written last, so a folder without it is unfinished.
+struct Index {
+  std::string id;
+  std::int64_t began_us = 0;
+  Catalog catalog;
+  std::vector<Checkpoint> groups;  // By GroupId. The catalog's is empty.
+
+  std::uint64_t size_bytes() const;
+};
+
+Result<Index> read_index(FileSystem& folder);
+Result<> write_index(FileSystem& folder, const Index& index);
+
+std::string group_folder(GroupId group);
+std::string artifact_path(const Digest& artifact);
+
+// Runs `work` for the groups from `first` up to `end`, on a few threads that each have a client. Stops at an error.
+Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end,
+                        const std::function<Result<>(Client&, GroupId)>& work);
+
+// Tries again after retryable errors, until they have gone on for a minute.
+Result<> persist(const std::function<Result<>()>& attempt);
+
+}  // namespace th::backup

@@ -1,0 +1,156 @@
+#include "api/backup_protocol.h"
+#include "catalog/changes.h"
+#include "cli/backup_folder.h"
+#include "cli/json_client.h"
+#include "os/posix_files.h"
+#include "partition/restore.h"
+#include "replica/snapshot_files.h"
+#include "results/restore.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kRequestTimeout = 25s;
+constexpr Duration kCompileTimeout = 5min;
+
+struct Arguments {
+  ClientOptions client;
+  std::string folder;
+  bool check_only = false;
+};
+
+// A backup that has been read through and found whole. Then safe from any thread.
+class Source {
+ public:
+  explicit Source(const std::string& folder) : disk_(folder) {}
+
+  Result<> check() {
+    index_ = TH_TRY(backup::read_index(disk_));
+    list_tables();
+    StepSink discard = [](const Bytes& /*step*/) { return Result<>(); };
+    for (GroupId group = result_group(0); group < end(); group = group.next()) {
+      for (const CheckpointFile& file : index_.groups[group.value].files) {
+        const std::string path = backup::group_folder(group) + "/" + file.name;
+        TH_TRY(replica::verify(*TH_TRY(disk_.open(path, FileSystem::Mode::read)), {path, file.size_bytes, file.sum}));
+      }
+      newest_term_ = std::max(newest_term_, TH_TRY(cut(group, discard)));
+    }
+    for (const auto& [name, service] : index_.catalog.services) {
+      for (const ServiceVersion& version : service.versions) std::ignore = TH_TRY(wasm(version));
+    }
+    return {};
+  }
+
+  const backup::Index& index() const { return index_; }
+  GroupId end() const { return GroupId(index_.groups.size()); }
+  Term newest_term() const { return newest_term_; }
+
+  // Returns the term of the group's newest call, if it has calls.
+  Result<Term> cut(GroupId group, StepSink& sink) {
+    const std::string folder = backup::group_folder(group);
+    const Checkpoint& checkpoint = index_.groups[group.value];
+    if (kind_of(group) == GroupKind::results) return results::cut_results(disk_, folder, group, checkpoint, sink);
+    TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, sink));
+    return Term();
+  }
+
+  Result<Bytes> wasm(const ServiceVersion& version) {
+    const std::string path = backup::artifact_path(version.artifact);
+    Bytes bytes = TH_TRY(read_file(disk_, path));
+    if (sha256(bytes) != version.artifact) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
+    return bytes;
+  }
+
+ private:
+  // The catalog was read last, so with its unfinished jobs it has every table at a version that no partition is past.
+  void list_tables() {
+    const auto add = [&](const TableInfo& table) { tables_.push_back({table.id, table.version, table.schema}); };
+    for (const auto& [name, table] : index_.catalog.tables) add(table);
+    for (const auto& [name, job] : index_.catalog.table_jobs) {
+      if (!job.drop) add(job.table);
+    }
+  }
+
+  PosixFiles disk_;
+  backup::Index index_;
+  std::vector<PutTable> tables_;
+  Term newest_term_;
+};
+
+Result<Json> put(Client& client, std::string target, Bytes body, Duration timeout = kRequestTimeout) {
+  const HttpRequest request{.method = "PUT", .target = std::move(target), .body = std::move(body)};
+  Json answer;
+  TH_TRY(backup::persist([&]() -> Result<> {
+    answer = Json::parse(TH_TRY(client.send(request, timeout)).body);
+    return {};
+  }));
+  return answer;
+}
+
+// The answer to the first step tells how far an earlier run came.
+Result<> send_group(Client& client, const std::string& path, Source& source, GroupId group) {
+  std::uint64_t cut = 0;
+  std::uint64_t applied = 0;
+  StepSink send = [&](Bytes body) -> Result<> {
+    const std::uint64_t number = cut++;
+    if (number < applied) return {};
+    applied =
+        TH_TRY(put(client, fmt::format("{}/groups/{}?step={}", path, group, number), std::move(body))).at("steps");
+    return {};
+  };
+  std::ignore = TH_TRY(source.cut(group, send));
+  if (applied == cut) return {};
+  return fail(Code::conflict, "steps_differ", "group {} has taken {} of {} steps", group, applied, cut);
+}
+
+Result<> send_all(Client& client, const ClientOptions& options, const std::string& path, Source& source) {
+  const Catalog& catalog = source.index().catalog;
+  TH_TRY(backup::for_each_group(options, result_group(0), source.end(), [&](Client& own_client, GroupId group) {
+    return send_group(own_client, path, source, group);
+  }));
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) {
+      const SavedVersion saved{version, TH_TRY(source.wasm(version))};
+      std::ignore = TH_TRY(put(client, fmt::format("{}/services/{}", path, name), encode(saved), kCompileTimeout));
+    }
+  }
+  const FinishRestore finish{.saved = catalog, .newest_term = source.newest_term()};
+  std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
+  return {};
+}
+
+Result<> restore(const Arguments& arguments) {
+  Source source(arguments.folder);
+  if (const Result<> whole = source.check(); !whole) {
+    return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
+  }
+  const backup::Index& index = source.index();
+  fmt::print("Backup {} of {} is whole: {} partitions, {:.1f} MiB.\n", index.id, utc_time(index.began_us),
+             index.catalog.partitions, static_cast<double>(index.size_bytes()) / 1_MiB);
+  std::fflush(stdout);
+  if (arguments.check_only) return {};
+
+  Client client = TH_TRY(Client::open(arguments.client));
+  const std::string path = "/v1/restores/" + index.id;
+  const Json begin{{"partitions", index.catalog.partitions}};
+  std::ignore = TH_TRY(client.send_retrying({.method = "PUT", .target = path, .body = begin.dump()}));
+  if (const Result<> sent = send_all(client, arguments.client, path, source); !sent) {
+    return fail(sent.error().code, sent.error().reason, "{}; run the restore again to finish it", sent.error().detail);
+  }
+  fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", index.catalog.tables.size(),
+             index.catalog.services.size(), index.catalog.principals.size());
+  return {};
+}
+
+}  // namespace
+
+void add_restore_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("restore", "Fill a new cluster from a backup");
+  const auto arguments = std::make_shared<Arguments>();
+  add_client_options(command, arguments->client);
+  command.add_option("src", arguments->folder, "The folder of a backup")->required();
+  command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
+  on_run(command, [arguments] { return restore(*arguments); });
+}
+
+}  // namespace th

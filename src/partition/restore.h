@@ -1,0 +1,16 @@
+#pragma once
+
+// How a partition's checkpoint from a backup enters another cluster through the log, block by block.
+
+#include "partition/manifest.h"
+
+namespace th {
+
+// Cuts the checkpoint into steps that leave a partition with exactly `tables`. Holds one step at a time, and blocks.
+Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
+                       const std::vector<PutTable>& tables, StepSink& sink);
+
+// Returns an encoded RestoreOutcome.
+Bytes apply_restore_step(Contents& contents, const RestoreStep& step);
+
+}  // namespace th

@@ -1,0 +1,47 @@
+"""Stands between a command and a cluster, so that a test can act at an exact request."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from harness import Cluster
+
+
+@contextlib.contextmanager
+def relay(cluster: Cluster, admit: Callable[[str, str, bytes], bool]) -> Iterator[str]:
+    """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error."""
+    turn = threading.Lock()
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with turn:
+                admitted = admit(self.command, self.path, body)
+            status, answer = 500, b'{"detail": "cut short"}'
+            if admitted:
+                try:
+                    response = cluster.request(self.command, self.path, body)
+                except (OSError, http.client.HTTPException):
+                    return
+                status, answer = response.status, response.body
+            with contextlib.suppress(OSError):
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(answer)))
+                self.end_headers()
+                self.wfile.write(answer)
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    for method in ("GET", "POST", "PUT", "DELETE"):
+        setattr(Handler, f"do_{method}", Handler.forward)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
