@@ -9,9 +9,12 @@ eight showed it. The leader now logs one more entry once a removal commits. `ACl
 
 **Losing one node's disk twice could end a group.** A wiped node came back as a learner and was promoted before its former
 self was removed, so for a moment the voters were A, B and two disks of one machine. A second wipe left two of four, and no
-majority ever again, though only one machine had failed. 7 of 200 seeds. A silent voter is now removed before its successor
-is promoted. That took three tries: after a quick restart the former disk was not yet suspected (1 of 300 seeds), and when
-the removal had to wait for a third voter, the leader promoted anyway (1 of 3,000).
+majority ever again, though only one machine had failed. 7 of 200 seeds. A voter that is gone is now removed before its
+successor is promoted. That took four tries. The first removed any silent voter first. After a quick restart the former disk
+was not yet suspected (1 of 300 seeds), and when the removal had to wait for a third voter, the leader promoted anyway (1 of
+3,000). Then the rule itself proved too wide: it dropped a healthy voter that was briefly cut off, and one wipe of the
+remaining two ended the group (1 of 8,000). Only a replaced or lost disk now goes first.
+`AVoterThatIsOnlySilentStaysUntilItsSuccessorVotes`,
 `LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority`.
 
 **Changes to the catalog starved repairs.** With a dead node, each sweep waits 500 ms for it, and a node's report of finished
@@ -27,3 +30,7 @@ length of the queue, and believed it until that much time had passed again. An i
 applied the stored result, missed it in its unfenced look-up, and so counted as the key's owner. The true retry then got
 `422` in place of its result, which breaks P3. 1 of 6,000 seeds. The refusal now follows a fenced look-up.
 `ARetryGetsItsResultWhileAnotherRequestMisusesItsKey`.
+
+**A replica in doubt never heard of the new voters.** It had missed a move, so it asked only the old voters, of which one had
+been drained and the other wiped and declared lost. The new voter asked it for votes all the while, and was ignored. 1 of
+8,000 seeds. A replica in doubt now also asks whoever makes contact. `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`.

@@ -37,7 +37,11 @@ std::vector<Member> Doubt::awaited(std::span<const Member> lost) const {
 
 std::vector<Member> Doubt::to_ask(std::span<const Member> lost) const {
   std::vector<Member> all = voters();
-  return std::ranges::count(all, self_) ? awaited(lost) : all;
+  std::vector<Member> asked = std::ranges::count(all, self_) ? awaited(lost) : all;
+  for (const Member caller : callers_) {
+    if (!answers_.contains(caller) && !std::ranges::count(all, caller)) asked.push_back(caller);
+  }
+  return asked;
 }
 
 // A leader whose majority holds an entry of its term has made every earlier promise of a non-voter worthless. So a

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "raft/messages.h"
@@ -20,6 +21,8 @@ class Doubt {
   std::uint64_t nonce() const { return nonce_; }
   // Ignores an answer to an earlier question.
   void take(Member from, Term term, const Answer& answer);
+  // A replica that makes contact is asked too. It may know later voters, when those known here have all left.
+  void hear_from(Member other) { callers_.insert(other); }
 
   // The voters whose answer is missing, but for those declared lost.
   std::vector<Member> awaited(std::span<const Member> lost) const;
@@ -38,6 +41,7 @@ class Doubt {
   Member self_;
   std::uint64_t nonce_;
   std::map<Member, Answer> answers_;
+  std::set<Member> callers_;
   Term highest_term_;
   Position highest_position_;
 };

@@ -27,6 +27,7 @@ void Raft::found(const std::vector<Member>& voters) {
 }
 
 void Raft::receive(Member from, Term term, const Body& body) {
+  if (doubt_) doubt_->hear_from(from);
   std::visit(
       [&]<class Message>(const Message& message) {
         if constexpr (requires { this->on(from, term, message); }) {

@@ -93,6 +93,7 @@ class Raft {
 
   // ---- Doubt
   void set_lost(std::vector<Member> lost);
+  const std::vector<Member>& lost() const { return lost_; }
   std::vector<Member> awaited() const;
 
   // ---- On a leader

@@ -17,6 +17,12 @@ void order_like(std::vector<Member>& voters, const std::vector<Member>& wanted) 
   std::ranges::sort(voters, {}, [&](Member voter) { return std::pair(std::ranges::find(wanted, voter), voter); });
 }
 
+// Whether the voter was declared lost, or its node is wanted on another disk.
+bool is_gone(const Replica& replica, Member voter) {
+  const auto succeeds = [&](Member wanted) { return wanted.node == voter.node && wanted != voter; };
+  return listed(replica.raft.lost(), voter) || std::ranges::any_of(replica.wanted_voters, succeeds);
+}
+
 }  // namespace
 
 Steward::Steward(Env& env, Groups& groups, Peers& peers)
@@ -157,21 +163,17 @@ void Steward::reconfigure(Replica& replica, const std::vector<Member>& voters) {
   step_towards_wanted(replica);
 }
 
-// A node's former disk counts as silent even before it is suspected.
-bool Steward::is_live(const Replica& replica, Member voter) {
-  const auto succeeds = [&](Member wanted) { return wanted.node == voter.node && wanted != voter; };
-  if (voter == replica.raft.self()) return true;
-  return peers_.follows(voter, replica.id) && std::ranges::none_of(replica.wanted_voters, succeeds);
-}
-
 std::optional<Membership> Steward::without_a_spare_voter(Replica& replica) {
   const Member self = replica.raft.self();
-  const auto live = [&](Member voter) { return is_live(replica, voter); };
+  const auto live = [&](Member voter) {
+    return voter == self || (peers_.follows(voter, replica.id) && !is_gone(replica, voter));
+  };
   std::vector<Member> spares = replica.raft.members().voters;
   std::erase_if(spares, [&](Member voter) { return voter == self || listed(replica.wanted_voters, voter); });
   if (spares.empty()) return std::nullopt;
   Membership next = replica.raft.members();
-  std::erase(next.voters, *std::ranges::min_element(spares, {}, live));
+  const auto worth = [&](Member voter) { return std::pair(!is_gone(replica, voter), live(voter)); };
+  std::erase(next.voters, *std::ranges::min_element(spares, {}, worth));
   if (static_cast<std::size_t>(std::ranges::count_if(next.voters, live)) < next.majority()) return std::nullopt;
   return next;
 }
@@ -183,12 +185,12 @@ void Steward::step_towards_wanted(Replica& replica) {
   Membership next{raft.members().voters, wanted};
   std::erase_if(next.learners, [&](Member member) { return next.has_voter(member); });
   const auto ready = std::ranges::find_if(next.learners, [&](Member learner) { return keeps_up(replica, learner); });
-  // A silent voter leaves before its successor votes. Beside it, the successor would be needed for every majority.
-  const bool replaces_silent =
-      next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, [&](Member voter) {
-        return !listed(wanted, voter) && !is_live(replica, voter);
-      });
-  if (ready != next.learners.end() && replaces_silent) {
+  // A voter that is gone leaves before its successor votes, who would else be needed for every majority. One that is
+  // only silent stays until then, as it may yet be needed itself.
+  const auto gone = [&](Member voter) {
+    return voter != raft.self() && !listed(wanted, voter) && is_gone(replica, voter);
+  };
+  if (ready != next.learners.end() && next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, gone)) {
     next.voters = without_a_spare_voter(replica).value_or(next).voters;
   } else if (ready != next.learners.end()) {
     next.voters.push_back(*ready);

@@ -36,7 +36,6 @@ class Steward {
   bool hand_over(Replica& replica, const std::vector<Member>& candidates);
   void look_after(Replica& replica);
   void step_towards_wanted(Replica& replica);
-  bool is_live(const Replica& replica, Member voter);
   std::optional<Membership> without_a_spare_voter(Replica& replica);
 
   Env& env_;

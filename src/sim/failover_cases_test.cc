@@ -74,6 +74,62 @@ TEST_P(Repair, AClusterBootsWithoutANodeThatWasDrained) {
   EXPECT_TRUE(bed.run_until_healthy(30s)) << bed.ailment().value_or("");
 }
 
+// Moves a group by hand, which the catalog's placement would undo only at the next change of leader.
+class Move : public Script {
+ protected:
+  Member member(NodeId node) { return bed.node(node)->replicas().self(); }
+
+  NodeId outsider() {
+    NodeId node(kShape.nodes);
+    while (std::ranges::count(voters, node) > 0) node = NodeId(node.value - 1);
+    return node;
+  }
+
+  Membership members_at(NodeId node) { return bed.node(node)->replicas().status(kGroup).value().members; }
+
+  void SetUp() override {
+    Script::SetUp();
+    world.run_for(2s);
+    voters = bed.voters(kGroup);
+  }
+
+  std::vector<NodeId> voters;
+};
+
+TEST_P(Move, AVoterThatIsOnlySilentStaysUntilItsSuccessorVotes) {
+  const Member successor = member(outsider());
+  net.isolate(voters[2]);
+  world.run_for(1s);
+  bed.node(voters[0])->replicas().reconfigure(kGroup, {member(voters[0]), member(voters[1]), successor});
+  EXPECT_TRUE(world.run_until([&] {
+    const Membership now = members_at(voters[0]);
+    return now.voters.size() < kShape.replicas || now.has_voter(successor);
+  }));
+  EXPECT_EQ(members_at(voters[0]).voters.size(), kShape.replicas + 1);
+}
+
+TEST_P(Move, AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls) {
+  const NodeId successor = outsider();
+  const std::vector<Member> wanted{member(voters[0]), member(voters[1]), member(successor)};
+  const Member leader = wanted[0];
+  bed.host(voters[1]).power_loss();
+  bed.node(voters[0])->replicas().reconfigure(kGroup, {wanted[0], wanted[1], wanted[2], member(voters[2])});
+  ASSERT_TRUE(world.run_until([&] { return members_at(voters[0]).has_voter(wanted[2]); }));
+  world.run_for(200ms);
+  bed.node(voters[0])->replicas().reconfigure(kGroup, wanted);
+  world.run_for(200ms);
+  ASSERT_EQ(members_at(successor).voters, wanted);
+  bed.retire(voters[0]);
+  bed.retire(voters[2]);
+  restart(voters[1]);
+  const auto led = [&] {
+    bed.node(voters[1])->replicas().set_lost({leader});
+    return static_cast<bool>(bed.leader(kGroup));
+  };
+  EXPECT_TRUE(world.run_until(led, 10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Move, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Repair, kScriptSeeds);
 

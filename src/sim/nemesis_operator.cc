@@ -62,7 +62,8 @@ void Nemesis::insist(NodeId node, CatalogChange change) {
   Node* const running = bed_.host(via).paused() ? nullptr : bed_.node(via);
   const Catalog* catalog = running == nullptr ? nullptr : running->cluster().catalog().get();
   if (const NodeInfo* info = catalog == nullptr ? nullptr : catalog->find(node)) {
-    const bool lost = std::ranges::count(catalog->lost, Member{node, info->incarnation}) > 0;
+    const bool lost =
+        info->state == NodeState::dead && std::ranges::count(catalog->lost, Member{node, info->incarnation}) > 0;
     const bool draining = std::holds_alternative<DrainNode>(change);
     if (draining ? info->state == NodeState::removed : lost && holds_nothing(*catalog, node)) {
       log::info("node {} has left the cluster", node);
