@@ -9,7 +9,7 @@ from .record import Exchange, Request
 
 SERVICE = "faultrun"
 ATTEMPTS = 8
-REMEMBERED_CALLS = 2000
+REMEMBERED_CALLS = 700
 
 
 def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "combined") -> Request:

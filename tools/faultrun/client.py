@@ -14,6 +14,9 @@ from .record import Exchange, RecordWriter, Request
 RETRY_PAUSE_S = 0.05
 TIMEOUT_S = {"deploy": 30.0, "setup": 30.0}
 USUAL_TIMEOUT_S = 3.0
+# Most writes give up early, or one paused node would soon hold every writer, and leave nothing for a read to miss.
+HASTY_TIMEOUT_S = 0.3
+HASTY_SHARE = 0.85
 
 
 def http_request(
@@ -63,6 +66,8 @@ class Client:
             headers["Tallyhost-Receipt"] = "full"
         body = payload or request.body.encode()
         timeout_s = TIMEOUT_S.get(request.kind, USUAL_TIMEOUT_S)
+        if request.kind in ("write", "misuse") and random.random() < HASTY_SHARE:
+            timeout_s = HASTY_TIMEOUT_S
         sent = self.record.now()
         response = http_request(url, request.method, request.path, headers, body, timeout_s, self._tls)
         exchange = Exchange(request, url, sent, self.record.now(), *response)

@@ -27,6 +27,7 @@ class Nemesis:
         self._client = client
         self._random = random.Random(seed)
         self._passing: list[Fault] = [self._kill, self._terminate, self._pause, self._isolate, self._cut_some]
+        self._passing.append(self._wake_cut_off)
         self._deck: list[Callable[[], None]] = []
 
     def run(self, seconds: float) -> None:
@@ -69,6 +70,10 @@ class Nemesis:
             apply(node, draw)
 
         victims = self._random.sample(nodes, len(faults))
+        # A node that failed lately leads little, so chance alone would mostly strike followers.
+        leader = self._replicas_of_a_group()[0]
+        if self._random.random() < 0.6 and leader not in victims:
+            victims[0] = leader
         draws = [random.Random(self._random.random()) for _ in faults]
         with ThreadPoolExecutor() as pool:
             list(pool.map(later, faults, victims, draws))
@@ -84,6 +89,16 @@ class Nemesis:
 
     def _others(self, *nodes: Node) -> list[Node]:
         return [other for other in self._cluster.nodes.values() if other not in nodes]
+
+    def _replicas_of_a_group(self) -> list[Node]:
+        """Its leader comes first. Other nodes follow them."""
+        draw = random.Random(self._random.random())
+        nodes = self._others()
+        draw.shuffle(nodes)
+        if state := self._cluster.ask("GET", "/v1/cluster"):
+            group = draw.choice(state["partitions"] + state["result_groups"])
+            nodes.sort(key=lambda node: (node.id != group["leader"], node.id not in group["replicas"]))
+        return nodes
 
     # ---- Faults that pass
 
@@ -102,6 +117,17 @@ class Nemesis:
         node.signal(signal.SIGSTOP)
         time.sleep(draw.choice((0.3, 0.7, 2, 6)))
         node.signal(signal.SIGCONT)
+
+    def _wake_cut_off(self, node: Node, draw: random.Random) -> None:
+        """It wakes to waiting requests, and no one tells it that it no longer leads."""
+        self._note("SIGSTOP, waking cut off", [node])
+        cut = links([node], self._others(node))
+        node.signal(signal.SIGSTOP)
+        self._cluster.switchboard.cut(cut)
+        time.sleep(draw.choice((1.5, 2.5)))
+        node.signal(signal.SIGCONT)
+        time.sleep(1)
+        self._cluster.switchboard.heal(cut)
 
     def _isolate(self, node: Node, draw: random.Random) -> None:
         self._cut("isolate", [node], self._others(node), draw)
@@ -188,13 +214,7 @@ class Nemesis:
 
     def _ambush(self) -> None:
         """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back."""
-        state = self._cluster.ask("GET", "/v1/cluster") or {"partitions": []}
-        groups = [group for group in state["partitions"] + state.get("result_groups", []) if group["leader"]]
-        if not groups:
-            return
-        group = self._random.choice(groups)
-        ids = [group["leader"], *(node for node in group["replicas"] if node != group["leader"])]
-        a, b, c = (self._cluster.nodes[node] for node in ids[:3])
+        a, b, c = self._replicas_of_a_group()[:3]
         self._note("ambush", [a, b, c])
         without_a, without_c = links([a], self._others(a)), links([c], self._others(c))
         self._cluster.switchboard.cut(without_c)

@@ -18,8 +18,8 @@ from .record import Request
 from .writer import SCHEMA, TABLE, Writer
 
 WRITERS = 12
-CALLERS = 16
-READERS = 3
+CALLERS = 48
+READERS = 24
 DEPLOY_EVERY_S = 8
 SETUP_ATTEMPTS = 100
 SETTLE_S = 90  # After the faults, for the last writes, and again for the last reads.
@@ -49,6 +49,7 @@ class Recorder:
         self._run = uuid.uuid4().hex[:6]
         self._artifacts = [(workload.services / f"witness_{version}.wasm").read_bytes() for version in (1, 2)]
         self._deploys = 0
+        self._node_urls: dict[int, str] = {}
         self._accounts: list[int] = []
         self._writers: list[Writer] = []
         self._stopping = threading.Event()
@@ -59,7 +60,9 @@ class Recorder:
         self._set_up("DELETE", f"/v1/services/{SERVICE}", may_be_absent=True)
         self._set_up("DELETE", TABLE, may_be_absent=True)
         self._set_up("PUT", TABLE, json.dumps(SCHEMA))
-        partitions = len(json.loads(self._set_up("GET", "/v1/cluster"))["partitions"])
+        cluster = json.loads(self._set_up("GET", "/v1/cluster"))
+        self._node_urls = {node["id"]: node["url"] for node in cluster["nodes"]}
+        partitions = len(cluster["partitions"])
         homes = self._find_accounts(partitions)
         self._accounts = list(homes)
         self._client.record.event(
@@ -80,9 +83,14 @@ class Recorder:
         rate = self._workload.rate
         callers = [Caller(self._client, f"{self._run}-c{at}", self._accounts) for at in range(CALLERS)]
         short = [account for writer in self._writers if writer.erases for account in writer.accounts]
+        leaders: dict[int, str] = {}  # The last to answer for an account is the likeliest to give a stale answer.
 
         def read() -> bool:
-            self._client.once(read_rows(random.choice(short)))
+            account = random.choice(short)
+            exchange = self._client.once(read_rows(account), leaders.get(account) if random.random() < 0.7 else None)
+            url = self._node_urls.get(json.loads(exchange.answer)["node"]) if exchange.status == 200 else None
+            if url and url in self._client.urls:
+                leaders[account] = url
             return True
 
         def deploy() -> bool:
@@ -92,7 +100,7 @@ class Recorder:
         loops: list[tuple[Callable[[], bool], float]] = [(deploy, DEPLOY_EVERY_S)]
         loops += [(writer.step, WRITERS / rate) for writer in self._writers]
         loops += [(caller.step, CALLERS / rate) for caller in callers]
-        loops += [(read, 5 * READERS / rate)] * READERS
+        loops += [(read, 2 * READERS / rate)] * READERS
         self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
 
     def finish(self) -> None:

@@ -1,0 +1,34 @@
+# What the fault run found
+
+## In the product
+
+| Seen | Cause | Fix |
+|---|---|---|
+| 2 of 21,596 answers broke `errors`: a `503 not_formed` to a call had neither `Tallyhost-Call-Id` nor `Server-Timing`. Both came from a node in its first milliseconds on an empty disk. | The headers were added only once a call had been authenticated, and a node without a catalog cannot do that. | Such a refusal gets an id, which names its line in the log. |
+
+## In the run itself
+
+A clean run proves little unless the run can fail. So the simulator's planted bugs were switched on in a scratch build of
+the real program, and each was run for two minutes on four nodes.
+
+| Planted | Reported |
+|---|---|
+| a vote from an old disk | `P1` 10 times, `P2` 53, `P3` 11, `P4` 548, and others |
+| a slot filled twice | `P4` 64 times, `P4 receipt` 17 |
+| a missing slot | `P4` 470 times, `P4 receipt` 134 |
+| a second result for a key | `P3` once |
+| no fence | **nothing** |
+| an acknowledgement before the sync | not tried: killing a process loses no unsynced write |
+
+The missing fence went unseen for three reasons.
+
+- A paused node soon held every writer for its 3 s timeout, so there was no newer write for a stale read to miss. Most
+  writes now give up after 0.3 s and go to another node.
+- A resumed leader hears of its successor before it reads a request. One fault now wakes it while it is cut off, and reads
+  prefer the node that last answered for the account.
+- A node that failed lately leads little, so random victims were mostly followers. Most faults now strike a leader.
+
+With all three, two minutes on six nodes reported `P2` 4 times and `P3 expiry` 3 times (a published id was "not found").
+
+The relay first found a connection's node in `/proc/net/tcp`. On a busy machine that stalled it, and with it the whole
+cluster, for tens of seconds. It now asks `sock_diag` about the one connection.
