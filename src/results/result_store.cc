@@ -243,6 +243,9 @@ Result<> ResultStore::restore(const Checkpoint& checkpoint) {
 Result<> ResultStore::load(const Checkpoint& checkpoint) {
   const auto meta =
       checkpoint.meta.empty() ? CheckpointMeta() : TH_TRY(decode_versioned<CheckpointMeta>(checkpoint.meta, folder_));
+  // A failure of this read shows again below, or is mended by clear().
+  const auto format = get_record<std::uint32_t>(env_.key_values, keys_.origin());
+  if (format && *format) TH_TRY(check_format(**format, results::kFormat, "the result store"));
   if (!meta.written) return clear();
   if (!checkpoint.files.empty()) {
     TH_TRY(clear());

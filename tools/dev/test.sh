@@ -20,6 +20,7 @@ stage_system() {
 
 stage_bundle() {
   assemble_bundle
+  pack build/tallyhost.tar.gz
   run_pytest build/bundle -m smoke
 }
 

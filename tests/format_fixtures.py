@@ -1,0 +1,130 @@
+"""Makes the fixtures of today's disk formats: `python tests/format_fixtures.py NAME` writes tests/fixtures/NAME.tar.xz.
+
+One holds a killed node's data folder, an earlier backup of it, and what the cluster answered at both moments. A
+fixture of a released format is never made again: add one for each release that changes a format.
+"""
+
+from __future__ import annotations
+
+import json
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from harness import ROOT, Cluster
+from traffic import ALL_TIME, Ledger, activity_row
+
+FIXTURES = ROOT / "tests" / "fixtures"
+TYPES = ["int32", "int64", "float64", "bool", "string", "timestamp", "decimal(18,2)"]
+SAMPLE = [-7, 2**62, 0.25, True, "Zoë", "1999-12-31T23:59:59.000001Z", "-12.34"]
+
+Question = dict[str, Any]
+
+
+def ask(cluster: Cluster, question: Question) -> Any:
+    """The parts of an answer that no release may change."""
+    headers = {"Tallyhost-Deadline-Ms": "10000"}
+    if "key" in question:
+        headers["Idempotency-Key"] = question["key"]
+    method = "POST" if "body" in question else "GET"
+    response = cluster.retrying(method, question["path"], question.get("body"), headers=headers, token=question["token"])
+    if response.status != 200:
+        return response.status
+    if "key" in question:
+        return [response.headers.get("tallyhost-call-id"), response.body.decode()]
+    body = response.json()
+    return sorted(body["rows"], key=json.dumps) if "/rows?" in question["path"] else body
+
+
+class Story:
+    """Gives a cluster some of everything that it stores, and notes the questions that show it."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.questions: list[Question] = []
+        self.ledger = Ledger(cluster)
+        self.columns: list[dict[str, Any]] = [{"name": "key", "type": "string"}, {"name": "n", "type": "int32"}]
+        self.columns += [{"name": f"c{at}", "type": kind, "nullable": True} for at, kind in enumerate(TYPES)]
+        self.ledger.write(9000)  # With this many of one key, a block has a key filter.
+        cluster.insert("activity", ({**activity_row(n), "account_id": -1} for n in range(9000)))
+        for path in ("/v1/tables", "/v1/services/risk", "/v1/principals", "/v1/tables/activity/rows?key=2916"):
+            self.note(path=path)
+        for route, body in (("summary", {}), ("top-accounts", {"k": 5}), ("top-merchants", {"k": 5})):
+            self.note(path=f"/services/risk/{route}", body={**ALL_TIME, **body})
+        self.note(path="/v1/tables/activity/rows", body=[{**activity_row(5), "account_id": -1}])
+
+    def note(self, **question: Any) -> None:
+        self.questions.append({"token": self.cluster.token, **question})
+
+    def chapter(self, name: str) -> None:
+        cluster = self.cluster
+        schema = {"columns": self.columns, "partition_by": "key", "primary_key": ["key", "n"]}
+        cluster.create_table("dropped", schema)
+        cluster.retrying("DELETE", "/v1/tables/dropped").ok()
+        self.columns.append({"name": name, "type": "string", "nullable": True})
+        cluster.create_table("kinds", schema)
+        full = {f"c{at}": value for at, value in enumerate(SAMPLE)}
+        cluster.insert("kinds", ({"key": name, "n": n, **(full if n % 3 else {name: "x"})} for n in range(12)))
+        cluster.retrying("POST", "/v1/tables/kinds/deletions", [{"key": name, "n": 4}]).ok()
+        self.ledger.write(500)
+        cluster.retrying("DELETE", f"/v1/tables/activity/rows?key={activity_row(len(name))['account_id']}").ok()
+        self.note(path=f"/v1/tables/kinds/rows?key={name}")
+
+        cluster.retrying("PUT", f"/v1/principals/{name}", {"call": ["risk"], "write": ["kinds"]}).ok()
+        token, revoked = (cluster.retrying("POST", f"/v1/principals/{name}/tokens").ok() for _ in range(2))
+        cluster.retrying("DELETE", f"/v1/principals/{name}/tokens/{revoked['id']}").ok()
+        self.note(path="/v1/tables", token=revoked["token"])
+        self.note(path="/v1/principals", token=token["token"])
+        replacement = [{"key": name, "n": 1, "c0": 1}]
+        self.note(path="/v1/tables/kinds/rows?on_conflict=replace", body=replacement, key=name, token=token["token"])
+        for number in range(8):
+            self.note(path="/services/risk/summary", body=ALL_TIME, key=f"{name}-{number}", token=token["token"])
+        self.answers()  # Uses the keys for the first time.
+        self.ledger.write(10)  # So that a call that ran again would show.
+
+    def answers(self) -> str:
+        return json.dumps([[question, ask(self.cluster, question)] for question in self.questions], indent=1)
+
+
+def make(cluster: Cluster, out: Path) -> None:
+    story = Story(cluster.up(nodes=1, partitions=4, cores=1))
+    story.chapter("first")
+    cluster.cli("backup", cluster.dir / "early")  # It leaves checkpoints, on which the next deletes fall.
+    story.chapter("second")
+    (out / "backup.json").write_text(story.answers())
+    cluster.cli("backup", out / "backup")
+    cluster.stop(1)
+    cluster.up()  # Results move from their dumps into the store's own files.
+    story.chapter("the_last")  # This stays in the log.
+    (out / "data.json").write_text(story.answers())
+    cluster.kill(1)
+    cluster.data_dir(1).rename(out / "data")
+
+
+def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    entry.uid = entry.gid = 0
+    entry.uname = entry.gname = ""
+    # The result store's own diary names paths of the machine.
+    return None if Path(entry.name).name.startswith("LOG") else entry
+
+
+def main(name: str) -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        out = Path(scratch) / "out"
+        out.mkdir()
+        cluster = Cluster(Path(scratch) / "cluster")
+        try:
+            make(cluster, out)
+        finally:
+            cluster.close()
+        FIXTURES.mkdir(exist_ok=True)
+        with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
+            archive.add(out, ".", filter=without_owner)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    main(sys.argv[1])

@@ -1,0 +1,51 @@
+"""Every release opens the data folders and backups of the earlier ones, and answers as they did."""
+
+import json
+import subprocess
+
+import pytest
+
+from format_fixtures import FIXTURES, ask
+from traffic import activity_row
+
+
+@pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*.tar.xz")) or ["missing"])
+def fixture(request, tmp_path):
+    subprocess.run(["tar", "-xf", FIXTURES / request.param, "-C", tmp_path], check=True)
+    return tmp_path
+
+
+def covers(now, then):
+    """Objects may gain fields."""
+    if isinstance(then, dict):
+        return isinstance(now, dict) and all(name in now and covers(now[name], then[name]) for name in then)
+    if isinstance(then, list):
+        return isinstance(now, list) and len(now) == len(then) and all(map(covers, now, then))
+    return now == then
+
+
+def assert_answers(cluster, recorded):
+    for question, then in recorded:
+        now = ask(cluster, question)
+        assert covers(now, then), f"{question['path']} gives {now}, and gave {then}"
+    assert cluster.insert("activity", [activity_row(10**6)], token=recorded[0][0]["token"])["inserted"] == 1
+
+
+def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
+    cluster = start_cluster(nodes=1)
+    cluster.stop(1)
+    cluster.wipe(1)
+    (fixture / "data").rename(cluster.data_dir(1))
+    cluster.start(1)
+    assert_answers(cluster, json.loads((fixture / "data.json").read_text()))
+    assert "damaged" not in cluster.log(1)
+
+
+def test_a_backup_gives_the_same_answers(start_cluster, fixture):
+    recorded = json.loads((fixture / "backup.json").read_text())
+    cluster = start_cluster(partitions=4)
+    cluster.cli("restore", fixture / "backup")
+    # The restore keeps the new cluster's token, which the recording cannot know.
+    admin = next(each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin")
+    cluster.cli("token", "revoke", "admin", admin["tokens"][-1]["id"])
+    assert_answers(cluster, recorded)
