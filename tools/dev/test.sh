@@ -14,8 +14,10 @@ stage_unit() { run_ctest build; }
 
 # Each test of real processes runs a whole cluster, so it gets several cores.
 stage_system() {
-  run_pytest build -m 'not serial' -n $((jobs / 6))
+  local status=0
+  run_pytest build -m 'not serial' -n $((jobs / 4)) || status=1
   run_pytest build -m serial
+  return "$status"
 }
 
 stage_bundle() {
