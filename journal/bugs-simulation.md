@@ -33,4 +33,5 @@ applied the stored result, missed it in its unfenced look-up, and so counted as 
 
 **A replica in doubt never heard of the new voters.** It had missed a move, so it asked only the old voters, of which one had
 been drained and the other wiped and declared lost. The new voter asked it for votes all the while, and was ignored. 1 of
-8,000 seeds. A replica in doubt now also asks whoever makes contact. `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`.
+8,000 seeds. A replica in doubt now also asks whoever makes contact. So does one that reviews its floor, which at
+first forgot its callers with each new round of questions (1 of 4,000 seeds of moves and lost disks). `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`.

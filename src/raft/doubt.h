@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "raft/messages.h"
 
@@ -23,6 +24,7 @@ class Doubt {
   void take(Member from, Term term, const Answer& answer);
   // A replica that makes contact is asked too. It may know later voters, when those known here have all left.
   void hear_from(Member other) { callers_.insert(other); }
+  std::set<Member> take_callers() { return std::exchange(callers_, {}); }
 
   // The voters whose answer is missing, but for those declared lost.
   std::vector<Member> awaited(std::span<const Member> lost) const;

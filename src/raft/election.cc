@@ -139,8 +139,10 @@ void Raft::on(Member from, Term term, const Answer& answer) {
 // A floor may name an entry that only one replica had, and has since lost: then no log would ever reach it. If no voter
 // holds an entry, it was never committed, or else a majority has lost it.
 void Raft::review_floor() {
+  const std::set<Member> callers = doubt_ ? doubt_->take_callers() : std::set<Member>();
   ++nonce_;
   doubt_.emplace(self_, nonce_, state_.term, describe(nonce_));
+  for (const Member caller : callers) doubt_->hear_from(caller);
   ask_questions();
 }
 

@@ -1,8 +1,14 @@
 #include "sim/nemesis.h"
 
 #include <algorithm>
+#include <array>
 
 namespace th::sim {
+namespace {
+
+constexpr auto kChurn = std::to_array<std::string_view>({"drain", "wipe", "roll_back", "lose_power", "isolate"});
+
+}  // namespace
 
 std::vector<Nemesis::Kind> Nemesis::all_kinds() {
   return {{"spoil_network", &Nemesis::spoil_network},
@@ -44,6 +50,13 @@ Nemesis::Nemesis(Testbed& bed, Counts& counts)
       mean_gap_(random_.one_of<Duration>({400ms, 1s, 2s, 4s})) {
   random_.shuffle(kinds_);
   kinds_.resize(random_.one_of<std::size_t>({3, 6, 12, kinds_.size()}));
+  if (!random_.chance(0.15)) return;
+  // Replicas that move while disks are lost take the rarest paths, so some seeds always have both.
+  kinds_.resize(3);
+  for (const Kind& kind : all_kinds()) {
+    if (std::ranges::count(kChurn, kind.name) > 0) kinds_.push_back(kind);
+  }
+  mean_gap_ = random_.one_of<Duration>({300ms, 1s});
 }
 
 void Nemesis::start() {
