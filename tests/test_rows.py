@@ -96,6 +96,13 @@ def test_bad_requests_are_refused(cluster, table):
     assert table.rows(1) == []
 
 
+def test_a_row_delete_that_lacks_its_last_segment_does_not_drop_the_table(cluster, table):
+    table.post([row(1, 1)]).ok()
+    assert cluster.retrying("DELETE", f"{table.path}?key=3").status == 400
+    assert cluster.retrying("DELETE", table.path, [row(1, 1)]).status == 400
+    assert len(table.rows(1)) == 1
+
+
 def test_a_conflict_names_its_rows_and_says_what_was_stored(table):
     table.post([row(1, 1)]).ok()
     body = [row(1, 2), row(1, 1, amount=5), *(row(account, 1) for account in range(2, 40))]

@@ -39,6 +39,17 @@ std::expected<Match, HttpResponse> match(const HttpRequest& request) {
   return std::unexpected(std::move(refusal));
 }
 
+// What would be ignored may have been meant to narrow the request: "DELETE /v1/tables/t?key=3" must not drop the table.
+Result<> check_nothing_ignored(const Exchange& exchange, const Endpoint& endpoint) {
+  if (endpoint.query == Query::refused && !exchange.query.empty()) {
+    return fail(Code::bad_request, "bad_query", "{} {} takes no query", endpoint.method, endpoint.pattern);
+  }
+  if (endpoint.method == "DELETE" && !exchange.request.body.empty()) {
+    return fail(Code::bad_request, "bad_body", "DELETE {} takes no body", endpoint.pattern);
+  }
+  return {};
+}
+
 Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Limits& limits) {
   if (size_bytes <= limits.*endpoint.body_limit) return {};
   return fail(Code::too_large, "body_bytes", "the body may have {} bytes", limits.*endpoint.body_limit);
@@ -131,6 +142,7 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
                     std::move(respond)};
   const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
   Result<> handled = check_size(exchange.request.body.size(), endpoint, parts.env.limits);
+  if (handled) handled = check_nothing_ignored(exchange, endpoint);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));

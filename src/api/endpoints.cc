@@ -4,14 +4,14 @@ namespace th {
 
 std::span<const Endpoint> endpoints() {
   static constexpr Endpoint kAll[] = {
-      {"", "/services/{name}/{...}", Need::call, call_service},
+      {"", "/services/{name}/{...}", Need::call, call_service, Query::taken},
       {"GET", "/v1/calls/{id}", Need::any_token, get_call},
       {"GET", "/v1/calls/{id}/receipt", Need::any_token, get_receipt},
 
-      {"POST", "/v1/tables/{name}/rows", Need::write, insert_rows, &Limits::body_bytes},
-      {"POST", "/v1/tables/{name}/deletions", Need::write, delete_rows, &Limits::body_bytes},
-      {"DELETE", "/v1/tables/{name}/rows", Need::write, delete_key},
-      {"GET", "/v1/tables/{name}/rows", Need::read, read_key},
+      {"POST", "/v1/tables/{name}/rows", Need::write, insert_rows, Query::taken, &Limits::body_bytes},
+      {"POST", "/v1/tables/{name}/deletions", Need::write, delete_rows, Query::taken, &Limits::body_bytes},
+      {"DELETE", "/v1/tables/{name}/rows", Need::write, delete_key, Query::taken},
+      {"GET", "/v1/tables/{name}/rows", Need::read, read_key, Query::taken},
       {"GET", "/v1/tables", Need::any_token, list_tables},
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},
       {"PUT", "/v1/tables/{name}", Need::admin, put_table},
@@ -19,7 +19,7 @@ std::span<const Endpoint> endpoints() {
 
       {"GET", "/v1/services", Need::any_token, list_services},
       {"GET", "/v1/services/{name}", Need::deploy, get_service},
-      {"PUT", "/v1/services/{name}", Need::deploy, put_service, &Limits::wasm_bytes},
+      {"PUT", "/v1/services/{name}", Need::deploy, put_service, Query::refused, &Limits::wasm_bytes},
       {"POST", "/v1/services/{name}/rollback", Need::deploy, roll_back_service},
       {"DELETE", "/v1/services/{name}", Need::deploy, remove_service},
 
@@ -29,9 +29,9 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/principals/{name}/tokens", Need::admin, make_token},
       {"DELETE", "/v1/principals/{name}/tokens/{id}", Need::admin, revoke_token},
 
-      {"GET", "/healthz", Need::nothing, get_health},
-      {"GET", "/readyz", Need::nothing, get_ready},
-      {"GET", "/metrics", Need::any_token, get_metrics},
+      {"GET", "/healthz", Need::nothing, get_health, Query::taken},
+      {"GET", "/readyz", Need::nothing, get_ready, Query::taken},
+      {"GET", "/metrics", Need::any_token, get_metrics, Query::taken},
       {"GET", "/v1/activity", Need::any_token, get_activity},
       {"GET", "/v1/cluster", Need::any_token, get_cluster},
       {"POST", "/v1/cluster/init", Need::formation_token, form_cluster},
@@ -40,15 +40,15 @@ std::span<const Endpoint> endpoints() {
 
       {"POST", "/v1/backup/catalog", Need::admin, back_up_catalog},
       {"GET", "/v1/backup/artifacts/{id}", Need::admin, back_up_artifact},
-      {"POST", "/v1/backup/groups/{id}", Need::admin, open_snapshot},
-      {"GET", "/v1/backup/snapshots/{id}", Need::admin, read_snapshot},
-      {"DELETE", "/v1/backup/snapshots/{id}", Need::admin, close_snapshot},
+      {"POST", "/v1/backup/groups/{id}", Need::admin, open_snapshot, Query::taken},
+      {"GET", "/v1/backup/snapshots/{id}", Need::admin, read_snapshot, Query::taken},
+      {"DELETE", "/v1/backup/snapshots/{id}", Need::admin, close_snapshot, Query::taken},
       {"PUT", "/v1/restores/{id}", Need::admin, begin_restore},
-      {"PUT", "/v1/restores/{id}/groups/{name}", Need::admin, restore_step, &Limits::body_bytes},
-      {"PUT", "/v1/restores/{id}/services/{name}", Need::admin, restore_version, &Limits::body_bytes},
-      {"PUT", "/v1/restores/{id}/catalog", Need::admin, finish_restore, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/groups/{name}", Need::admin, restore_step, Query::taken, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/services/{name}", Need::admin, restore_version, Query::refused, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/catalog", Need::admin, finish_restore, Query::refused, &Limits::body_bytes},
 
-      {"GET", "/", Need::nothing, get_console},
+      {"GET", "/", Need::nothing, get_console, Query::taken},
       {"GET", "/console.js", Need::nothing, get_console_script},
       {"GET", "/console.css", Need::nothing, get_console_style},
       {"GET", "/v1/openapi.json", Need::any_token, get_openapi},

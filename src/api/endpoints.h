@@ -29,11 +29,14 @@ struct ApiParts {
 // on a fresh catalog, so it must have left the request whole.
 using Handler = Result<>(ApiParts&, Exchange&);
 
+enum class Query : std::uint8_t { refused, taken };
+
 struct Endpoint {
   std::string_view method;  // Empty for any.
   std::string_view pattern;
   Need need;
   Handler* handler;
+  Query query = Query::refused;
   std::uint64_t Limits::* body_limit = &Limits::call_body_bytes;
 };
 

@@ -14,6 +14,13 @@ Json describe(const ServiceVersion& version) {
 
 HttpResponse render_version(const ServiceVersion& version) { return json_response(describe(version)); }
 
+Deployment deployment_by(const Exchange& exchange) {
+  const Rights& rights = exchange.caller.principal->rights;
+  return {.service = exchange.parameters[0],
+          .principal = std::string(exchange.caller.name),
+          .grantable_tables = rights.admin ? std::vector<std::string>{"*"} : rights.read};
+}
+
 }  // namespace
 
 Result<> list_services(ApiParts& /*parts*/, Exchange& exchange) {
@@ -43,9 +50,8 @@ Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
 
 Result<> put_service(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  const Rights& rights = exchange.caller.principal->rights;
-  Deployment deployment{exchange.parameters[0], std::move(exchange.request.body), std::string(exchange.caller.name),
-                        rights.admin ? std::vector<std::string>{"*"} : rights.read};
+  Deployment deployment = deployment_by(exchange);
+  deployment.wasm = std::move(exchange.request.body);
   parts.deployer.deploy(std::move(deployment), exchange.answer<ServiceVersion>(render_version));
   return {};
 }
@@ -53,8 +59,7 @@ Result<> put_service(ApiParts& parts, Exchange& exchange) {
 Result<> roll_back_service(ApiParts& parts, Exchange& exchange) {
   const Json body = TH_TRY(parse_object(exchange.request.body, {"version"}));
   const std::uint32_t number = TH_TRY(count_field(body, "version", 0));
-  parts.deployer.roll_back(exchange.parameters[0], number, std::string(exchange.caller.name),
-                           exchange.answer<ServiceVersion>(render_version));
+  parts.deployer.roll_back(deployment_by(exchange), number, exchange.answer<ServiceVersion>(render_version));
   return {};
 }
 

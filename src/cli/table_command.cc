@@ -12,7 +12,7 @@ struct TableOptions {
   std::string name;
   std::string file;
   std::optional<std::string> key;
-  unsigned limit = 1000;
+  unsigned limit = 0;  // Zero unless it was given.
   bool yes = false;
 
   std::string path() const { return "/v1/tables/" + url_escape(name); }
@@ -63,15 +63,21 @@ Result<> drop(const TableOptions& options) {
 
 // The answer has a row a line. Parsing it here would round decimals.
 Result<> rows(const TableOptions& options) {
+  constexpr unsigned kDefaultLimit = 1000;
+  const unsigned limit = options.limit != 0 ? options.limit : kDefaultLimit;
   const std::string target =
-      fmt::format("{}/rows?key={}&limit={}", options.path(), url_escape(options.key.value_or("")), options.limit);
+      fmt::format("{}/rows?key={}&limit={}", options.path(), url_escape(options.key.value_or("")), limit);
   const Bytes body = TH_TRY(send_request(options.client, {"GET", target})).body;
   for (std::size_t start = body.find("\n{"); start != Bytes::npos; start = body.find("\n{", start + 1)) {
     std::string_view row = std::string_view(body).substr(start + 1, body.find('\n', start + 1) - start - 1);
     row.remove_suffix(row.ends_with(',') ? 1 : 2);
     fmt::print("{}\n", row);
   }
-  if (Json::parse(body).at("more") == true) fmt::print(stderr, "There are more rows; raise --limit.\n");
+  if (Json::parse(body).at("more") != true) return {};
+  // Output that was cut short unasked must not pass for all of the key's rows.
+  if (options.limit == 0)
+    return fail(Code::too_large, "more_rows", "the key has more than {} rows; give --limit", limit);
+  fmt::print(stderr, "There are more rows; raise --limit.\n");
   return {};
 }
 
@@ -109,7 +115,7 @@ void add_table_command(CLI::App& app) {
   named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
   CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
   read.add_option("--key", options->key, "A value of the partition column")->required();
-  read.add_option("--limit", options->limit, "The most rows")->capture_default_str();
+  read.add_option("--limit", options->limit, "The most rows; without it, more than 1000 is an error");
   CLI::App& remove = named("delete", "Delete rows", erase);
   remove.add_option("--key", options->key, "Every row with this value of the partition column");
   remove.add_option("--rows", options->file, "A file of primary keys; - is standard input");

@@ -113,9 +113,8 @@ void Deployer::deploy(Deployment deployment, Done<ServiceVersion> done) {
       });
 }
 
-void Deployer::roll_back(const std::string& service, std::uint32_t number, const std::string& principal,
-                         Done<ServiceVersion> done) {
-  const JobPtr job = admit({.service = service, .principal = principal}, std::move(done));
+void Deployer::roll_back(Deployment deployment, std::uint32_t number, Done<ServiceVersion> done) {
+  const JobPtr job = admit(std::move(deployment), std::move(done));
   if (!job) return;
   cluster_.refresh(kRefreshTimeout, step(job, [this, number](const JobPtr& fresh) { find_version(fresh, number); }));
 }
@@ -124,7 +123,6 @@ void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
   const Result<ServiceVersion> earlier = earlier_version(*cluster_.catalog(), job->service, number);
   if (!earlier) return finish(job, earlier);
   job->version.artifact = earlier->artifact;
-  job->grantable_tables = earlier->tables;
   artifacts_.blobs().get(earlier->artifact, NodeId(), step<Blob>(job, [this](const JobPtr& found, Blob wasm) {
                            found->wasm = std::move(wasm);
                            reuse_or_compile(found);

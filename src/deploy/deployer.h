@@ -25,8 +25,8 @@ class Deployer {
 
   void deploy(Deployment deployment, Done<ServiceVersion> done);
   // Makes an earlier version live again, as a new version. Zero means the one before the live one.
-  void roll_back(const std::string& service, std::uint32_t number, const std::string& principal,
-                 Done<ServiceVersion> done);
+  // The deployment has no wasm.
+  void roll_back(Deployment deployment, std::uint32_t number, Done<ServiceVersion> done);
 
   deploy::Blobs& blobs() { return artifacts_.blobs(); }
 

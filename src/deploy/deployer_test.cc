@@ -79,7 +79,7 @@ class DeployTest : public testing::Test {
   }
   Result<ServiceVersion> roll_back(std::uint32_t number) {
     return world.await<Result<ServiceVersion>>(
-        [&](auto done) { node(entry).deployer.roll_back("s", number, "bob", done); });
+        [&](auto done) { node(entry).deployer.roll_back({"s", {}, "bob", {"*"}}, number, done); });
   }
 
   bool loaded(NodeId id, std::string_view wasm) { return node(id).artifacts.find(sha256(native_of(wasm))) != nullptr; }
