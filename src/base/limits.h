@@ -105,7 +105,8 @@ struct Limits {
   std::uint64_t running_calls = 8192;  // On one coordinator, waiting retries included.
   std::uint64_t backlog_percent = 35;  // Of a call's deadline: a longer backlog refuses it at the door.
   Duration wave_gap_per_host = 300us;  // Under load, waves are this far apart for each host that the last one reached,
-  Duration longest_wave_gap = 24ms;    // up to this.
+  Duration longest_wave_gap = 24ms;    // up to this, which spares the hosts,
+  Duration host_message_cost = 80us;   // but at least this much for each, which spares the coordinator.
   Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;
@@ -114,7 +115,8 @@ struct Limits {
   std::uint64_t kept_tally_bytes = 1_GiB;
 
   Duration wave_gap(std::size_t hosts) const {
-    return std::min(wave_gap_per_host * static_cast<std::int64_t>(hosts), longest_wave_gap);
+    const auto count = static_cast<std::int64_t>(hosts);
+    return std::max(std::min(wave_gap_per_host * count, longest_wave_gap), host_message_cost * count);
   }
 };
 

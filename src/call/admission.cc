@@ -25,10 +25,19 @@ void Admission::note_backlog(FlowId flow, Duration wait) {
   until = std::max(until, env_.loop.now() + wait);
 }
 
+Result<> Admission::check_room(std::size_t running_calls) const {
+  if (running_calls < env_.limits.running_calls) return {};
+  return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
+}
+
 Result<> Admission::admit(FlowId flow, Duration time_left, std::size_t running_calls) {
-  if (running_calls >= env_.limits.running_calls) {
-    return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
-  }
+  TH_TRY(check_room(running_calls));
+  TH_TRY(check_backlog(flow, time_left));
+  if (throttle_.admit(env_.loop.now(), env_.loop.rested())) return {};
+  return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
+}
+
+Result<> Admission::check_backlog(FlowId flow, Duration time_left) {
   if (!reports_.contains(flow)) return {};
   const Reports& reports = reports_of(flow);
   const Duration wait = std::max(reports.busy_until, reports.earlier_busy_until) - env_.loop.now();

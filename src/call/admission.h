@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "call/throttle.h"
 #include "shard/protocol.h"
 
 namespace th {
@@ -17,6 +18,8 @@ class Admission {
   explicit Admission(Env& env) : env_(env) {}
 
   void note_backlog(FlowId flow, Duration wait);
+  // For a retry that only waits for a running call.
+  Result<> check_room(std::size_t running_calls) const;
   Result<> admit(FlowId flow, Duration time_left, std::size_t running_calls);
 
  private:
@@ -29,7 +32,10 @@ class Admission {
 
   Reports& reports_of(FlowId flow);
 
+  Result<> check_backlog(FlowId flow, Duration time_left);
+
   Env& env_;
+  Throttle throttle_;
   std::map<FlowId, Reports> reports_;
 };
 

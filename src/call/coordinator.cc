@@ -55,7 +55,7 @@ void Coordinator::join(Running& running, Arrival arrival) {
   if (arrival.call.key->fingerprint != running.fingerprint && running.execution->owns_key()) {
     return refuse_rival(running.id, std::move(arrival));
   }
-  if (const Result<> room = admission_.admit(FlowId{}, {}, running_calls_); !room) {
+  if (const Result<> room = admission_.check_room(running_calls_); !room) {
     return arrival.respond(refusal(running.id, std::unexpected(room.error())));
   }
   count_calls(+1);

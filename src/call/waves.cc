@@ -10,6 +10,7 @@ namespace th {
 namespace {
 
 constexpr Duration kWatchInterval = 20ms;
+constexpr std::size_t kFewHosts = 8;
 
 }  // namespace
 
@@ -28,7 +29,7 @@ Waves::Waves(Env& env, Bus& bus, Router& router, Admission& admission)
     const auto host = hosts_.find(peer);
     if (lane != Lane::calls || host == hosts_.end() || host->second.open_asks == 0) return;
     host->second.outbox = {};
-    lose([peer](const Ask& ask) { return ask.host == peer; });
+    lose({peer}, [](const Ask&) { return true; });
   });
 }
 
@@ -51,7 +52,7 @@ void Waves::release(KeptSource source) {
 }
 
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
-  if (host.open_asks++ == 0) host.heard = env_.loop.now();
+  ++host.open_asks;
   last_id_ = last_id_.next();
   asks_.emplace(last_id_, Ask{node, &asker, tag});
   list(node, host);
@@ -89,6 +90,7 @@ void Waves::send_wave() {
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
+    if (!host.owes_reply()) host.heard = env_.loop.now();
     host.outbox.hold_us = gap.count();
     bus_.send(node, host.outbox);
     host.outbox.orders.clear();
@@ -114,13 +116,14 @@ void Waves::on_replies(NodeId from, Replies replies) {
 
 void Waves::watch() {
   const Instant now = env_.loop.now();
-  const auto silence = [&](const Host& host) { return host.open_asks == 0 ? Duration{} : now - host.heard; };
-  if (std::ranges::any_of(hosts_,
-                          [&](const auto& host) { return silence(host.second) > env_.limits.doubt_host_after; })) {
-    lose([&](const Ask& ask) {
-      const Duration silent = silence(hosts_[ask.host]);
-      return silent > env_.limits.give_up_host_after || (silent > env_.limits.doubt_host_after && has_new_leader(ask));
-    });
+  absl::flat_hash_set<NodeId> silent;
+  for (const auto& [node, host] : hosts_) {
+    if (host.owes_reply() && now - host.heard > env_.limits.doubt_host_after) silent.insert(node);
+  }
+  // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
+  const Duration patience = env_.limits.give_up_host_after * (silent.size() > kFewHosts + hosts_.size() / 2 ? 4 : 1);
+  if (!silent.empty()) {
+    lose(silent, [&](const Ask& ask) { return now - hosts_[ask.host].heard > patience || has_new_leader(ask); });
   }
   if (!outgoing_.empty()) schedule_wave();
   if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
@@ -138,9 +141,11 @@ bool Waves::has_new_leader(const Ask& ask) {
   return moved;
 }
 
-void Waves::lose(Fn<bool(const Ask&)> lost) {
+void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {
   std::vector<AskId> ids;
-  for (const auto& [id, ask] : asks_) ids.push_back(id);
+  for (const auto& [id, ask] : asks_) {
+    if (hosts.contains(ask.host)) ids.push_back(id);
+  }
   std::ranges::sort(ids);
   std::erase_if(ids, [&](AskId id) { return !lost(asks_.at(id)); });
   for (const AskId id : ids) {

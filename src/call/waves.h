@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <vector>
@@ -49,6 +50,9 @@ class Waves {
     bool listed = false;  // In outgoing_.
     std::size_t open_asks = 0;
     Instant heard;  // Or when it came to owe a reply.
+
+    // A cancelled ask may still be in the outbox, which only delays a suspicion until the next wave.
+    bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }
   };
   struct Ask {
     NodeId host;
@@ -64,7 +68,7 @@ class Waves {
   void on_replies(NodeId from, Replies replies);
   void watch();
   bool has_new_leader(const Ask& ask);
-  void lose(Fn<bool(const Ask&)> lost);
+  void lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost);
 
   Env& env_;
   Bus& bus_;

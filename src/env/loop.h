@@ -18,6 +18,8 @@ class Loop {
   virtual Instant now() const = 0;
   // Microseconds since the Unix epoch. It may step either way.
   virtual std::int64_t wall_us() const = 0;
+  // How long the loop has waited for events in all. One whose tasks take no time never does anything else.
+  virtual Duration rested() const { return now().time_since_epoch(); }
   // Unpredictable in production, seeded in simulation.
   virtual std::uint64_t random() = 0;
 

@@ -91,6 +91,7 @@ Instant EventLoop::wait() {
   if (!inbox_.empty()) timeout = 0us;
   const Poller::Outcome outcome = poller_.wait(timeout);
   rest_.store(Rest::awake);
+  if (timeout != 0us) rested_ += now() - before;
   if (outcome == Poller::Outcome::interrupted) return Instant::min();  // As after SIGCONT: nothing was looked at.
   return outcome == Poller::Outcome::timed_out ? before + timeout.value_or(0us) : before;
 }

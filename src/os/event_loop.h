@@ -24,6 +24,7 @@ class EventLoop final : public Loop {
 
   Instant now() const override;
   std::int64_t wall_us() const override;
+  Duration rested() const override { return rested_; }
   std::uint64_t random() override;
   void post(Task task) override;
   void at_end_of_turn(Task task) override { end_of_turn_.push_back(std::move(task)); }
@@ -80,6 +81,7 @@ class EventLoop final : public Loop {
   std::vector<Handover> handovers_;
   std::atomic<Rest> rest_ = Rest::awake;
   std::atomic<bool> nap_wanted_ = false;
+  Duration rested_{};
   bool stopped_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "shard/reply_box.h"
 
+#include <algorithm>
+
 #include "base/limits.h"
 
 namespace th {
@@ -10,7 +12,7 @@ ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordi
 void ReplyBox::owe(std::size_t replies, Duration hold) {
   if (replies == 0) return;
   owed_ += replies;
-  hold_ = hold;
+  hold_ = std::min(hold, env_.limits.heartbeat_interval);
   flush_within(env_.limits.heartbeat_interval);
 }
 
