@@ -29,7 +29,9 @@ def ask(cluster: Cluster, question: Question) -> Any:
     if "key" in question:
         headers["Idempotency-Key"] = question["key"]
     method = "POST" if "body" in question else "GET"
-    response = cluster.retrying(method, question["path"], question.get("body"), headers=headers, token=question["token"])
+    response = cluster.retrying(
+        method, question["path"], question.get("body"), headers=headers, token=question["token"]
+    )
     if response.status != 200:
         return response.status
     if "key" in question:

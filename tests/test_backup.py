@@ -7,7 +7,6 @@ import stat
 from types import SimpleNamespace
 
 import pytest
-
 from conftest import clusters_in
 from harness import RISK_SERVICE, eventually, tallyhost
 from relay import relay

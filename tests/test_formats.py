@@ -4,7 +4,6 @@ import json
 import subprocess
 
 import pytest
-
 from format_fixtures import FIXTURES, ask
 from traffic import activity_row
 
@@ -46,6 +45,8 @@ def test_a_backup_gives_the_same_answers(start_cluster, fixture):
     cluster = start_cluster(partitions=4)
     cluster.cli("restore", fixture / "backup")
     # The restore keeps the new cluster's token, which the recording cannot know.
-    admin = next(each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin")
+    admin = next(
+        each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin"
+    )
     cluster.cli("token", "revoke", "admin", admin["tokens"][-1]["id"])
     assert_answers(cluster, recorded)

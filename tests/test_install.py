@@ -4,7 +4,6 @@ import json
 import subprocess
 
 import pytest
-
 from harness import BUILD, PATIENCE_S, Ports
 from traffic import ALL_TIME, activity_row
 

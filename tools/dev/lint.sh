@@ -50,5 +50,6 @@ lint_command() {
 
 format_all() {
   project_files | on_files '\.(cc|c|h)$' clang-format-19 -i
+  project_files | on_files '\.py$' python_tool ruff check --quiet --select I --fix
   project_files | on_files '\.py$' python_tool ruff format --quiet
 }
