@@ -98,7 +98,7 @@ def assert_restored(cluster, saved):
     assert (summary["count"], summary["sum"]) == (1001, 1001 * 1002 // 2)
 
 
-@pytest.mark.parametrize("nodes", [1, 5])
+@pytest.mark.parametrize("nodes", [1, pytest.param(5, marks=pytest.mark.smoke)])
 def test_everything_comes_back_on_another_number_of_nodes_and_life_goes_on(start_cluster, saved, nodes):
     cluster = start_cluster(nodes=nodes)
     cluster.cli("restore", saved.folder)
@@ -231,6 +231,20 @@ def test_a_backup_under_load_outlives_a_node_and_holds_every_row_acknowledged_be
     }
     target.insert("activity", map(activity_row, range(1, ledger.sent + 1)))
     assert target.call("risk/summary", ALL_TIME).ok()["sum"] == ledger.sent * (ledger.sent + 1) // 2
+
+
+def test_a_backup_takes_nothing_from_a_damaged_replica(start_cluster, tmp_path):
+    source = start_cluster()
+    Ledger(source).write(1000)
+    source.cli("backup", tmp_path / "first")  # It puts the leaders' rows into files.
+    blocks = list(source.data_dir(2).rglob("*.block"))
+    assert blocks
+    for block in blocks:
+        block.write_bytes(bytes(block.stat().st_size))
+    source.cli("backup", tmp_path / "second")
+    target = start_cluster(nodes=1)
+    target.cli("restore", tmp_path / "second")
+    assert target.call("risk/summary", ALL_TIME).ok()["sum"] == 500500
 
 
 def test_tables_may_change_during_a_backup(start_cluster, tmp_path):
