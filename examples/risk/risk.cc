@@ -31,8 +31,6 @@ struct Ranking : Selection {
 };
 
 struct RiskRoute {
-  static constexpr bool combine = true;
-
   static Decision handle(const Request& /*request*/, const Selection& args) {
     if (args.from > args.to) return bad_request("from must not be after to");
     return scan(activity::ts.between(args.from, args.to), activity::amount >= args.min_amount,
@@ -55,7 +53,10 @@ struct Summary : RiskRoute {
     TH_FIELDS(min, max, by_kind)
   };
 
-  static void partition(const Args& /*args*/, Rows<activity::kind, activity::amount> rows, Partial& out) {
+  static constexpr bool additive = true;
+  static NoArgs partition_args(const Args& /*args*/) { return {}; }
+
+  static void partition(NoArgs /*args*/, Rows<activity::kind, activity::amount> rows, Partial& out) {
     for (auto [kinds, amounts] : rows.chunks()) {
       out.min.add(amounts);
       out.max.add(amounts);
@@ -75,15 +76,21 @@ struct Summary : RiskRoute {
 };
 TH_ROUTE("POST /summary", Summary);
 
-struct TopAccounts : RiskRoute {
+struct TopRoute : RiskRoute {
   using Args = Ranking;
+
+  static constexpr bool additive = true;
+  static std::int64_t partition_args(const Args& args) { return args.k; }
+};
+
+struct TopAccounts : TopRoute {
   struct Partial {
     LocalTop<activity::account_id, Sum<>> spend;
     TH_FIELDS(spend)
   };
 
-  static void partition(const Args& args, Rows<activity::account_id, activity::amount> rows, Partial& out) {
-    out.spend.keep(args.k);
+  static void partition(std::int64_t k, Rows<activity::account_id, activity::amount> rows, Partial& out) {
+    out.spend.keep(k);
     for (auto [accounts, amounts] : rows.chunks()) out.spend.add(accounts, amounts);
   }
 
@@ -93,15 +100,14 @@ struct TopAccounts : RiskRoute {
 };
 TH_ROUTE("POST /top-accounts", TopAccounts);
 
-struct TopMerchants : RiskRoute {
-  using Args = Ranking;
+struct TopMerchants : TopRoute {
   struct Partial {
     Top<std::int64_t, Sum<>> spend;
     TH_FIELDS(spend)
   };
 
-  static void partition(const Args& args, Rows<activity::merchant_id, activity::amount> rows, Partial& out) {
-    out.spend.keep(args.k);
+  static void partition(std::int64_t k, Rows<activity::merchant_id, activity::amount> rows, Partial& out) {
+    out.spend.keep(k);
     for (auto [merchants, amounts] : rows.chunks()) out.spend.add(merchants, amounts);
   }
 
@@ -121,6 +127,8 @@ struct Velocity : RiskRoute {
     LocalTop<activity::account_id, Max<>> peaks;
     TH_FIELDS(peaks)
   };
+
+  static constexpr bool combine = true;
 
   static void partition(const Args& args, Groups<activity::account_id, activity::ts> accounts, Partial& out) {
     out.peaks.keep(args.k);

@@ -113,6 +113,7 @@ struct Limits {
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
+  std::uint64_t partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
 
   Duration wave_gap(std::size_t hosts) const {
     const auto count = static_cast<std::int64_t>(hosts);

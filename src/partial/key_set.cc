@@ -14,6 +14,39 @@ TallyRows KeySet::insert(const abi::TallyView& tally) {
   return rows;
 }
 
+TallyRows KeySet::find(const abi::TallyView& tally) const {
+  TallyRows rows(tally.size(), kAbsent);
+  if (size() == 0) return rows;
+  if (!integer_) {
+    for (std::size_t row = 0; row < rows.size(); ++row) rows[row] = strings_.find(tally.bytes_key(row)).value_or(kAbsent);
+    return rows;
+  }
+  // A sieve of bits picks the rows worth looking up, without a branch to mispredict.
+  constexpr std::uint64_t kBitsPerKey = 32;
+  const std::uint64_t bits = std::bit_ceil(std::max<std::uint64_t>(kBitsPerKey * size(), 64));
+  const auto bit_of = [shift = std::countl_zero(bits) + 1](std::int64_t key) {
+    return static_cast<std::uint64_t>(key) * tallyhost::detail::QuickHash::kOdd >> shift;
+  };
+  std::vector<std::uint64_t> sieve(bits / 64);
+  for (std::uint32_t number = 0; number < size(); ++number) {
+    const std::uint64_t bit = bit_of(integers_.key(number));
+    sieve[bit / 64] |= std::uint64_t{1} << (bit % 64);
+  }
+  const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows.size());
+  tally.keys.visit([&](auto key) {
+    std::size_t count = 0;
+    for (std::uint32_t row = 0, end = static_cast<std::uint32_t>(rows.size()); row < end; ++row) {
+      const std::uint64_t bit = bit_of(static_cast<std::int64_t>(key(row)));
+      likely[count] = row;
+      count += (sieve[bit / 64] >> (bit % 64)) & 1;
+    }
+    for (const std::uint32_t row : std::span(likely.get(), count)) {
+      rows[row] = integers_.find(static_cast<std::int64_t>(key(row))).value_or(kAbsent);
+    }
+  });
+  return rows;
+}
+
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {
   if (integer_) return out.tally(header, columns, size(), [this](std::size_t row) { return integers_.key(row); }, {});
   out.tally(header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());

@@ -10,6 +10,8 @@ namespace th {
 // The distinct keys of several tallies of one kind, numbered in order of first appearance.
 class KeySet {
  public:
+  static constexpr std::uint32_t kAbsent = UINT32_MAX;
+
   explicit KeySet(abi::KeyKind kind) : integer_(kind == abi::KeyKind::integer) {}
 
   std::uint32_t size() const { return integer_ ? integers_.size() : strings_.size(); }
@@ -17,6 +19,8 @@ class KeySet {
 
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
+  // The same, or kAbsent. Quick when most are absent.
+  TallyRows find(const abi::TallyView& tally) const;
   bool contains(const abi::TallyView& tally, std::size_t row) const {
     return (integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row))).has_value();
   }

@@ -47,10 +47,11 @@ MergedTally::MergedTally(const abi::TallyView& like)
   for (const abi::ColumnView& column : like.columns) columns_.push_back({column.header});
 }
 
-Result<> MergedTally::add(const abi::TallyView& tally) {
+Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
   TH_TRY(absorb(tally, TH_TRY(locate(tally))));
-  const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{keep_} + 4096;
-  return crowded ? drop_losers() : Result<>();
+  const std::uint32_t leaders = abi::deepen(keep_, depth);
+  const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
+  return crowded ? drop_losers(leaders) : Result<>();
 }
 
 Result<TallyRows> MergedTally::locate(const abi::TallyView& tally) {
@@ -105,11 +106,11 @@ bool MergedTally::absorb_sparse(Column& column, const abi::ColumnView& from, std
   return true;
 }
 
-Result<> MergedTally::drop_losers() {
+Result<> MergedTally::drop_losers(std::uint32_t leaders) {
   Bytes whole;
   TallyWriter out(1, {&whole});
   write(out);
-  retain(best_rows(TH_TRY(read_tallies(whole)).front(), keep_));
+  retain(best_rows(TH_TRY(read_tallies(whole)).front(), leaders));
   return {};
 }
 
@@ -152,7 +153,7 @@ void MergedTally::write(TallyWriter& out) const {
 Result<> MergedTallies::add(std::span<const abi::TallyView> partial, const abi::Budget& budget) {
   TH_TRY(Footprint::of(partial).check(budget));
   TH_TRY(expect(partial));
-  for (std::size_t i = 0; i < partial.size(); ++i) TH_TRY(tallies_[i].add(partial[i]));
+  for (std::size_t i = 0; i < partial.size(); ++i) TH_TRY(tallies_[i].add(partial[i], depth_));
   return check(budget);
 }
 

@@ -15,7 +15,8 @@ class MergedTally {
   // Starts empty, with the layout of `like`.
   explicit MergedTally(const abi::TallyView& like);
 
-  Result<> add(const abi::TallyView& tally);
+  // A local top may be cut to `depth` times its `keep`.
+  Result<> add(const abi::TallyView& tally, std::uint32_t depth = 1);
 
   // The two halves of add(). Between them, the row of a key that was already here may be changed to kSkip.
   Result<TallyRows> locate(const abi::TallyView& tally);
@@ -43,7 +44,7 @@ class MergedTally {
   };
 
   bool absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows);
-  Result<> drop_losers();
+  Result<> drop_losers(std::uint32_t leaders);
 
   std::string name_;
   abi::KeyKind key_kind_;
@@ -58,6 +59,9 @@ class MergedTally {
 // The running merge of whole partials. The first that has any tallies sets the layout.
 class MergedTallies {
  public:
+  MergedTallies() = default;
+  explicit MergedTallies(std::uint32_t depth) : depth_(depth) {}
+
   Result<> add(std::span<const abi::TallyView> partial, const abi::Budget& budget);
 
   // The first step of add(), for a caller who merges tally by tally.
@@ -69,6 +73,7 @@ class MergedTallies {
 
  private:
   std::vector<MergedTally> tallies_;
+  std::uint32_t depth_ = 1;
 };
 
 }  // namespace th

@@ -29,7 +29,7 @@ TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::
 
 }  // namespace
 
-Partial::Partial() = default;
+Partial::Partial(std::uint32_t depth) : depth_(depth) {}
 Partial::Partial(Partial&&) noexcept = default;
 Partial& Partial::operator=(Partial&&) noexcept = default;
 Partial::~Partial() = default;
@@ -45,7 +45,7 @@ Result<> Partial::add(std::shared_ptr<const Tallies> tallies, const abi::Budget&
     return Footprint::of(only_->views()).check(budget);
   }
   if (!merged_) {
-    merged_ = std::make_unique<MergedTallies>();
+    merged_ = std::make_unique<MergedTallies>(depth_);
     TH_TRY(merged_->add(std::exchange(only_, nullptr)->views(), budget));
   }
   return merged_->add(tallies->views(), budget);
@@ -55,6 +55,11 @@ Result<> Partial::merge(Partial other, const abi::Budget& budget) {
   if (other.merged_ && !merged_) std::swap(*this, other);
   if (other.merged_) return add(TH_TRY(other.merged_->freeze()), budget);
   return other.only_ ? add(std::move(other.only_), budget) : Result<>();
+}
+
+Result<std::shared_ptr<const Tallies>> Partial::freeze() {
+  if (merged_) only_ = TH_TRY(std::exchange(merged_, nullptr)->freeze());
+  return only_ ? only_ : Tallies::read({});
 }
 
 Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget) && {

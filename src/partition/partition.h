@@ -52,7 +52,8 @@ class Scanner {
 
   // Moves to a partition. Null `keys` means all rows; otherwise they are sorted and distinct. Both arguments outlive
   // the scan. An unknown table or column is Code::not_found, never an empty scan.
-  Result<> open(const PartitionVersion& version, const abi::Values* keys);
+  // The rows of `except` are left out; see RowSelector::open().
+  Result<> open(const PartitionVersion& version, const abi::Values* keys, const rows::Bookmark* except = nullptr);
   // Writes the next chunk (tallyhost/abi/chunk.h) and returns its rows; 0 only at the end. Damage is reported to the
   // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
   Result<std::uint32_t> next(std::span<std::byte> buffer);
@@ -60,6 +61,7 @@ class Scanner {
   struct Upcoming {
     const PartitionVersion* version = nullptr;
     std::optional<std::span<const std::int64_t>> keys;  // Nothing for all rows; empty if they are strings.
+    const rows::Bookmark* except = nullptr;
   };
   static constexpr std::size_t kMostUpcoming = 16;
   // A hint, between scans, that these partitions come next. Their cache misses then overlap.

@@ -37,20 +37,20 @@ void Scanner::prefetch(std::span<const Upcoming> partitions) {
   partitions = partitions.first(std::min(partitions.size(), kMostUpcoming));
   for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
   absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> targets;
-  for (const auto& [version, keys] : partitions) {
-    if (const rows::TableVersion* table = version->find(spec_.table)) targets.push_back({table, keys});
+  for (const auto& [version, keys, except] : partitions) {
+    if (const rows::TableVersion* table = version->find(spec_.table)) targets.push_back({table, keys, except});
   }
   if (!targets.empty() && (scan_ || bind(*partitions[0].version, *targets[0].version))) scan_->prefetch(targets);
 }
 
-Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys) {
+Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys, const rows::Bookmark* except) {
   open_ = false;
   const rows::TableVersion* table = version.find(spec_.table);
   if (table == nullptr) {
     return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", spec_.table);
   }
   TH_TRY(bind(version, *table));
-  TH_TRY(scan_->open(*table, keys));
+  TH_TRY(scan_->open(*table, keys, except));
   open_ = true;
   return {};
 }

@@ -6,6 +6,7 @@ namespace {
 // Beyond these, a partition has work enough for its first misses not to matter.
 constexpr std::size_t kMostSegments = 6;
 constexpr std::size_t kMostKeys = 4;
+constexpr std::uint32_t kRowsBesideBookmark = 128;
 
 void fetch_leading(const Packed& values, Run run) { values.prefetch(run.first(RowSelector::kPieceRows)); }
 
@@ -65,6 +66,7 @@ void Prefetcher::fetch_memory_table(const Target& target) const {
 void Prefetcher::list_visits(const Target& target) {
   for (const Segment& segment : newest_segments(*target.version->layout)) {
     if (!segment.order.overlaps(selector_.window())) continue;
+    if (target.except != nullptr && target.except->order.contains(segment.order)) continue;
     segment.block->prefetch();
     visits_.push_back({&target, &segment});
   }
@@ -77,7 +79,7 @@ void Prefetcher::fetch_cached_blocks() {
   const auto order = selector_.shape().order;
   for (Visit& visit : visits_) {
     for (const std::uint32_t position : selector_.positions()) visit.cached->prefetch_column(position, visit.order());
-    if (order && !selector_.window().contains(visit.segment->order))
+    if (order && (visit.target->except != nullptr || !selector_.window().contains(visit.segment->order)))
       visit.cached->prefetch_column(*order, visit.order());
     if (visit.target->tokens) visit.keys = visit.cached->loaded_key_index();
     prefetch(visit.keys, sizeof(KeyIndex));
@@ -89,14 +91,25 @@ void Prefetcher::fetch_cached_blocks() {
 }
 
 void Prefetcher::list_probes(const Visit& visit) {
-  const auto order = selector_.shape().order;
   const std::int64_t start = selector_.window().min;
+  if (visit.target->except == nullptr) return list_probes(visit, start, RowSelector::kPieceRows);
+  const Range known = visit.target->except->order;
+  const Range stored = visit.segment->order;
+  if (stored.min < known.min) {
+    list_probes(visit, start, kRowsBesideBookmark);
+    if (known.min <= stored.max) list_probes(visit, known.min, 0);
+  }
+  if (stored.max > known.max) list_probes(visit, std::max(start, known.max + 1), kRowsBesideBookmark);
+}
+
+void Prefetcher::list_probes(const Visit& visit, std::int64_t start, std::uint32_t wanted_rows) {
+  const auto order = selector_.shape().order;
   const bool straddles = order && start > visit.segment->order.min;
   const ColumnView* sorted = straddles ? visit.cached->loaded_column(*order, visit.order()) : nullptr;
   const auto add = [&](Run run) {
     if (run.size() == 0) return;
     probes_.push_back(
-        {&visit, sorted != nullptr ? &sorted->values : nullptr, {run, visit.segment->order, start}, run.end});
+        {&visit, sorted != nullptr ? &sorted->values : nullptr, {run, visit.segment->order, start}, run.end, wanted_rows});
   };
   if (!visit.target->tokens) add({0, visit.segment->rows});
   if (visit.keys == nullptr) return;
@@ -124,7 +137,7 @@ void Prefetcher::fetch_rows(const Probe& probe) const {
   }
   for (const std::uint32_t position : selector_.positions()) {
     if (const ColumnView* column = probe.visit->cached->loaded_column(position, probe.visit->order()))
-      fetch_leading(column->values, run);
+      column->values.prefetch(run.first(probe.wanted_rows));
   }
 }
 

@@ -14,6 +14,7 @@ class Prefetcher {
   struct Target {
     const TableVersion* version = nullptr;
     std::optional<std::span<const std::int64_t>> tokens;  // Of the keys, or nothing for all rows.
+    const Bookmark* except = nullptr;
   };
 
   // The selector outlives the prefetcher.
@@ -32,12 +33,13 @@ class Prefetcher {
     std::span<const std::int64_t> tokens() const;
   };
 
-  // A run of one block, with the search for the start of the window.
+  // A run of one block, with the search for where a stretch of the scan starts or ends.
   struct Probe {
     const Visit* visit = nullptr;
     const Packed* sorted = nullptr;  // Null if there is nothing to search for.
     Search search;
     std::uint32_t end = 0;
+    std::uint32_t wanted_rows = 0;  // From there on.
   };
 
   void fetch_layouts(std::span<const Target> targets) const;
@@ -45,6 +47,7 @@ class Prefetcher {
   void list_visits(const Target& target);
   void fetch_cached_blocks();
   void list_probes(const Visit& visit);
+  void list_probes(const Visit& visit, std::int64_t start, std::uint32_t wanted_rows);
   void fetch_guesses();
   void fetch_rows(const Probe& probe) const;
 

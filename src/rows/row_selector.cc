@@ -19,7 +19,7 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::ui
   for (const BoundFilter& filter : filters) {
     Predicate predicate(*shape_, shape_->position_of(filter.column).value_or(0), filter.compare, filter.values);
     if (const auto range = predicate.range(); range && predicate.position() == shape_->order) {
-      window_ = window_ & *range;
+      whole_window_ = whole_window_ & *range;
     } else {
       positions_.push_back(predicate.position());
       predicates_.push_back(std::move(predicate));
@@ -28,7 +28,7 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::ui
   views_.resize(positions_.size());
 }
 
-void RowSelector::open(const TableVersion& version, const abi::Values* keys) {
+void RowSelector::open(const TableVersion& version, const abi::Values* keys, const Bookmark* except) {
   version_ = &version;
   keys_ = keys;
   tokens_ = {};
@@ -39,15 +39,40 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys) {
     std::ranges::sort(text_tokens_);
     tokens_ = std::span(text_tokens_.begin(), std::ranges::unique(text_tokens_).begin());
   }
-  const bool hopeless = window_.empty() || (keys != nullptr && tokens_.empty());
-  memory_due_ = !hopeless && version.memory_order.overlaps(window_);
-  segments_due_ = hopeless ? 0 : version.layout->segments.size();
   runs_.clear();
   fetched_ = 0;
+  except_ = except != nullptr && !except->order.empty() ? except : nullptr;
+  next_stretch_ = except_ != nullptr ? Stretch::before : Stretch::none;
+  if (except_ == nullptr) return start_window(whole_window_);
+  start_window(except_->order.max < whole_window_.max ? Range{except_->order.max + 1, whole_window_.max} : Range());
+}
+
+void RowSelector::start_window(Range window) {
+  window_ = window;
+  const bool hopeless = window_.empty() || (keys_ != nullptr && tokens_.empty());
+  memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
+  segments_due_ = hopeless ? 0 : version_->layout->segments.size();
+}
+
+bool RowSelector::next_stretch() {
+  if (next_stretch_ == Stretch::none) return false;
+  if (next_stretch_ == Stretch::before) {
+    next_stretch_ = Stretch::late;
+    start_window(except_->order.min > whole_window_.min ? Range{whole_window_.min, except_->order.min - 1} : Range());
+    return true;
+  }
+  next_stretch_ = Stretch::none;
+  const History& history = version_->history;
+  if (history.late_rows() == except_->late_rows) return false;
+  TH_PROBE("rows_late_since_bookmark");
+  window_ = except_->order;
+  enter_arrivals(history.late(), {except_->late_rows, history.late_rows()}, false);
+  return true;
 }
 
 Result<Piece> RowSelector::next(std::uint32_t most_rows) {
-  while (!runs_.empty() || TH_TRY(next_run())) {
+  while (!runs_.empty() || TH_TRY(next_run()) || next_stretch()) {
+    if (runs_.empty()) continue;
     Run& rest = runs_.back();
     const Run run = rest.first(std::min(most_rows, kPieceRows));
     rest.begin = run.end;
@@ -100,13 +125,16 @@ std::shared_ptr<const void> RowSelector::owner() const {
 }
 
 void RowSelector::enter_memory() {
-  leave();
-  const MemoryTable& memory = *version_->memory;
-  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &memory.column(positions_[at]);
-  if (keys_ != nullptr) key_column_ = &memory.column(shape_->partition);
-  if (shape_->order && !window_.contains(version_->memory_order)) order_column_ = &memory.column(*shape_->order).values;
+  enter_arrivals(*version_->memory, {0, version_->memory_rows}, window_.contains(version_->memory_order));
   dead_ = version_->memory_dead.get();
-  runs_.push_back({0, version_->memory_rows});
+}
+
+void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_window) {
+  leave();
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &table.column(positions_[at]);
+  if (keys_ != nullptr) key_column_ = &table.column(shape_->partition);
+  if (shape_->order && !all_in_window) order_column_ = &table.column(*shape_->order).values;
+  runs_.push_back(run);
 }
 
 Result<> RowSelector::enter_excerpt(const Segment& segment) {

@@ -28,14 +28,15 @@ class RowSelector {
               std::span<const BoundFilter> filters);
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
-  void open(const TableVersion& version, const abi::Values* keys);
+  // The rows of `except`, if any, are left out. It is of the version's epoch, no newer, and inside the window.
+  void open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
   Result<Piece> next(std::uint32_t most_rows);
 
   const Shape& shape() const { return *shape_; }
   // Of the columns that it reads, for output or to filter.
   std::span<const std::uint32_t> positions() const { return positions_; }
-  Range window() const { return window_; }
+  Range window() const { return whole_window_; }
 
   // These describe where the last piece lies.
   std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }
@@ -46,7 +47,10 @@ class RowSelector {
  private:
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
+  bool next_stretch();
+  void start_window(Range window);
   void enter_memory();
+  void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
   Result<> enter_block(const Segment& segment);
   Result<> enter_excerpt(const Segment& segment);
@@ -58,12 +62,17 @@ class RowSelector {
   std::size_t outputs_;
   std::vector<std::uint32_t> positions_;  // The outputs, then one for each predicate.
   std::vector<Predicate> predicates_;
-  Range window_ = Range::all();
+  Range whole_window_ = Range::all();
 
   const TableVersion* version_ = nullptr;
   const abi::Values* keys_ = nullptr;
   std::span<const std::int64_t> tokens_;
   std::vector<std::int64_t> text_tokens_;
+  // Around a bookmark a scan has three stretches: the orders after it, those before it, and the rows that came late.
+  enum class Stretch : std::uint8_t { before, late, none };
+  Stretch next_stretch_ = Stretch::none;
+  const Bookmark* except_ = nullptr;
+  Range window_;  // Of the current stretch.
   bool memory_due_ = false;
   std::size_t segments_due_ = 0;
 

@@ -109,7 +109,11 @@ std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now
 
 Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments)
     : home_(std::move(home)),
-      version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {}
+      version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {
+  Range orders;
+  for (const Segment& segment : version_.layout->segments) orders = orders | segment.order;
+  version_.history = History(orders);
+}
 
 Result<WriteOutcome> Table::write(const RowBatch& batch, OnConflict on_conflict) {
   const std::vector<Match> matches = TH_TRY(find_rows(version_, batch));
@@ -133,7 +137,9 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
   }
   version_.memory_rows = memory_->rows();
   if (const auto order = shape().order) {
-    version_.memory_order.include(std::get<std::int64_t>(row[*order]));
+    const std::int64_t value = std::get<std::int64_t>(row[*order]);
+    version_.memory_order.include(value);
+    version_.history.add(version_.layout->shape, row, value, hash, std::max(most_rows / 2, kLeastMemoryRows));
   } else {
     version_.memory_order = Range::all();
   }
@@ -171,11 +177,13 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
     }
   }
   if (kept.size() < version_.layout->segments.size()) set_segments(std::move(kept));
+  if (version_.live_rows() < rows_before) version_.history.expire(before);
   return rows_before - version_.live_rows();
 }
 
 std::uint64_t Table::kill(std::vector<Place> places) {
   if (places.empty()) return 0;
+  version_.history.start_epoch();
   shed_ = true;
   const std::uint64_t rows_before = version_.live_rows();
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
@@ -198,6 +206,7 @@ std::uint64_t Table::kill(std::vector<Place> places) {
 
 void Table::reshape(std::shared_ptr<const Shape> shape) {
   seal();
+  version_.history.start_epoch();
   version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
 }
 
@@ -216,7 +225,7 @@ void Table::seal() {
   }
   sealed_rows_ = version_.memory_rows;
   memory_ = nullptr;
-  version_ = {.layout = std::move(version_.layout)};
+  version_ = {.layout = std::move(version_.layout), .history = std::move(version_.history)};
 }
 
 bool Table::install(const Merge& merge) {

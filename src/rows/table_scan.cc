@@ -45,9 +45,9 @@ TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& s
       selector_(shape, columns_.positions, spec.filters),
       writer_(*shape, std::span(columns_.positions).first(spec.columns.size())) {}
 
-Result<> TableScan::open(const TableVersion& version, const abi::Values* keys) {
+Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, const Bookmark* except) {
   if (keys != nullptr) TH_TRY(check_values(shape_->schema.columns[shape_->partition], *keys));
-  selector_.open(version, keys);
+  selector_.open(version, keys, except);
   list_.clear();
   started_ = false;
   return {};

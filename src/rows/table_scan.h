@@ -18,7 +18,7 @@ class TableScan {
   const Shape& shape() const { return *shape_; }
 
   // The version has this shape. See Scanner for both.
-  Result<> open(const TableVersion& version, const abi::Values* keys);
+  Result<> open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
   Result<std::uint32_t> next(std::span<std::byte> buffer);
   void prefetch(std::span<const Prefetcher::Target> targets) { prefetcher_.run(targets); }
 

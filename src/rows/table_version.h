@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rows/block.h"
+#include "rows/history.h"
 #include "rows/memory_table.h"
 #include "rows/row_set.h"
 
@@ -37,6 +38,7 @@ struct TableVersion {
   DeadRows memory_dead;
   std::uint32_t memory_rows = 0;
   Range memory_order;
+  History history;  // Of a table with an order column.
 
   std::uint64_t live_rows() const { return layout->live_rows + memory_rows - count_dead(memory_dead); }
 };

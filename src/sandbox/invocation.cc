@@ -90,7 +90,7 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
       TH_TRY(append_output(TH_TRY(guest_text(a, b))));
       return 0;
     case TH_NEXT_PARTITION:
-      return TH_TRY(next_partition()) ? 1 : 0;
+      return TH_TRY(next_partition()) ? rows_->depth() : 0;
     case TH_NEXT_CHUNK:
       return next_chunk(a, b, c);
     case TH_LOG:

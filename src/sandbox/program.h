@@ -13,6 +13,8 @@ class RowSource {
  public:
   virtual ~RowSource() = default;
   virtual Result<bool> next_partition() = 0;
+  // How many times its `keep` a local top is to hold. At least 1.
+  virtual std::uint32_t depth() const { return 1; }
   // `input` is one of the stage's, and `buffer` is aligned, large enough and inside the instance's memory.
   virtual Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) = 0;
 };

@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/limits.h"
 #include "shard/feed.h"
 
 namespace th {
+namespace {
+
+// Deeper local tops take more room, so the order may yet pass without them.
+bool may_come_of_depth(const Error& error) {
+  return error.code == Code::budget &&
+         (error.reason == "keys" || error.reason == "partial_bytes" || error.reason == "memory");
+}
+
+}  // namespace
 
 // One worker's turn: as many partitions as it gets through in Limits::scan_slice.
 class OrderRun::Slice final : RowSource {
@@ -14,7 +24,7 @@ class OrderRun::Slice final : RowSource {
       : run_(run), setup_(run.setup_), feed_(setup_.job), began_(run.env_.loop.now()), now_(began_) {}
 
   Result<Partial> scan() {
-    Partial partial;
+    Partial partial(depth());
     while (claim()) {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
@@ -64,12 +74,16 @@ class OrderRun::Slice final : RowSource {
       close_shard();
       if (!setup_.program->manifest().stages[setup_.job.stage].combine || !claim()) return false;
     }
+    const auto& base = setup_.reuse.base;
+    const auto counted = base ? std::span(base->parts).subspan(shard_) : std::span<const Feed::Counted>();
     if (shard_ >= prefetched_)
-      prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets);
+      prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets, counted);
     const Shard& shard = setup_.shards[shard_];
-    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position));
+    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position, counted.data()));
     return true;
   }
+
+  std::uint32_t depth() const override { return run_.depth(); }
 
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (fresh_instance_ || !open_) return 0;
@@ -139,15 +153,43 @@ void OrderRun::run_slice() {
   if (--slices_ == 0) finish();
 }
 
+std::uint32_t OrderRun::depth() const {
+  if (setup_.reuse.base) return BasePartial::kFurtherDepth;
+  return setup_.reuse.keep ? BasePartial::kDepth : 1;
+}
+
+// Nothing if the base did not suffice.
+Result<std::optional<Disclosure>> OrderRun::conclude(std::shared_ptr<const CachedPartial>& made) {
+  if (error_) return std::unexpected(*error_);
+  const Job& job = setup_.job;
+  Partial all(depth());
+  for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));
+  if (setup_.reuse.base) {
+    std::optional<Partial> sum = TH_TRY(setup_.reuse.base->partial.plus(std::move(all), job.budget));
+    if (!sum) return std::nullopt;
+    return TH_TRY(std::move(*sum).disclose(setup_.order.sources, job.budget));
+  }
+  if (setup_.reuse.keep) {
+    made = std::make_shared<const CachedPartial>(TH_TRY(BasePartial::of(all)), job.inputs[0].table, setup_.reuse.window,
+                                                 setup_.shards, details_);
+  }
+  return TH_TRY(std::move(all).disclose(setup_.order.sources, job.budget));
+}
+
 void OrderRun::finish() {
   const Instant start = env_.loop.now();
-  auto disclosure = [&]() -> Result<Disclosure> {
-    if (error_) return std::unexpected(*error_);
-    Partial all;
-    for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), setup_.job.budget));
-    return std::move(all).disclose(setup_.order.sources, setup_.job.budget);
-  }();
-  Outcome outcome{std::move(disclosure), std::move(details_), worked_ + (env_.loop.now() - start)};
+  std::shared_ptr<const CachedPartial> made;
+  auto concluded = conclude(made);
+  if (concluded ? !*concluded : depth() > 1 && may_come_of_depth(concluded.error())) {
+    TH_PROBE("partial_cache.fell_back");
+    Setup again = setup_;
+    again.reuse.keep = std::exchange(again.reuse.base, nullptr) && concluded;
+    again.fell_back = true;
+    return std::make_shared<OrderRun>(env_, scheduler_, std::move(again), std::move(done_))
+        ->add_worker(Scheduler::Place::front, setup_.expected);
+  }
+  Outcome outcome{concluded ? Result<Disclosure>(**std::move(concluded)) : std::unexpected(concluded.error()),
+                  std::move(details_), worked_ + (env_.loop.now() - start), setup_.fell_back, std::move(made)};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -8,6 +8,7 @@
 #include "partition/partition.h"
 #include "sandbox/program.h"
 #include "shard/feed.h"
+#include "shard/partial_cache.h"
 #include "shard/scheduler.h"
 
 namespace th {
@@ -27,12 +28,16 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Instant deadline;
     Duration expected;        // Of one worker doing it all.
     Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
+    Reuse reuse;
+    bool fell_back = false;  // From a way of using the cache that did not work out.
   };
 
   struct Outcome {
     Result<Disclosure> disclosure;
     std::vector<CoveredDetail> details;  // By shard.
     Duration worked{};
+    bool fell_back = false;
+    std::shared_ptr<const CachedPartial> made;
   };
 
   // Calls `done` on the loop.
@@ -46,6 +51,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   void add_worker(Scheduler::Place place, Duration expected);
   void run_slice();
   void finish();
+  std::uint32_t depth() const;
+  Result<std::optional<Disclosure>> conclude(std::shared_ptr<const CachedPartial>& made);
   std::size_t shards_left() const;
 
   Env& env_;

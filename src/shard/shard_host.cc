@@ -35,6 +35,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       artifacts_(artifacts),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
+      cache_(env),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -128,30 +129,36 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   }
 
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
-  const std::pair kind(accepted.job.flow, accepted.order.targets.keys.has_value());
+  const bool additive = program->manifest().stages[accepted.job.stage].additive;
+  const Reuse reuse = additive ? cache_.plan(accepted.job, accepted.order.targets, shards) : Reuse();
+  const std::tuple kind(accepted.job.flow, accepted.order.targets.keys.has_value(), reuse.base != nullptr);
   const auto expected = shard_costs_[kind].get() * shards.size();
-  auto on_outcome = [this, kind, deadline, coordinator = accepted.coordinator, report = std::move(report),
+  auto on_outcome = [this, kind, reuse, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
       shard_costs_[kind].add(CostEstimate::Cost(outcome.worked) / outcome.details.size());
     }
-    complete(report, std::move(outcome), deadline, wants_receipt);
+    complete(report, std::move(outcome), reuse, deadline, wants_receipt);
     reply(coordinator, std::move(report));
   };
   OrderRun::start(env_, scheduler_,
                   {std::move(accepted.order), std::move(accepted.job), std::move(program), std::move(shards),
                    std::move(accepted.wave), deadline, std::chrono::ceil<Duration>(expected),
-                   open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
+                   open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker, reuse},
                   std::move(on_outcome));
 }
 
-void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline, bool wants_receipt) {
   for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
   invocations_.Increment(static_cast<double>(outcome.details.size()));
-  rows_.Increment(static_cast<double>(report.rows));
+  const bool built_on_base = outcome.disclosure && reuse.base && !outcome.fell_back;
+  rows_.Increment(static_cast<double>(report.rows - (built_on_base ? reuse.base->rows : 0)));
+  if (outcome.disclosure && (reuse.base || reuse.keep)) {
+    cache_.learn(reuse, outcome.fell_back, report.rows, std::move(outcome.made));
+  }
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
   if (wants_receipt) report.details = std::move(outcome.details);
 

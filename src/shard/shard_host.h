@@ -38,7 +38,7 @@ class ShardHost {
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
-  void complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt);
+  void complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline, bool wants_receipt);
   void reply(NodeId coordinator, Report report);
   ReplyBox& box(NodeId coordinator);
 
@@ -48,9 +48,10 @@ class ShardHost {
   Artifacts& artifacts_;
   Scheduler scheduler_;
   KeptStore kept_;
+  PartialCache cache_;
   std::map<NodeId, ReplyBox> boxes_;
-  // By flow and by whether the plan had keys.
-  std::map<std::pair<FlowId, bool>, CostEstimate> shard_costs_;
+  // By flow, whether the plan had keys, and whether it had a base.
+  std::map<std::tuple<FlowId, bool, bool>, CostEstimate> shard_costs_;
   std::size_t open_orders_ = 0;
   prometheus::Counter& waves_;
   prometheus::Counter& invocations_;

@@ -8,6 +8,8 @@
 //   partition(const Args&, Rows<...>, Partial&)   runs once for each partition
 //   reduce(const Args&, const Partial&)           returns a Response, or a Plan for another stage
 //   static constexpr bool combine = true          optional: partition() only adds to its Partial and keeps no state
+//   static constexpr bool additive = true         optional: combine, and what a row adds depends on no other row
+//   partition_args(const Args&)                   optional: returns what partition() gets in place of the Args
 //   static constexpr Budget budget{...}           optional: caps above the cluster's defaults
 
 #include <string_view>

@@ -34,9 +34,6 @@ class Ranked : public Tally<Key, Value, Front> {
   }
 
   void write(Writer& out, abi::TallyHeader header) {
-    // The runtime ranks integers, and across partitions only their sums. Other tallies reach the reducer whole.
-    constexpr abi::ColumnHeader kFirst = std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
-    constexpr bool kNative = !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum);
     header.ranking = kNative && keep_ != abi::kKeepAll ? Kind : abi::Ranking::none;
     header.keep = keep_;
     Tally<Key, Value, Front>::write(out, header);
@@ -45,15 +42,19 @@ class Ranked : public Tally<Key, Value, Front> {
   void read(const abi::TallyView& tally) {
     Tally<Key, Value, Front>::read(tally);
     keep_ = tally.header.keep;
-    trim();
+    trim(keep_);
   }
 
  protected:
+  // The runtime ranks integers, and across partitions only their sums. Other tallies reach the reducer whole.
+  static constexpr abi::ColumnHeader kFirst = std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
+  static constexpr bool kNative = !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum);
+
   // Leaves the best keys, in order of rank.
-  [[gnu::noinline]] void trim() {
+  [[gnu::noinline]] void trim(std::uint32_t count) {
     std::vector<std::pair<abi::Wide, std::uint32_t>> order;
     for (std::uint32_t row = 0; row < this->size(); ++row) order.emplace_back(score(this->values_[row]), row);
-    const std::size_t kept = std::min<std::size_t>(order.size(), keep_);
+    const std::size_t kept = std::min<std::size_t>(order.size(), count);
     std::ranges::partial_sort(
         order, order.begin() + static_cast<std::ptrdiff_t>(kept), [this](const auto& a, const auto& b) {
           return a.first != b.first ? b.first < a.first : this->index_.key(a.second) < this->index_.key(b.second);
@@ -89,6 +90,10 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   static_assert(Column.kPartition, "LocalTop needs a PartitionColumn: use Top for any other key");
 
  public:
+  static constexpr bool kNeedsWholePartitions = !LocalTop::kNative;
+
+  void set_depth(std::uint32_t depth) { leaders_.depth = depth; }
+
   // Moves the keys that can still win aside, and leaves the tally empty for the next partition.
   void end_partition() {
     leaders_.keep(this->keep_);
@@ -108,13 +113,15 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   }
 
   void write(detail::Writer& out, const abi::TallyHeader& header) {
-    leaders_.trim();
+    if (leaders_.size() > leaders_.wanted()) leaders_.trim(leaders_.wanted());
     leaders_.write(out, header);
   }
 
  private:
   struct Leaders : detail::Ranked<Key, Value, abi::Ranking::local> {
     using detail::Ranked<Key, Value, abi::Ranking::local>::trim;
+
+    std::uint32_t wanted() const { return abi::deepen(this->keep_, depth); }
 
     template <class Encoded>
     void offer(const Encoded& key, Value&& value) {
@@ -124,12 +131,13 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
     template <class Encoded>
     [[gnu::noinline]] void admit(const Encoded& key, Value&& value) {
       this->append(key, std::move(value));
-      if (this->size() / 2 < this->keep_) return;
-      trim();
+      if (this->size() / 2 < wanted()) return;
+      trim(wanted());
       bar = detail::score(this->values_.back());
     }
 
     abi::Wide bar{0, INT64_MIN};  // Enough keys score at least this.
+    std::uint32_t depth = 1;
   };
   Leaders leaders_;
 };

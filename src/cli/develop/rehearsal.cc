@@ -1,5 +1,7 @@
 #include "cli/develop/rehearsal.h"
 
+#include <numeric>
+
 #include "base/codec.h"
 #include "cli/json_client.h"
 #include "partial/settle.h"
@@ -14,8 +16,8 @@ constexpr std::size_t kPartitionsShown = 16;
 // The partitions at some positions of a plan's targets.
 class SampleSource final : public RowSource {
  public:
-  SampleSource(const SampleTables& tables, const Job& job, const Targets& targets, std::size_t first, std::size_t end)
-      : tables_(tables), targets_(targets), feed_(job), next_(first), end_(end) {}
+  SampleSource(const SampleTables& tables, const Job& job, const Targets& targets, std::size_t first, std::size_t end, std::uint32_t depth = 1)
+      : tables_(tables), targets_(targets), feed_(job), next_(first), end_(end), depth_(depth) {}
 
   Result<bool> next_partition() override {
     if (next_ == end_) return false;
@@ -26,6 +28,7 @@ class SampleSource final : public RowSource {
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     return version_ ? feed_.next_chunk(input, buffer) : 0;
   }
+  std::uint32_t depth() const override { return depth_; }
   std::uint64_t rows() const { return feed_.rows(); }
 
  private:
@@ -35,6 +38,7 @@ class SampleSource final : public RowSource {
   Feed feed_;
   std::size_t next_;
   std::size_t end_;
+  std::uint32_t depth_;
 };
 
 Result<Disclosure> disclose(Bytes output, std::size_t sources, const abi::Budget& budget) {
@@ -77,6 +81,10 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
     return fail(Code::failed, "cannot_combine",
                 "{} sets combine, but gives another partial when one instance takes all the partitions", stage.name);
   }
+  if (const auto halves = stage.additive ? TH_TRY(run_halves(bound, job)) : std::nullopt; halves && halves != merged) {
+    return fail(Code::failed, "not_additive",
+                "{} sets additive, but gives another partial when it takes a partition's rows in two parts", stage.name);
+  }
   return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
 }
 
@@ -102,6 +110,26 @@ Result<Bytes> Rehearsal::run_together(const BoundPlan& plan, const Job& job) {
   SampleSource source(tables_, job, plan.targets, 0, plan.targets.partitions.size());
   Bytes output = TH_TRY(scope_.program->run_partitions(plan.stage, job.args, source, allowance()));
   const Disclosure host = TH_TRY(disclose(std::move(output), 1, scope_.budget));
+  return TH_TRY(settle({&host, 1}, scope_.budget)).partial;
+}
+
+// The earlier and the later rows of each partition have an instance each. Nothing if the table has no order.
+Result<std::optional<Bytes>> Rehearsal::run_halves(const BoundPlan& plan, const Job& job) {
+  Partial sum(abi::kKeepAll);
+  for (std::size_t i = 0; i < plan.targets.partitions.size(); ++i) {
+    const auto version = tables_.version(plan.targets.partitions[i]);
+    const rows::TableVersion& table = *version->find(job.inputs[0].table);
+    const rows::Shape& shape = *table.layout->shape;
+    if (!shape.order) return std::nullopt;
+    const std::vector middle{std::midpoint(table.history.orders().min, table.history.orders().max)};
+    for (const abi::Compare side : {abi::Compare::le, abi::Compare::gt}) {
+      Job half = job;
+      half.inputs[0].filters.push_back({shape.schema.columns[*shape.order].id, side, middle});
+      SampleSource source(tables_, half, plan.targets, i, i + 1, abi::kKeepAll);
+      TH_TRY(sum.add(TH_TRY(scope_.program->run_partitions(plan.stage, job.args, source, allowance())), scope_.budget));
+    }
+  }
+  const Disclosure host = TH_TRY(std::move(sum).disclose(1, scope_.budget));
   return TH_TRY(settle({&host, 1}, scope_.budget)).partial;
 }
 

@@ -20,6 +20,7 @@ class Rehearsal {
   Result<abi::Decision> follow(abi::Plan plan);
   Result<Bytes> run_apart(const BoundPlan& plan, const Job& job);
   Result<Bytes> run_together(const BoundPlan& plan, const Job& job);
+  Result<std::optional<Bytes>> run_halves(const BoundPlan& plan, const Job& job);
   Result<std::string> show(std::uint32_t stage, Bytes partial) const;
   Allowance allowance() const { return {scope_.budget, limits_.longest_deadline}; }
 

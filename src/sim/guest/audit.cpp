@@ -36,21 +36,22 @@ struct Audit {
 #endif
   };
 #ifndef AUDIT_WIDE
-  static constexpr bool combine = true;
+  static constexpr bool additive = true;
 #endif
+  static std::int64_t partition_args(const Args& args) { return args.k; }
 
   static Plan handle(const Request& request, Args args) {
     args.accepted = accepted_at(request);
     return scan().keys(args.accounts).run<Audit>(args);
   }
 
-  static void partition(const Args& args, Rows<marks::mark, marks::bucket, marks::amount> rows, Partial& out) {
-    if (args.k > 0) out.top.keep(args.k);
+  static void partition(std::int64_t k, Rows<marks::mark, marks::bucket, marks::amount> rows, Partial& out) {
+    if (k > 0) out.top.keep(k);
     for (auto [mark, bucket, amount] : rows) {
       Word& word = out.words[mark / kMarksPerWord];
       ++word.count;
       word.bits += std::int64_t{1} << (mark % kMarksPerWord);
-      if (args.k > 0) out.top[bucket] += amount;
+      if (k > 0) out.top[bucket] += amount;
 #ifdef AUDIT_WIDE
       ++out.rows;
 #endif

@@ -11,7 +11,7 @@
 //   th_reduce(stage, address, size)          takes a Reduction and outputs a Decision
 // and may import, from the module "tallyhost", only:
 //   output(address, size)                    appends to the export's output
-//   next_partition() -> 0 or 1               moves to the next partition; call it before the first chunk too
+//   next_partition() -> 0 or a depth         moves to the next partition; call it before the first chunk too
 //   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
 //   log(address, size)                       one line for the node's log
 //   fail(Failure, address, size)             ends the invocation, with a message; does not return
@@ -54,6 +54,9 @@ struct Stage {
   // One instance may take several partitions of a call, one after another, and output their merged partial.
   // Otherwise each partition gets a fresh instance.
   bool combine = false;
+  // The function may get any part of a partition's rows, since the partials of the parts merge into that of the whole.
+  // Its local tops must then hold deepen(keep, depth) keys. For other stages the depth is 1.
+  bool additive = false;
 };
 
 // Caps of one call. Zero in a manifest means the cluster's default.

@@ -13,6 +13,13 @@
 #include "tallyhost/plan.h"
 #include "tallyhost/rows.h"
 
+namespace tallyhost {
+
+// For a partition_args() that has nothing to pass on.
+using NoArgs = std::tuple<>;
+
+}  // namespace tallyhost
+
 namespace tallyhost::detail {
 
 struct StageEntry {
@@ -45,6 +52,31 @@ void write_partial(Partial& partial) {
   Writer out(Partial::th_names().size(), Output{});
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
 }
+
+template <class Partial>
+void set_depth(Partial& partial, std::uint32_t depth) {
+  each_field(partial, [depth](std::string_view /*name*/, auto& member) {
+    if constexpr (requires { member.set_depth(depth); }) member.set_depth(depth);
+  });
+}
+
+// Whether a member drops keys in a way that the runtime cannot make up for.
+template <class... Members>
+constexpr bool needs_whole_partitions(std::type_identity<std::tuple<Members&...>> /*members*/) {
+  return (requires { requires Members::kNeedsWholePartitions; } || ...);
+}
+
+template <class Stage>
+decltype(auto) partition_args(const typename Stage::Args& args) {
+  if constexpr (requires { Stage::partition_args(args); }) {
+    return Stage::partition_args(args);
+  } else {
+    return args;
+  }
+}
+
+template <class Stage>
+using PartitionArgs = std::remove_cvref_t<decltype(partition_args<Stage>(std::declval<typename Stage::Args>()))>;
 
 template <class Partial>
 void end_partition(Partial& partial) {
@@ -89,15 +121,21 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
 
   static abi::Stage describe() {
     constexpr bool kCombine = requires { requires Stage::combine; };
-    return {std::string(type_name<Stage>()), {Inputs::Reader::describe(Inputs::kGrouped)...}, kCombine};
+    constexpr bool kAdditive = requires { requires Stage::additive; };
+    static_assert(!kAdditive || (sizeof...(Inputs) == 1 && !(Inputs::kGrouped || ...)),
+                  "an additive stage has one input, of Rows");
+    constexpr bool kWhole = needs_whole_partitions(std::type_identity<decltype(std::declval<Partial&>().th_fields())>{});
+    return {std::string(type_name<Stage>()), {Inputs::Reader::describe(Inputs::kGrouped)...}, kCombine || kAdditive, kAdditive && !kWhole};
   }
 
   static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
 
   static void partition(std::string_view encoded) {
-    if (host::next_partition() == 0) return;
-    const auto args = from_sortable<Args>(encoded);
+    const std::uint32_t depth = host::next_partition();
+    if (depth == 0) return;
+    const auto args = from_sortable<PartitionArgs<Stage>>(encoded);
     const auto partial = std::make_unique<Partial>();  // The stack is small.
+    set_depth(*partial, depth);
     std::uint32_t input = 0;
     std::tuple<typename Inputs::Reader...> readers{typename Inputs::Reader(input++)...};
     do {
@@ -127,7 +165,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
 template <class Stage>
 StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
-  put_sortable<typename Stage::Args>(call.args, args, false);
+  put_sortable<PartitionArgs<Stage>>(call.args, partition_args<Stage>(args), false);
   // Only a reducer that can start another round has a use for the keys.
   using Outcome = decltype(Stage::reduce(args, std::declval<const typename Stage::Partial&>()));
   put_sortable<typename Stage::Args>(call.state, args, !std::is_same_v<Outcome, Response>);
