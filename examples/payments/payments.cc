@@ -46,7 +46,10 @@ struct Spend : OverPeriod {
     TH_FIELDS(spend)
   };
 
-  static void partition(const Args& /*args*/, Rows<payments::currency, payments::country, payments::amount> rows,
+  static constexpr bool additive = true;
+  static NoArgs partition_args(const Args& /*args*/) { return {}; }
+
+  static void partition(NoArgs /*args*/, Rows<payments::currency, payments::country, payments::amount> rows,
                         Partial& out) {
     for (auto [currency, country, amount] : rows) add_to_each(out.spend[std::tuple(currency, country)], amount);
   }
@@ -96,7 +99,10 @@ struct Percentile : OverPeriod {
     TH_FIELDS(amounts)
   };
 
-  static void partition(const Args& /*args*/, Rows<payments::amount> rows, Partial& out) {
+  static constexpr bool additive = true;
+  static NoArgs partition_args(const Args& /*args*/) { return {}; }
+
+  static void partition(NoArgs /*args*/, Rows<payments::amount> rows, Partial& out) {
     for (auto [amounts] : rows.chunks()) out.amounts.add(amounts);
   }
 

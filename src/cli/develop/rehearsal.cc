@@ -6,6 +6,7 @@
 #include "cli/json_client.h"
 #include "partial/settle.h"
 #include "shard/feed.h"
+#include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/show.h"
 
 namespace th::develop {
@@ -16,7 +17,8 @@ constexpr std::size_t kPartitionsShown = 16;
 // The partitions at some positions of a plan's targets.
 class SampleSource final : public RowSource {
  public:
-  SampleSource(const SampleTables& tables, const Job& job, const Targets& targets, std::size_t first, std::size_t end, std::uint32_t depth = 1)
+  SampleSource(const SampleTables& tables, const Job& job, const Targets& targets, std::size_t first, std::size_t end,
+               std::uint32_t depth = 1)
       : tables_(tables), targets_(targets), feed_(job), next_(first), end_(end), depth_(depth) {}
 
   Result<bool> next_partition() override {
@@ -83,7 +85,8 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
   }
   if (const auto halves = stage.additive ? TH_TRY(run_halves(bound, job)) : std::nullopt; halves && halves != merged) {
     return fail(Code::failed, "not_additive",
-                "{} sets additive, but gives another partial when it takes a partition's rows in two parts", stage.name);
+                "{} sets additive, but gives another partial when it takes a partition's rows in two parts",
+                stage.name);
   }
   return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
 }
