@@ -63,7 +63,7 @@ class NewerFormat : public testing::Test {
     for (int start = 0; start < 2; ++start) {
       host_.crash();
       auto node = Node::open(host_.boot(), {});
-      if (node) host_.keep(std::move(node).value());
+      if (node) host_.keep(std::exchange(*node, nullptr));
       ASSERT_TRUE(!node || world_.run_until([&] { return host_.halted().has_value(); }));
       const Error error = node ? host_.halted().value_or(Error()) : node.error();
       EXPECT_EQ(error.reason, kNewerFormat);
