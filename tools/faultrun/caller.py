@@ -48,8 +48,9 @@ class Caller:
         wide = draw.random() < min(0.3, 100 / len(self._accounts))
         size = draw.choice((1, 1, 3, 10, 40))
         accounts = None if wide else draw.sample(self._accounts, min(size, len(self._accounts)))
-        route = draw.choice(("combined", "separate"))
-        request = census(f"{self._name}-{self._count}", accounts, draw.choice((1, 3, 10, 1000)), route)
+        route = "cached" if wide and draw.random() < 0.5 else draw.choice(("combined", "separate"))
+        k = 3 if route == "cached" else draw.choice((1, 3, 10, 1000))
+        request = census(f"{self._name}-{self._count}", accounts, k, route)
         return dataclasses.replace(request, receipt=draw.random() < 0.3)
 
     def _other_body(self, request: Request) -> Request:

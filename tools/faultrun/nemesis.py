@@ -182,7 +182,8 @@ class Nemesis:
     def _flip_bit(self, node: Node, draw: random.Random) -> None:
         self._cluster.stop(node)
         files = sorted(path for path in node.data.rglob("*") if path.is_file() and path.stat().st_size > 0)
-        part = draw.choice(sorted({path.relative_to(node.data).parts[0] for path in files}))
+        parts = {path.relative_to(node.data).parts[0] for path in files}
+        part = draw.choice(sorted(part for part in parts if not part.endswith((".damaged", ".old"))))
         path = draw.choice([path for path in files if path.relative_to(node.data).parts[0] == part])
         content = bytearray(path.read_bytes())
         offset = draw.randrange(len(content.rstrip(b"\0")) or 1)

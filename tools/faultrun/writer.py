@@ -21,6 +21,8 @@ SCHEMA = {
     "primary_key": ["account", "id"],
 }
 ROWS_AN_ACCOUNT = 2  # In one write, so that half a write shows.
+# A replace or delete discards cached partials, so all writers only insert for the last part of each cycle.
+CYCLE_S, CHANGES_S = 20, 10
 STYLES = (
     {"insert": 1, "insert without a key": 1},  # A late copy of a write without a key would undo a delete.
     {"insert": 5, "replace": 3, "delete": 2},
@@ -48,7 +50,8 @@ class Writer:
         """Makes one write, and now and then misbehaves. False if the write failed for good."""
         [action] = self._random.choices(list(self._style), list(self._style.values()))
         chosen = self._random.sample(self.accounts, self._random.randint(1, min(len(self.accounts), 6)))
-        if action != "insert without a key" and any(len(self._ids[account]) < 4 for account in chosen):
+        quiet = self._client.record.now() % CYCLE_S > CHANGES_S
+        if action != "insert without a key" and (quiet or any(len(self._ids[account]) < 4 for account in chosen)):
             action = "insert"
         if not self._commit(self._build(action, chosen)):
             return False

@@ -1,4 +1,5 @@
 #include "witness.h"
 
-TH_ROUTE("POST /combined", witness::Census<1, true>);
-TH_ROUTE("POST /separate", witness::Census<1, false>);
+TH_ROUTE("POST /separate", witness::Census<1, witness::Mode::separate>);
+TH_ROUTE("POST /combined", witness::Census<1, witness::Mode::combined>);
+TH_ROUTE("POST /cached", witness::Census<1, witness::Mode::cached>);

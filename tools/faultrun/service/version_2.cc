@@ -1,4 +1,5 @@
 #include "witness.h"
 
-TH_ROUTE("POST /combined", witness::Census<2, true>);
-TH_ROUTE("POST /separate", witness::Census<2, false>);
+TH_ROUTE("POST /separate", witness::Census<2, witness::Mode::separate>);
+TH_ROUTE("POST /combined", witness::Census<2, witness::Mode::combined>);
+TH_ROUTE("POST /cached", witness::Census<2, witness::Mode::cached>);

@@ -14,9 +14,12 @@ constexpr Column<"faultrun_rows.mark", std::int64_t> mark;
 constexpr Column<"faultrun_rows.bucket", std::int64_t> bucket;
 constexpr Column<"faultrun_rows.amount", std::int64_t> amount;
 
-template <std::int64_t Version, bool Combine>
+enum class Mode : std::uint8_t { separate, combined, cached };
+
+template <std::int64_t Version, Mode How>
 struct Census {
-  static constexpr bool combine = Combine;
+  static constexpr bool combine = How != Mode::separate;
+  static constexpr bool additive = How == Mode::cached;
 
   struct Args {
     std::string tag;
@@ -45,10 +48,12 @@ struct Census {
     return scan().keys(args.accounts).template run<Census>(args);
   }
 
-  static void partition(const Args& args, Rows<account, mark, bucket, amount> rows, Partial& out) {
+  static std::int64_t partition_args(const Args& args) { return args.k; }
+
+  static void partition(std::int64_t k, Rows<account, mark, bucket, amount> rows, Partial& out) {
     out.oldest.add(Version);
     out.newest.add(Version);
-    out.top.keep(args.k);
+    out.top.keep(k);
     for (auto [row_account, row_mark, row_bucket, row_amount] : rows) {
       add_to_each(out.accounts[row_account], row_mark);
       out.top[row_bucket] += row_amount;
