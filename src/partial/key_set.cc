@@ -14,12 +14,18 @@ TallyRows KeySet::insert(const abi::TallyView& tally) {
   return rows;
 }
 
-TallyRows KeySet::find(const abi::TallyView& tally) const {
-  TallyRows rows(tally.size(), kAbsent);
-  if (size() == 0) return rows;
+KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
+  Matches matches;
+  const auto rows = static_cast<std::uint32_t>(tally.size());
+  const auto note = [&](std::uint32_t row, std::optional<std::uint32_t> number) {
+    if (!number) return;
+    matches.rows.push_back(row);
+    matches.numbers.push_back(*number);
+  };
+  if (size() == 0) return matches;
   if (!integer_) {
-    for (std::size_t row = 0; row < rows.size(); ++row) rows[row] = strings_.find(tally.bytes_key(row)).value_or(kAbsent);
-    return rows;
+    for (std::uint32_t row = 0; row < rows; ++row) note(row, strings_.find(tally.bytes_key(row)));
+    return matches;
   }
   // A sieve of bits picks the rows worth looking up, without a branch to mispredict.
   constexpr std::uint64_t kBitsPerKey = 32;
@@ -32,19 +38,19 @@ TallyRows KeySet::find(const abi::TallyView& tally) const {
     const std::uint64_t bit = bit_of(integers_.key(number));
     sieve[bit / 64] |= std::uint64_t{1} << (bit % 64);
   }
-  const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows.size());
+  const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows);
   tally.keys.visit([&](auto key) {
     std::size_t count = 0;
-    for (std::uint32_t row = 0, end = static_cast<std::uint32_t>(rows.size()); row < end; ++row) {
+    for (std::uint32_t row = 0; row < rows; ++row) {
       const std::uint64_t bit = bit_of(static_cast<std::int64_t>(key(row)));
       likely[count] = row;
       count += (sieve[bit / 64] >> (bit % 64)) & 1;
     }
     for (const std::uint32_t row : std::span(likely.get(), count)) {
-      rows[row] = integers_.find(static_cast<std::int64_t>(key(row))).value_or(kAbsent);
+      note(row, integers_.find(static_cast<std::int64_t>(key(row))));
     }
   });
-  return rows;
+  return matches;
 }
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {

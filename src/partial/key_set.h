@@ -10,7 +10,10 @@ namespace th {
 // The distinct keys of several tallies of one kind, numbered in order of first appearance.
 class KeySet {
  public:
-  static constexpr std::uint32_t kAbsent = UINT32_MAX;
+  struct Matches {
+    TallyRows rows;  // Ascending.
+    TallyRows numbers;
+  };
 
   explicit KeySet(abi::KeyKind kind) : integer_(kind == abi::KeyKind::integer) {}
 
@@ -19,8 +22,8 @@ class KeySet {
 
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
-  // The same, or kAbsent. Quick when most are absent.
-  TallyRows find(const abi::TallyView& tally) const;
+  // The tally's rows whose keys are here. Quick when they are few.
+  Matches find(const abi::TallyView& tally) const;
   bool contains(const abi::TallyView& tally, std::size_t row) const {
     return (integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row))).has_value();
   }

@@ -54,17 +54,22 @@ Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
   return crowded ? drop_losers(leaders) : Result<>();
 }
 
-Result<TallyRows> MergedTally::locate(const abi::TallyView& tally) {
+Result<> MergedTally::expect(const abi::TallyView& tally) {
   if (tally.header.name != name_ || tally.header.key_kind != key_kind_ ||
       !std::ranges::equal(tally.columns, columns_, {}, &abi::ColumnView::header, &Column::header)) {
     return unlike("the names, keys or measures of their tallies");
   }
   // A partition without rows need not have said how many keys to keep.
-  if (tally.size() == 0 && tally.header.ranking == abi::Ranking::none) return TallyRows{};
+  if (tally.size() == 0 && tally.header.ranking == abi::Ranking::none) return {};
   if (!std::exchange(ranking_known_, true))
     std::tie(ranking_, keep_) = std::pair(tally.header.ranking, tally.header.keep);
   if (tally.header.ranking != ranking_ || tally.header.keep != keep_) return unlike("how many keys they keep");
-  return keys_.insert(tally);
+  return {};
+}
+
+Result<TallyRows> MergedTally::locate(const abi::TallyView& tally) {
+  TH_TRY(expect(tally));
+  return tally.size() == 0 ? TallyRows() : keys_.insert(tally);
 }
 
 Result<> MergedTally::absorb(const abi::TallyView& tally, std::span<const std::uint32_t> rows) {

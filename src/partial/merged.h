@@ -18,6 +18,8 @@ class MergedTally {
   // A local top may be cut to `depth` times its `keep`.
   Result<> add(const abi::TallyView& tally, std::uint32_t depth = 1);
 
+  // Fails unless the tally is laid out like the others.
+  Result<> expect(const abi::TallyView& tally);
   // The two halves of add(). Between them, the row of a key that was already here may be changed to kSkip.
   Result<TallyRows> locate(const abi::TallyView& tally);
   Result<> absorb(const abi::TallyView& tally, std::span<const std::uint32_t> rows);

@@ -20,10 +20,9 @@ std::uint32_t Search::finish(const Packed& sorted) const {
 
 Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted) {
   if (!bounds.overlaps(wanted)) return {};
-  if (wanted.min > bounds.min) run.begin = Search{run, bounds, wanted.min}.finish(sorted);
-  if (wanted.max < bounds.max)
-    run.end = Search{run, bounds & Range{wanted.min, bounds.max}, wanted.max + 1}.finish(sorted);
-  return run;
+  // Both searches start from the whole run, as the Prefetcher's do.
+  return {wanted.min > bounds.min ? Search{run, bounds, wanted.min}.finish(sorted) : run.begin,
+          wanted.max < bounds.max ? Search{run, bounds, wanted.max + 1}.finish(sorted) : run.end};
 }
 
 }  // namespace th::rows

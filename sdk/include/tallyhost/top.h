@@ -33,11 +33,7 @@ class Ranked : public Tally<Key, Value, Front> {
     keep_ = wanted;
   }
 
-  void write(Writer& out, abi::TallyHeader header) {
-    header.ranking = kNative && keep_ != abi::kKeepAll ? Kind : abi::Ranking::none;
-    header.keep = keep_;
-    Tally<Key, Value, Front>::write(out, header);
-  }
+  void write(Writer& out, const abi::TallyHeader& header) { Tally<Key, Value, Front>::write(out, ranked(header)); }
 
   void read(const abi::TallyView& tally) {
     Tally<Key, Value, Front>::read(tally);
@@ -47,8 +43,15 @@ class Ranked : public Tally<Key, Value, Front> {
 
  protected:
   // The runtime ranks integers, and across partitions only their sums. Other tallies reach the reducer whole.
-  static constexpr abi::ColumnHeader kFirst = std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
+  static constexpr abi::ColumnHeader kFirst =
+      std::remove_cvref_t<decltype(first_measure(std::declval<Value>()))>::kColumn;
   static constexpr bool kNative = !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum);
+
+  abi::TallyHeader ranked(abi::TallyHeader header) const {
+    header.ranking = kNative && keep_ != abi::kKeepAll ? Kind : abi::Ranking::none;
+    header.keep = keep_;
+    return header;
+  }
 
   // Leaves the best keys, in order of rank.
   [[gnu::noinline]] void trim(std::uint32_t count) {
@@ -92,11 +95,17 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
  public:
   static constexpr bool kNeedsWholePartitions = !LocalTop::kNative;
 
-  void set_depth(std::uint32_t depth) { leaders_.depth = depth; }
+  void set_depth(std::uint32_t depth) {
+    leaders_.depth = depth;
+    if (lists_all()) this->whole();  // The front table pays only when most keys can be dropped.
+  }
 
   // Moves the keys that can still win aside, and leaves the tally empty for the next partition.
   void end_partition() {
     leaders_.keep(this->keep_);
+    if constexpr (LocalTop::kIntegerKey) {
+      if (lists_all()) return list_partition();
+    }
     if (!this->values_.empty()) this->whole();
     for (std::size_t row = 0; row < this->values_.size(); ++row) {
       leaders_.offer(this->index_.key(row), std::move(this->values_[row]));
@@ -113,11 +122,27 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   }
 
   void write(detail::Writer& out, const abi::TallyHeader& header) {
+    if (lists_all()) {
+      out.tally(this->ranked(header), detail::count_columns<Value>(), listed_keys_.size(),
+                [this](std::size_t row) { return listed_keys_[row]; }, {});
+      return detail::write_columns(out, listed_values_.data(), listed_values_.size());
+    }
     if (leaders_.size() > leaders_.wanted()) leaders_.trim(leaders_.wanted());
     leaders_.write(out, header);
   }
 
  private:
+  // When the runtime wants every key there is nothing to rank, and a list is far quicker than the leaders' index.
+  bool lists_all() const { return LocalTop::kIntegerKey && leaders_.depth == abi::kKeepAll; }
+
+  void list_partition() {
+    for (std::size_t row = 0; row < this->values_.size(); ++row) {
+      listed_keys_.push_back(this->index_.key(row));
+      listed_values_.push_back(std::move(this->values_[row]));
+    }
+    this->clear();
+  }
+
   struct Leaders : detail::Ranked<Key, Value, abi::Ranking::local> {
     using detail::Ranked<Key, Value, abi::Ranking::local>::trim;
 
@@ -140,6 +165,8 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
     std::uint32_t depth = 1;
   };
   Leaders leaders_;
+  std::vector<std::int64_t> listed_keys_;
+  std::vector<Value> listed_values_;
 };
 
 }  // namespace tallyhost

@@ -62,6 +62,7 @@ class Ints {
   Ints(std::uint8_t width, std::string_view bytes) : bytes_(bytes), width_(width) {}
 
   std::uint8_t width() const { return width_; }
+  std::string_view bytes() const { return bytes_; }
   std::size_t size() const { return bytes_.size() >> std::countr_zero(width_); }
 
   // Calls `body` once with a function from index to value: an int64, or an Int128 if the width is 16.
@@ -163,8 +164,8 @@ struct Magnitudes {
 };
 
 // Streams a partial to `Sink`, a function of a string_view. Call tally() for each tally, then column() for each of its
-// columns. Values come from functions of an index, which return an int64 or a Wide. Knowing their Magnitudes saves a
-// pass.
+// columns. Values come from functions of an index, which return an int64 or a Wide, or from Ints. Knowing their
+// Magnitudes saves a pass.
 template <class Sink>
 class PartialWriter {
  public:
@@ -206,6 +207,11 @@ class PartialWriter {
     scratch_.clear();
     (Writer(scratch_).put(values), ...);
     sink_(scratch_);
+  }
+
+  void ints(std::size_t count, const Ints& values, std::optional<Magnitudes> /*known*/) {
+    small(values.width(), count);
+    sink_(values.bytes());
   }
 
   template <class Get>
