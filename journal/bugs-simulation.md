@@ -35,3 +35,8 @@ applied the stored result, missed it in its unfenced look-up, and so counted as 
 been drained and the other wiped and declared lost. The new voter asked it for votes all the while, and was ignored. 1 of
 8,000 seeds. A replica in doubt now also asks whoever makes contact. So does one that reviews its floor, which at
 first forgot its callers with each new round of questions (1 of 4,000 seeds of moves and lost disks). `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`.
+
+**A new leader undid a finished move.** Its copy of the catalog was a second old, which counted as recent. It put a drained
+node back among the voters just as that node was marked removed and switched off, and after a power loss the group waited for
+it. 1 of 9,000 seeds of moves and lost disks. A leader now changes members only after a fenced refresh of the catalog that
+began in its own term. `ANewLeaderWithAnOldCatalogDoesNotUndoAMove`.

@@ -38,7 +38,7 @@ struct Cluster::Parts {
   cluster::Enrolment enrolment{context, options};
   cluster::Founder founder{context, enrolment};
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
-  cluster::Steward steward{context};
+  cluster::Steward steward{context, refresher};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward};

@@ -9,10 +9,11 @@ namespace {
 
 // A repair that takes longer stops counting against the others, as it may be stuck.
 constexpr Duration kRepairSlot = 30s;
+constexpr Duration kRefreshTimeout = 1s;
 
 }  // namespace
 
-Mover::Mover(Context context) : context_(context) {
+Mover::Mover(Context context, Refresher& refresher) : context_(context), refresher_(refresher) {
   context.catalog.on_change([this] { check_all_ = true; });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) {
     if (hint.leader == context_.env.self) unchecked_.insert(group);
@@ -23,6 +24,20 @@ bool Mover::in_place(GroupId group) const {
   const std::optional<GroupStatus> status = context_.replicas.status(group);
   return status && status->members_committed && status->members.learners.empty() &&
          std::ranges::is_permutation(status->members.voters, context_.catalog->voters(group));
+}
+
+// An earlier leader may have finished a move that this node's copy of the catalog does not show yet.
+bool Mover::may_steer(GroupId group) {
+  if (refreshed_in_[group] == context_.replicas.hint(group).term) return true;
+  if (std::exchange(refreshing_, true)) return false;
+  std::map<GroupId, Term> terms;
+  for (const GroupId led : unchecked_) terms[led] = context_.replicas.hint(led).term;
+  refresher_.refresh(kRefreshTimeout, [this, terms = std::move(terms)](const Result<>& refreshed) {
+    refreshing_ = false;
+    if (!refreshed) return;
+    for (const auto& [led, term] : terms) refreshed_in_[led] = term;
+  });
+  return false;
 }
 
 void Mover::tick() {
@@ -44,6 +59,7 @@ void Mover::tick() {
   std::size_t running =
       std::ranges::count_if(started_, [&](const auto& start) { return now < start.second + kRepairSlot; });
   for (const GroupId group : unchecked_) {
+    if (!may_steer(group)) continue;
     if (!started_.contains(group)) {
       if (!catalog.moving.contains(group) && running >= context_.env.limits.moves_per_node) continue;
       started_[group] = now;

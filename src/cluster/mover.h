@@ -3,13 +3,14 @@
 #include <set>
 
 #include "cluster/catalog_copy.h"
+#include "cluster/refresher.h"
 
 namespace th::cluster {
 
 // Steers the groups that this node leads towards the voters that the catalog wants. Loop thread only.
 class Mover {
  public:
-  explicit Mover(Context context);
+  Mover(Context context, Refresher& refresher);
 
   // Call it only while the copy of the catalog is known to be recent: an old one would undo later moves.
   void tick();
@@ -18,8 +19,12 @@ class Mover {
 
  private:
   bool in_place(GroupId group) const;
+  bool may_steer(GroupId group);
 
   Context context_;
+  Refresher& refresher_;
+  bool refreshing_ = false;
+  std::map<GroupId, Term> refreshed_in_;  // The term that was led here when the last refresh began.
   bool check_all_ = true;
   std::set<GroupId> unchecked_;
   std::map<GroupId, Instant> started_;

@@ -37,7 +37,8 @@ void publish(const Catalog& catalog, Metrics& metrics) {
 
 }  // namespace
 
-Steward::Steward(Context context) : context_(context), mover_(context), reclaimer_(context), timer_(context.env.loop) {
+Steward::Steward(Context context, Refresher& refresher)
+    : context_(context), mover_(context, refresher), reclaimer_(context), timer_(context.env.loop) {
   context.catalog.on_change([this] {
     update_lost();
     publish(*context_.catalog, context_.env.metrics);

@@ -9,7 +9,7 @@ namespace th::cluster {
 // Mover and Reclaimer. Loop thread only.
 class Steward {
  public:
-  explicit Steward(Context context);
+  Steward(Context context, Refresher& refresher);
 
   Beat hear(const News& news);
   // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.

@@ -129,6 +129,23 @@ TEST_P(Move, AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls) {
   EXPECT_TRUE(world.run_until(led, 10s));
 }
 
+TEST_P(Move, ANewLeaderWithAnOldCatalogDoesNotUndoAMove) {
+  const std::vector<NodeId> informed = bed.voters(kCatalogGroup);
+  GroupId group = kGroup;
+  while (std::ranges::count(informed, bed.voters(group).at(1)) > 0) group = group.next();
+  const NodeId behind = bed.voters(group)[1];
+  const NodeId leaving = bed.voters(group)[2];
+  const Member gone = member(leaving);
+  const auto listed = [&] { return bed.node(behind)->replicas().status(group).value().members.has(gone); };
+  Cluster& cluster = bed.node(informed[0])->cluster();
+  ASSERT_TRUE(world.await<Result<>>([&](auto done) { cluster.change(DrainNode{leaving}, done); }));
+  ASSERT_TRUE(world.run_until([&] { return cluster.catalog()->moving.contains(group); }));
+  drop("news", [behind](const fake::Packet& it) { return is<cluster::FetchCatalog>(it) && it.from == behind; });
+  ASSERT_TRUE(world.run_until([&] { return !listed(); }));
+  move_leader(group, behind);
+  EXPECT_FALSE(world.run_until(listed, 3s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Move, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Repair, kScriptSeeds);

@@ -78,6 +78,7 @@ class Nemesis {
   void lose_for_good();
   void insist(NodeId node, CatalogChange change);
   void declare_former_disks_lost();
+  void declare_retired_nodes_lost();
 
   Testbed& bed_;
   fake::Random& random_;

@@ -101,7 +101,20 @@ void Nemesis::declare_former_disks_lost() {
       if (!changed) log::info("  refused: {}", changed.error().detail);
     });
   }
+  declare_retired_nodes_lost();
   bed_.world().after(kStatusInterval, [this] { declare_former_disks_lost(); });
+}
+
+// A drained node on a new disk may have joined again just before it was switched off.
+void Nemesis::declare_retired_nodes_lost() {
+  const NodeId via = bed_.leader(kCatalogGroup);
+  if (!via || bed_.host(via).paused()) return;
+  Cluster& cluster = bed_.node(via)->cluster();
+  for (const auto& [id, info] : cluster.catalog()->nodes) {
+    if (info.state != NodeState::absent || leaving_.contains(id) || std::ranges::count(bed_.nodes(), id) > 0) continue;
+    log::info("declaring node {} lost, which was switched off", id);
+    return cluster.change(DeclareLost{id}, [](const Result<>& /*looked at again later*/) {});
+  }
 }
 
 }  // namespace th::sim

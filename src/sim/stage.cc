@@ -1,5 +1,6 @@
 #include "sim/stage.h"
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <numeric>
@@ -28,6 +29,11 @@ Guest load_guest(const std::string& name) {
     std::_Exit(2);
   }
   guest.loaded = *std::move(loaded);
+  // The sandbox's ticks are the one way for real time to reach a run. Loading has set them up for this thread.
+  sigset_t ticks;
+  sigemptyset(&ticks);
+  sigaddset(&ticks, SIGVTALRM);
+  pthread_sigmask(SIG_BLOCK, &ticks, nullptr);
   return guest;
 }
 
