@@ -5,6 +5,7 @@
 | Seen | Cause | Fix |
 |---|---|---|
 | 2 of 21,596 answers broke `errors`: a `503 not_formed` to a call had neither `Tallyhost-Call-Id` nor `Server-Timing`. Both came from a node in its first milliseconds on an empty disk. | The headers were added only once a call had been authenticated, and a node without a catalog cannot do that. | Such a refusal gets an id, which names its line in the log. |
+| After 22 minutes on 12 nodes, `progress`: a replica stayed in doubt for good. Its partition served, and no answer was wrong. | A node came back on an old copy with a replica of a group that had since moved away. Both members that it remembered had been drained and stopped, so no one could tell it. It kept its stale rows on disk, and counted as in doubt and leaderless. | A leaderless replica that the catalog places elsewhere also asks the catalog's voters whether it was removed. Test: `AnOldDiskDropsGroupsWhoseOtherMembersHaveLeftTheCluster`. |
 
 ## In the run itself
 

@@ -128,6 +128,23 @@ TEST(Governing, ADeadNodeCanBeDrained) {
   EXPECT_TRUE(bed.problems(1).empty());
 }
 
+TEST(Governing, AnOldDiskDropsGroupsWhoseOtherMembersHaveLeftTheCluster) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 12));
+  const auto copy = bed.host(3).disk().copy();
+  bed.boot(4, 8);
+  ASSERT_TRUE(bed.settle());
+  for (const std::uint32_t id : {1, 2}) ASSERT_TRUE(bed.change(3, DrainNode{NodeId(id)}));
+  ASSERT_TRUE(bed.settle());
+  const std::vector<GroupId> share = bed.replicas(3).groups();
+  for (const std::uint32_t id : {1, 2, 3}) bed.host(id).power_loss();
+  bed.host(3).disk().restore(copy);
+  bed.seeds = {4, 5};
+  bed.boot(3);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.replicas(3).groups(), share);
+}
+
 TEST(Governing, ANewGatewayTakesOverTheResultGroups) {
   TestBed bed;
   bed.gateways = {5};

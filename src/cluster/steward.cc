@@ -59,6 +59,7 @@ Beat Steward::hear(const News& news) {
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
   beat.settled = mover_.settled();
+  check_strays();
   if (!bulletin_->wants_sizes) return beat;
   for (const GroupId group : context_.replicas.groups()) {
     if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
@@ -118,6 +119,16 @@ void Steward::update_lost() {
   });
   for (const auto& [member, at] : declared_lost_) lost.push_back(member);
   if (lost != lost_) context_.replicas.set_lost(lost_ = lost);
+}
+
+// An old disk can bring back a replica whose fellows have all left the cluster since, so that none can say it has
+// moved.
+void Steward::check_strays() {
+  const Catalog& catalog = *context_.catalog;
+  for (const GroupId group : context_.replicas.groups()) {
+    if (group.value < catalog.placement.size() && !contains(catalog.placement[group.value], context_.env.self))
+      context_.replicas.ask_if_removed(group, catalog.voters(group));
+  }
 }
 
 void Steward::step_aside(Task done) {

@@ -26,6 +26,7 @@ class Steward {
   void probe_log();
   void update_willing();
   void update_lost();
+  void check_strays();
   std::size_t leaderships_to_hand_over() const;
   void await_handover(std::size_t fewest, Instant deadline, Task done);
 

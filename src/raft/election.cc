@@ -24,6 +24,11 @@ void Raft::inquire(const Configuration& among) {
   if (last_leader_.node && last_leader_ != self_ && !among.members.has(last_leader_)) send(last_leader_, Inquiry{});
 }
 
+void Raft::ask_if_removed(const std::vector<Member>& others) {
+  if (leader_.node) return;
+  for (const Member member : others) send(member, Inquiry{});
+}
+
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
 // Returns whether the votes are a majority that includes this replica's own.

@@ -93,6 +93,8 @@ class Raft {
 
   // ---- Doubt
   void set_lost(std::vector<Member> lost);
+  // Without a leader, asks these whether it was removed. Every member that it remembers may be gone.
+  void ask_if_removed(const std::vector<Member>& others);
   const std::vector<Member>& lost() const { return lost_; }
   std::vector<Member> awaited() const;
 

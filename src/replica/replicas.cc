@@ -122,6 +122,13 @@ void Replicas::set_willing_to_lead(bool willing) {
   parts_->steward.tick();
 }
 
+void Replicas::ask_if_removed(GroupId group, const std::vector<Member>& others) {
+  if (Replica* replica = parts_->groups.find(group)) {
+    replica->raft.ask_if_removed(others);
+    parts_->groups.touch(*replica);
+  }
+}
+
 void Replicas::set_lost(std::vector<Member> lost) {
   if (lost == parts_->lost) return;
   parts_->lost = std::move(lost);

@@ -84,6 +84,8 @@ class Replicas {
   void set_willing_to_lead(bool willing);
   // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
   void set_lost(std::vector<Member> lost);
+  // A replica without a leader asks these members too whether it was removed. They may be out of date.
+  void ask_if_removed(GroupId group, const std::vector<Member>& others);
 
  private:
   struct Parts;
