@@ -105,7 +105,7 @@ struct Limits {
   std::uint64_t running_calls = 8192;  // On one coordinator, waiting retries included.
   std::uint64_t backlog_percent = 35;  // Of a call's deadline: a longer backlog refuses it at the door.
   Duration wave_gap_per_host = 300us;  // Under load, waves are this far apart for each host that the last one reached,
-  Duration longest_wave_gap = 24ms;    // up to this, which spares the hosts,
+  Duration longest_wave_gap = 40ms;    // up to this, which spares the hosts,
   Duration host_message_cost = 80us;   // but at least this much for each, which spares the coordinator.
   Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
