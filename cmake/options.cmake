@@ -1,4 +1,5 @@
 set(TH_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
+set(TH_TEST_JOBS 8 CACHE STRING "How many processes a sweep of seeds runs at once")
 option(TH_PLANTED "Compile in the faults that prove the checkers work. Never ship this build." OFF)
 
 set(cache_home "$ENV{XDG_CACHE_HOME}")

@@ -5,15 +5,21 @@ from __future__ import annotations
 import base64
 import itertools
 import json
+import os
 import subprocess
 from pathlib import Path
 from typing import Any
 
 FLAGS = [
     "--headless",
-    "--no-sandbox",  # Its sandbox does not start as root, and it opens only the test's own pages.
+    *(["--no-sandbox"] if os.geteuid() == 0 else []),  # Its sandbox does not start as root.
     "--disable-dev-shm-usage",
     "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-gpu",
+    "--disable-quic",
+    "--disable-sync",
+    "--no-first-run",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     "--window-size=1280,900",
     "--remote-debugging-pipe",

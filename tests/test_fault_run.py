@@ -12,5 +12,9 @@ def test_the_promises_hold_while_nodes_fail(tmp_path):
     build = Path(os.environ.get("TALLYHOST_BUILD", ROOT / "build")).resolve()
     command = [sys.executable, "-m", "tools.faultrun", "local", f"--build={build}", f"--dir={tmp_path}"]
     command += ["--minutes=0.67", "--nodes=5", "--rate=30", "--seed=7"]
-    run = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
-    assert run.returncode == 0, run.stdout + run.stderr
+    with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
+        try:
+            output = run.communicate()[0]
+        finally:
+            run.terminate()  # After a timeout. Unlike a kill, this lets it stop its nodes.
+    assert run.returncode == 0, output

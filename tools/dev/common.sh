@@ -32,7 +32,8 @@ jobs=${JOBS:-$(fitting_jobs)}
 
 # configure FOLDER [SANITIZERS]
 configure() {
-  cmake -B "$1" -G Ninja --log-level=WARNING -DTH_SANITIZE="${2:-}" -DTH_CONDA_PREFIX="$conda_env" >/dev/null
+  cmake -B "$1" -G Ninja --log-level=WARNING -DTH_SANITIZE="${2:-}" -DTH_CONDA_PREFIX="$conda_env" \
+    -DTH_TEST_JOBS="$jobs" >/dev/null
 }
 
 # build FOLDER TARGET...

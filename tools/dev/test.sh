@@ -3,10 +3,44 @@
 
 many_jobs=8
 
-run_ctest() { ctest --test-dir "$1" --parallel "$jobs" --output-on-failure --no-tests=error --timeout 1800 "${@:2}"; }
+# The lines in which ctest and pytest name their failures and count their tests. The summary repeats them.
+closing_lines=build/closing-lines.txt
 
-# run_pytest BUILD_FOLDER ARGUMENT...
-run_pytest() { TALLYHOST_BUILD=$PWD/$1 python_tool pytest -q "${@:2}"; }
+noting_closing_lines() {
+  local status=0
+  "$@" 2>&1 | tee "$closing_lines.all" || status=1
+  grep -E '^[0-9]+% tests passed|^\s+[0-9]+ - \S+ \(|^(FAILED|ERROR) |^[0-9]+ [a-z]+.* in [0-9.]+s' \
+    "$closing_lines.all" >>"$closing_lines" || true
+  return "$status"
+}
+
+run_ctest() {
+  noting_closing_lines ctest --test-dir "$1" --parallel "$jobs" --output-on-failure --no-tests=error --timeout 1800 "${@:2}"
+}
+
+# end_leftovers FOLDER: ends the processes that a test started in this folder and left running, and fails if it finds any.
+end_leftovers() {
+  local left
+  for _ in {1..30}; do
+    mapfile -t left < <(pgrep --full -- "$1/")
+    ((${#left[@]} > 0)) || return 0
+    sleep 1
+  done
+  echo "The tests left these processes running:"
+  ps -o pid,args "${left[@]}"
+  kill -KILL "${left[@]}"
+  return 1
+}
+
+# run_pytest BUILD_FOLDER ARGUMENT...: the nodes' logs are kept only after a failure.
+run_pytest() {
+  local scratch status=0
+  scratch=$(mktemp -d -t tallyhost-tests.XXXXXX)
+  TALLYHOST_BUILD=$PWD/$1 noting_closing_lines python_tool pytest -q --durations=5 --basetemp "$scratch" "${@:2}" || status=1
+  end_leftovers "$scratch" || status=1
+  if ((status == 0)); then rm -rf "$scratch"; else echo "The tests' files are in $scratch"; fi
+  return "$status"
+}
 
 stage_lint() { lint; }
 
@@ -92,6 +126,7 @@ run_tests() {
   for stage in "${stages[@]}"; do
     say "Stage $stage"
     began=$SECONDS
+    : >"$closing_lines"
     set +e
     (
       set -e
@@ -101,6 +136,7 @@ run_tests() {
     set -e
     ((status == 0)) || failed=1
     summary+=("$stage: $( ((status == 0)) && echo passed || echo FAILED) in $((SECONDS - began)) s")
+    mapfile -t -O "${#summary[@]}" summary <"$closing_lines"
   done
   say "Summary, after $SECONDS s with $jobs jobs"
   printf '%s\n' "${summary[@]}"
