@@ -21,6 +21,10 @@ which only it and the leader had.
 the cluster heals. Most of those were the harness waiting for a lost node to become `removed`, a state that only a
 drained node reaches; the rest are in `bugs-simulation.md`.
 
+**One seed replayed differently, once in a hundred runs.** The first guess was real time reaching the run through the
+sandbox's CPU ticks; they are now blocked, and that changed nothing. The cause was in the harness: it told a node's process
+from its successor by the address of the `Node`, which the allocator sometimes reused. It counts boots now.
+
 **Speed.** The aim was 0.2 CPU-seconds a seed. Seeds 1 to 3,000 took 0.40 each on a fully loaded machine, for about
 200,000 events. The profile is flat: the largest entry is `memmove` at 4%, the allocator takes about 15% in all, and the
 scheduler under 5%. The rest is production code made busy by the shrunken limits, about 1,500 checkpoints a seed, which is

@@ -36,6 +36,7 @@ class Host {
   // Starts a process. Its Env is valid as long as the world, but does nothing once the process has ended.
   Env& boot();
   bool up() const { return process() != nullptr; }
+  std::size_t boots() const { return processes_.size(); }
   bool powered() const { return powered_; }
 
   // The running process owns the object, and destroys it when it ends, newest first.

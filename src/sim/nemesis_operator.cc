@@ -28,10 +28,9 @@ void Nemesis::transfer_leadership() {
 void Nemesis::restart_gracefully() {
   fake::Host& host = bed_.host(victim());
   if (!host.up() || host.paused()) return;
-  Node* const node = bed_.node(host.id());
-  node->prepare_to_stop([&host] { host.crash(); });
-  undo_after(10s, [this, &host, node] {
-    if (bed_.node(host.id()) == node) host.crash();
+  bed_.node(host.id())->prepare_to_stop([&host] { host.crash(); });
+  undo_after(10s, [&host, boots = host.boots()] {
+    if (host.boots() == boots) host.crash();
   });
 }
 
