@@ -18,6 +18,7 @@ from typing import Any
 BENCH = Path(__file__).resolve().parent
 DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
 PATIENCE_S = 120
+WARM_UP_S = 5
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:
@@ -104,6 +105,10 @@ class Cluster:
     def drive(self, *arguments: object) -> Any:
         subprocess.run(self._driver_command(arguments), check=True)
         return self._read("report.json")
+
+    def warm_up(self, rate: int) -> None:
+        """Fills the caches, which a load or a restart leaves empty."""
+        self.drive("run", "--rate", rate, "--seconds", WARM_UP_S, "--check", 20, "--exact", 2, "--min-exact", 0)
 
     @contextlib.contextmanager
     def under_load(self, *options: object) -> Iterator[Load]:

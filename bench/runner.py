@@ -16,6 +16,7 @@ TRAFFIC = {name: ["--class", name] for name in ("mix", "A", "B", "C", "D")} | {
     "whales": ["--class", "A", "--whales"],
     "mix-whales": ["--class", "mix", "--whales"],
 }
+WARM_UP_RATE = 200
 PEERS = ["tarantool", "clickhouse", "duckdb"]
 
 
@@ -70,6 +71,8 @@ def run_product(args: argparse.Namespace, driver: Path, scratch: Path, out: Path
             (out / f"tallyhost-{name}.json").write_text(json.dumps(report))
             return report
 
+        if args.goodput:
+            cluster.warm_up(WARM_UP_RATE)
         if args.idle:
             drive("idle", "idle")
         return [product_line(name, drive(name, *mode, *TRAFFIC[name], *args.driver_options)) for name in args.classes]

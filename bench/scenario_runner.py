@@ -12,7 +12,6 @@ from local_cluster import add_cluster_options, build_driver, ledger_cluster, res
 
 PEAK_CAP = 2000
 PEAK_SHARE = 0.7
-WARM_UP_S = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,7 +37,7 @@ def main() -> None:
         with tempfile.TemporaryDirectory(prefix="tallybench-", dir=args.scratch) as scratch:
             if names := [name for name in args.only if name in peak_scenarios.SCENARIOS]:
                 with ledger_cluster(args, driver, args.dir or Path(scratch, "cluster"), args.ledger) as cluster:
-                    cluster.drive("run", "--rate", args.peak, "--seconds", WARM_UP_S, "--check", 100, "--exact", 10)
+                    cluster.warm_up(args.peak)
                     for name in names:
                         cluster.await_settled()
                         lines.append(f"{name}: {peak_scenarios.SCENARIOS[name](cluster)}")

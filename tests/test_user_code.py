@@ -196,3 +196,21 @@ def test_a_refused_deploy_names_its_cause_and_leaves_the_live_version(start_clus
     assert "not a valid WebAssembly module" in refusal(wasm[:-1000] + b"\xff" * 10)
     assert "imports evil_host.output" in refusal(wasm.replace(b"\x09tallyhost\x06output", b"\x09evil_host\x06output"))
     assert cluster.call("numbers/total", {}).ok()["total"] == TOTAL
+
+
+def test_a_thousand_retries_of_one_key_run_its_functions_once(start_cluster, services):
+    cluster = start_cluster(nodes=3, partitions=12)
+    fill(cluster)
+    cluster.deploy("numbers", services["total_by_sum"])
+    cluster.await_healthy()
+
+    def ask(attempt):
+        return cluster.call("numbers/total", {}, key="the-one-key", node=1 + attempt % 3)
+
+    with ThreadPoolExecutor(50) as pool:
+        responses = list(pool.map(ask, range(1000)))
+
+    assert all(response.ok() == {"by": "sum", "total": TOTAL} for response in responses)
+    assert len({response.headers["tallyhost-call-id"] for response in responses}) == 1
+    lines = b"".join(cluster.request("GET", "/metrics", node=node).body for node in cluster.ids).splitlines()
+    assert sum(float(line.split()[1]) for line in lines if line.startswith(b"tallyhost_shard_invocations_total")) == 12

@@ -102,8 +102,9 @@ struct Limits {
   std::uint64_t plan_bytes = 256_KiB;  // A plan's arguments and filters, which go to every host.
   std::uint64_t plan_keys = 100'000;
   std::uint64_t plans_per_call = 8;
-  std::uint64_t running_calls = 8192;  // On one coordinator, waiting retries included.
-  std::uint64_t backlog_percent = 35;  // Of a call's deadline: a longer backlog refuses it at the door.
+  std::uint64_t running_calls = 8192;        // On one coordinator, waiting retries included.
+  std::uint64_t backlog_percent = 35;        // Of a call's deadline: a longer backlog refuses it at the door.
+  std::uint64_t burst_backlog_percent = 60;  // The same, in the first second of a backlog.
   Duration wave_gap_per_host = 300us;  // Under load, waves are this far apart for each host that the last one reached,
   Duration longest_wave_gap = 40ms;    // up to this, which spares the hosts,
   Duration host_message_cost = 80us;   // but at least this much for each, which spares the coordinator.

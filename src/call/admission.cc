@@ -8,6 +8,7 @@ namespace th {
 namespace {
 
 constexpr Duration kSpan = 250ms;
+constexpr Duration kBurst = 1s;
 
 }  // namespace
 
@@ -30,9 +31,35 @@ Result<> Admission::check_room(std::size_t running_calls) const {
   return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
 }
 
-Result<> Admission::admit(FlowId flow, Duration time_left, std::size_t running_calls) {
-  TH_TRY(check_room(running_calls));
-  TH_TRY(check_backlog(flow, time_left));
+bool Admission::must_give_way(const Applicant& call) const {
+  const Instant now = env_.loop.now();
+  const auto strain = strains_.find(call.flow);
+  return strain != strains_.end() && now < strain->second.refusing_until && early_retries_.is_early(call.identity, now);
+}
+
+Duration Admission::hold(const Applicant& call) const {
+  // Those who wait must leave room for new calls.
+  if (2 * call.running_calls >= env_.limits.running_calls || !must_give_way(call)) return {};
+  return std::min(call.time_left, EarlyRetries::kRetryAfter) / 2;
+}
+
+Result<> Admission::admit(const Applicant& call) {
+  const Instant now = env_.loop.now();
+  if (must_give_way(call)) {
+    early_retries_.note_refusal(call.identity, now);
+    return fail(Code::unavailable, "overloaded", "this route is overloaded, and the retry came before Retry-After");
+  }
+  Result<> admitted = check_load(call);
+  if (!admitted) {
+    early_retries_.note_refusal(call.identity, now);
+    strains_[call.flow].refusing_until = now + kSpan;
+  }
+  return admitted;
+}
+
+Result<> Admission::check_load(const Applicant& call) {
+  TH_TRY(check_room(call.running_calls));
+  TH_TRY(check_backlog(call.flow, call.time_left));
   if (throttle_.admit(env_.loop.now(), env_.loop.rested())) return {};
   return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
 }
@@ -40,12 +67,20 @@ Result<> Admission::admit(FlowId flow, Duration time_left, std::size_t running_c
 Result<> Admission::check_backlog(FlowId flow, Duration time_left) {
   if (!reports_.contains(flow)) return {};
   const Reports& reports = reports_of(flow);
-  const Duration wait = std::max(reports.busy_until, reports.earlier_busy_until) - env_.loop.now();
+  const Instant now = env_.loop.now();
+  const Duration wait = std::max(reports.busy_until, reports.earlier_busy_until) - now;
   if (wait <= Duration{}) {
     reports_.erase(flow);
     return {};
   }
-  if (wait * 100 <= time_left * static_cast<std::int64_t>(env_.limits.backlog_percent)) return {};
+  const auto within = [&](std::uint64_t percent) {
+    return wait * 100 <= time_left * static_cast<std::int64_t>(percent);
+  };
+  if (within(env_.limits.backlog_percent)) return {};
+  Strain& strain = strains_[flow];
+  if (now >= strain.lasts_until) strain.burst_until = now + kBurst;
+  strain.lasts_until = now + kBurst;
+  if (now < strain.burst_until && within(env_.limits.burst_backlog_percent)) return {};
   return fail(Code::unavailable, "overloaded", "this route has {} ms of work queued, too much for a deadline of {} ms",
               wait / 1ms, time_left / 1ms);
 }

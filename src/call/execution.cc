@@ -58,7 +58,21 @@ void Execution::admit(std::shared_ptr<const Program> program) {
   scope_.budget = grant_budget(route.budget, env_.limits);
   scope_.wants_receipt = call.wants_receipt;
 
-  const Result<> admitted = parts_.admission.admit(scope_.flow, allowance().time_left, setup_.running_calls);
+  const Duration hold = parts_.admission.hold(applicant());
+  if (hold == Duration{}) return pass_door();
+  doing_ = "waiting to be admitted";
+  env_.loop.start_timer(hold, guarded([this] { pass_door(); }));
+}
+
+Admission::Applicant Execution::applicant() const {
+  const CallRequest& call = setup_.call.request;
+  const std::string& same_in_retries = call.idempotency_key ? *call.idempotency_key : call.request.body;
+  return {scope_.flow, allowance().time_left, setup_.running_calls,
+          checksum(same_in_retries, checksum(call.request.query, checksum(call.request.path, call.principal.value)))};
+}
+
+void Execution::pass_door() {
+  const Result<> admitted = parts_.admission.admit(applicant());
   if (!admitted) return refuse(admitted.error());
   run_handler();
 }

@@ -47,6 +47,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   void resolve(bool catalog_is_fresh);
   void admit(std::shared_ptr<const Program> program);
+  Admission::Applicant applicant() const;
+  void pass_door();
   void run_handler();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
