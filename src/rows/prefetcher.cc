@@ -28,7 +28,7 @@ void Prefetcher::run(std::span<const Target> targets) {
   for (const Target& target : targets) fetch_memory_table(target);
   fetch_cached_blocks();
   for (const Visit& visit : visits_) list_probes(visit);
-  fetch_guesses();
+  run_searches();
   for (const Probe& probe : probes_) fetch_rows(probe);
   probes_.clear();
   visits_.clear();
@@ -108,33 +108,35 @@ void Prefetcher::list_probes(const Visit& visit, std::int64_t start, std::uint32
   const ColumnView* sorted = straddles ? visit.cached->loaded_column(*order, visit.order()) : nullptr;
   const auto add = [&](Run run) {
     if (run.size() == 0) return;
-    probes_.push_back(
-        {&visit, sorted != nullptr ? &sorted->values : nullptr, {run, visit.segment->order, start}, run.end, wanted_rows});
+    probes_.push_back({&visit,
+                       sorted != nullptr ? &sorted->values : nullptr,
+                       {run, visit.segment->order, start},
+                       run.end,
+                       wanted_rows});
   };
   if (!visit.target->tokens) add({0, visit.segment->rows});
   if (visit.keys == nullptr) return;
   for (const std::int64_t token : visit.tokens()) add(visit.keys->find(token));
 }
 
-void Prefetcher::fetch_guesses() {
-  for (int guesses = 0; guesses < Search::kGuesses; ++guesses) {
+// Late rows give a block a thin tail of early times, so a search there takes many probes.
+void Prefetcher::run_searches() {
+  for (bool first = true, any = true; std::exchange(any, false); first = false) {
     for (Probe& probe : probes_) {
-      if (probe.sorted == nullptr) continue;
       Search& search = probe.search;
-      if (guesses > 0 && search.worth_a_guess()) search.split_at(*probe.sorted, search.guess());
-      if (search.run.size() > 0) probe.sorted->prefetch({search.guess(), search.guess() + 1});
+      if (probe.sorted == nullptr || search.is_close()) continue;
+      if (!first) search.probe(*probe.sorted, probe.row);
+      if (search.is_close()) continue;
+      probe.row = search.next_row();
+      probe.sorted->prefetch({probe.row, probe.row + 1});
+      any = true;
     }
   }
 }
 
 void Prefetcher::fetch_rows(const Probe& probe) const {
-  constexpr std::uint32_t kNearRows = 12;
-  Run run{probe.search.run.begin, probe.end};
-  if (probe.sorted != nullptr && probe.search.run.size() > 0) {
-    const std::uint32_t guess = probe.search.guess();
-    run.begin = guess - std::min(kNearRows, guess - run.begin);
-    fetch_leading(*probe.sorted, {run.begin, std::min(run.end, guess + kNearRows)});
-  }
+  const Run run{probe.search.run.begin, probe.end};
+  if (probe.sorted != nullptr) probe.sorted->prefetch(probe.search.run);
   for (const std::uint32_t position : selector_.positions()) {
     if (const ColumnView* column = probe.visit->cached->loaded_column(position, probe.visit->order()))
       column->values.prefetch(run.first(probe.wanted_rows));
