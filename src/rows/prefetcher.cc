@@ -28,7 +28,7 @@ void Prefetcher::run(std::span<const Target> targets) {
   for (const Target& target : targets) fetch_memory_table(target);
   fetch_cached_blocks();
   for (const Visit& visit : visits_) list_probes(visit);
-  run_searches();
+  fetch_guesses();
   for (const Probe& probe : probes_) fetch_rows(probe);
   probes_.clear();
   visits_.clear();
@@ -119,24 +119,25 @@ void Prefetcher::list_probes(const Visit& visit, std::int64_t start, std::uint32
   for (const std::int64_t token : visit.tokens()) add(visit.keys->find(token));
 }
 
-// Late rows give a block a thin tail of early times, so a search there takes many probes.
-void Prefetcher::run_searches() {
-  for (bool first = true, any = true; std::exchange(any, false); first = false) {
+void Prefetcher::fetch_guesses() {
+  for (int guesses = 0; guesses < Search::kGuesses; ++guesses) {
     for (Probe& probe : probes_) {
+      if (probe.sorted == nullptr) continue;
       Search& search = probe.search;
-      if (probe.sorted == nullptr || search.is_close()) continue;
-      if (!first) search.probe(*probe.sorted, probe.row);
-      if (search.is_close()) continue;
-      probe.row = search.next_row();
-      probe.sorted->prefetch({probe.row, probe.row + 1});
-      any = true;
+      if (guesses > 0 && search.worth_a_guess()) search.split_at(*probe.sorted, search.guess());
+      if (search.run.size() > 0) probe.sorted->prefetch({search.guess(), search.guess() + 1});
     }
   }
 }
 
 void Prefetcher::fetch_rows(const Probe& probe) const {
-  const Run run{probe.search.run.begin, probe.end};
-  if (probe.sorted != nullptr) probe.sorted->prefetch(probe.search.run);
+  constexpr std::uint32_t kNearRows = 12;
+  Run run{probe.search.run.begin, probe.end};
+  if (probe.sorted != nullptr && probe.search.run.size() > 0) {
+    const std::uint32_t guess = probe.search.guess();
+    run.begin = guess - std::min(kNearRows, guess - run.begin);
+    fetch_leading(*probe.sorted, {run.begin, std::min(run.end, guess + kNearRows)});
+  }
   for (const std::uint32_t position : selector_.positions()) {
     if (const ColumnView* column = probe.visit->cached->loaded_column(position, probe.visit->order()))
       column->values.prefetch(run.first(probe.wanted_rows));

@@ -40,7 +40,6 @@ class Prefetcher {
     Search search;
     std::uint32_t end = 0;
     std::uint32_t wanted_rows = 0;  // From there on.
-    std::uint32_t row = 0;          // Fetched for the next step of the search.
   };
 
   void fetch_layouts(std::span<const Target> targets) const;
@@ -49,7 +48,7 @@ class Prefetcher {
   void fetch_cached_blocks();
   void list_probes(const Visit& visit);
   void list_probes(const Visit& visit, std::int64_t start, std::uint32_t wanted_rows);
-  void run_searches();
+  void fetch_guesses();
   void fetch_rows(const Probe& probe) const;
 
   const RowSelector& selector_;

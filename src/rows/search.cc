@@ -4,7 +4,13 @@ namespace th::rows {
 
 std::uint32_t Search::finish(const Packed& sorted) const {
   Search rest = *this;
-  while (!rest.is_close()) rest.probe(sorted, rest.next_row());
+  bool ahead = true;
+  for (int guesses = 0; guesses < kGuesses && rest.worth_a_guess(); ++guesses)
+    ahead = rest.split_at(sorted, rest.guess());
+  // Growing steps fence the answer in, which keeps the worst case logarithmic.
+  for (std::uint32_t step = 16; step < rest.run.size(); step *= 4) {
+    if (rest.split_at(sorted, ahead ? rest.run.begin + step : rest.run.end - step) != ahead) break;
+  }
   std::uint32_t first = rest.run.begin;
   for (std::uint32_t size = rest.run.size(); size > 0; size /= 2) {
     first += (size - size / 2) * static_cast<std::uint32_t>(sorted[first + size / 2] < target);
