@@ -6,6 +6,10 @@
 |---|---|---|
 | 2 of 21,596 answers broke `errors`: a `503 not_formed` to a call had neither `Tallyhost-Call-Id` nor `Server-Timing`. Both came from a node in its first milliseconds on an empty disk. | The headers were added only once a call had been authenticated, and a node without a catalog cannot do that. | Such a refusal gets an id, which names its line in the log. |
 | After 22 minutes on 12 nodes, `progress`: a replica stayed in doubt for good. Its partition served, and no answer was wrong. | A node came back on an old copy with a replica of a group that had since moved away. Both members that it remembered had been drained and stopped, so no one could tell it. It kept its stale rows on disk, and counted as in doubt and leaderless. | A leaderless replica that the catalog places elsewhere also asks the catalog's voters whether it was removed. Test: `AnOldDiskDropsGroupsWhoseOtherMembersHaveLeftTheCluster`. |
+| With one link cut for 25 s, between a coordinator and the catalog's leader, 15 of 1,537 calls broke `deploy`: they ran the old version. | A change of the catalog was carried only to nodes not marked absent, and only directly. The coordinator was marked absent, yet served on. A revoked token would have lasted there too. | A change goes to every node that is not removed, and through two others to those that do not answer. Test: `ReachANodeThatOnlyTheCatalogsLeaderCannotReach`. |
+
+Not fixed: calls are not routed around a single cut link. In that same run, calls whose coordinator could not reach one of
+their leaders were refused for as long as the cut lasted.
 
 ## In the run itself
 

@@ -13,11 +13,10 @@ const std::string* table_of(const CatalogChange& change) {
   return nullptr;
 }
 
-template <class Wanted>
-std::vector<NodeId> nodes_where(const Catalog& catalog, Wanted wanted) {
+std::vector<NodeId> unremoved_nodes(const Catalog& catalog) {
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : catalog.nodes) {
-    if (wanted(node.state)) nodes.push_back(id);
+    if (node.state != NodeState::removed) nodes.push_back(id);
   }
   return nodes;
 }
@@ -51,7 +50,7 @@ void Changer::spread_loss(JobPtr job) {
   const Catalog& catalog = *context_.catalog;
   const auto lost = lost_members(catalog, std::get<DeclareLost>(job->change));
   if (!lost) return job->done(std::unexpected(lost.error()));
-  sweeper_.sweep({.lost = *lost}, nodes_where(catalog, [](NodeState state) { return state != NodeState::removed; }),
+  sweeper_.sweep({.lost = *lost}, unremoved_nodes(catalog),
                  [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
 }
 
@@ -79,8 +78,8 @@ void Changer::await_effect(JobPtr job) {
       return;
     }
     if (!refreshed) return job->done(std::move(refreshed));
-    sweeper_.sweep({}, nodes_where(*context_.catalog, expected_up),
-                   [job = std::move(job)](const Sweeper::Beats& /*beats*/) { job->done({}); });
+    // A node that the catalog's leader has given up on may still serve the others.
+    sweeper_.spread(unremoved_nodes(*context_.catalog), [job = std::move(job)] { job->done({}); });
   });
 }
 

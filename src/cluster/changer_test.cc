@@ -37,6 +37,19 @@ TEST(Changes, ApplyOnceAcrossACrashOfTheCatalogsLeader) {
   }
 }
 
+TEST(Changes, ReachANodeThatOnlyTheCatalogsLeaderCannotReach) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(9, 9));
+  const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+  std::uint32_t apart = 1;
+  while (contains(bed.catalog().placement[kCatalogGroup.value], NodeId(apart))) ++apart;
+  bed.world.net().cut(NodeId(leader), NodeId(apart));
+  bed.world.run_for(2 * bed.world.limits().absent_after);
+  ASSERT_EQ(bed.catalog(leader).find(NodeId(apart))->state, NodeState::absent);
+  ASSERT_TRUE(bed.change(leader, ActivateService{"s"}));
+  EXPECT_TRUE(bed.catalog(apart).services.contains("s"));
+}
+
 TEST(Changes, ARefreshSeesWhatANodeMissed) {
   TestBed bed;
   ASSERT_TRUE(bed.start(5, 5));

@@ -9,6 +9,7 @@ namespace th::cluster {
 namespace {
 
 constexpr std::size_t kMostDirect = 32;
+constexpr std::size_t kSecondRelays = 2;
 constexpr Duration kLeafTimeout = 500ms;
 constexpr Duration kRelayTimeout = 1200ms;
 
@@ -70,6 +71,21 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
     visit(round, relay, std::move(squad));
   }
   round->close_one();
+}
+
+void Sweeper::spread(const std::vector<NodeId>& nodes, Task done) {
+  sweep({}, nodes, [this, missing = nodes, done = std::move(done)](const Beats& beats) mutable {
+    std::vector<NodeId> relays;
+    for (const Beat& beat : beats) {
+      std::erase(missing, beat.member.node);
+      if (beat.member.node != context_.env.self && relays.size() < kSecondRelays) relays.push_back(beat.member.node);
+    }
+    if (missing.empty()) return done();
+    const auto round = std::make_shared<Round>(News{.version = context_.catalog->version});
+    round->done = [done = std::move(done)](const Beats& /*beats*/, std::int64_t /*quickest_us*/) mutable { done(); };
+    for (const NodeId relay : relays) visit(round, relay, missing);
+    round->close_one();
+  });
 }
 
 void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward) {

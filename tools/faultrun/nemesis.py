@@ -17,12 +17,14 @@ from .local_cluster import LocalCluster, Node
 
 HEAL_PATIENCE_S = 120
 FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
+LONG_CUT_S = 20  # Enough for a node to be marked absent, and for a deploy after that.
 
 Fault = Callable[[Node, random.Random], None]
 
 
 class Nemesis:
-    def __init__(self, cluster: LocalCluster, client: Client, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, client: Client, seed: int, retention_s: float) -> None:
+        self._retention_s = retention_s
         self._cluster = cluster
         self._client = client
         self._random = random.Random(seed)
@@ -57,7 +59,12 @@ class Nemesis:
 
     def _episodes(self) -> list[Callable[[], None]]:
         disks = [self._empty_disk, self._old_disk, self._old_disk, self._flip_bit]
-        mixes = [functools.partial(self._mix, fault) for fault in (*self._passing, self._reboot, *disks)]
+        mixes: list[Callable[[], None]] = [
+            functools.partial(self._mix, fault) for fault in (*self._passing, self._reboot, *disks)
+        ]
+        # A replay comes within half the retention. Held back for another half, it would rightly apply again.
+        if self._retention_s / 2 > LONG_CUT_S:
+            mixes.append(self._cut_one_link)
         return [*mixes, self._kill_all, self._split, self._ambush, self._swap_node]
 
     def _mix(self, fault: Fault) -> None:
@@ -212,6 +219,20 @@ class Nemesis:
     def _split(self) -> None:
         side = self._random.sample(self._others(), len(self._cluster.nodes) // 2)
         self._cut("split", side, self._others(*side), self._random)
+
+    def _cut_one_link(self) -> None:
+        """The catalog's leader gives up on a coordinator that everyone else still hears."""
+        state = self._cluster.ask("GET", "/v1/cluster")
+        if not state or not state["catalog"]["leader"]:
+            return
+        governor = self._cluster.nodes[state["catalog"]["leader"]]
+        coordinators = {group["leader"] for group in state["result_groups"]}
+        other = max(self._others(governor), key=lambda node: node.id in coordinators)
+        self._note("long cut of one link", [governor, other])
+        cut = links([governor], [other])
+        self._cluster.switchboard.cut(cut)
+        time.sleep(LONG_CUT_S)
+        self._cluster.switchboard.heal(cut)
 
     def _ambush(self) -> None:
         """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back."""
