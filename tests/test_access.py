@@ -119,6 +119,20 @@ def test_the_commands_rotate_a_token_and_the_log_tells_of_it(cluster, ledger):
     assert not any(token in cluster.log(node) for token in (old, new, cluster.token) for node in cluster.ids)
 
 
+def test_no_retry_undoes_a_rollback_and_no_repeated_deploy_hides_its_target(cluster, ledger, tmp_path):
+    (tmp_path / "bad.wasm").write_bytes(RISK_SERVICE.read_bytes() + b"\0\2\1y")
+    cluster.cli("deploy", RISK_SERVICE, "--name=undone")
+    assert "other code" in cluster.cli("service", "rollback", "undone", check=False).stderr
+    for _ in range(2):
+        cluster.cli("deploy", tmp_path / "bad.wasm", "--name=undone")
+    cluster.cli("service", "rollback", "undone")
+    assert cluster.request("POST", "/v1/services/undone/rollback", {}).status == 400
+    cluster.retrying("POST", "/v1/services/undone/rollback", {"version": 1}).ok()
+    good, *later = (one["artifact"] for one in cluster.request("GET", "/v1/services/undone").ok()["versions"])
+    assert [artifact == good for artifact in later] == [False, False, True, True]
+    cluster.cli("service", "remove", "undone")
+
+
 def test_the_commands_deploy_and_roll_back_and_the_log_tells_of_it(cluster, ledger, tmp_path):
     # The same code with an empty custom section is another artifact.
     (tmp_path / "second.wasm").write_bytes(RISK_SERVICE.read_bytes() + b"\0\2\1x")

@@ -114,7 +114,7 @@ def test_everything_comes_back_on_another_number_of_nodes_and_life_goes_on(start
     cluster.retrying("PUT", "/v1/principals/newcomer", {"call": ["risk"]}).ok()
     newcomer = cluster.retrying("POST", "/v1/principals/newcomer/tokens").ok()["token"]
     assert not {call[1] for call in published(cluster, newcomer)} & {call[1] for call in saved.calls}
-    assert cluster.retrying("POST", "/v1/services/risk/rollback", {}).ok()["version"] == 3
+    assert cluster.retrying("POST", "/v1/services/risk/rollback", {"version": 1}).ok()["version"] == 3
 
 
 def test_new_calls_are_published_after_restored_ones_have_expired(start_cluster, saved):

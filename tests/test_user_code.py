@@ -177,7 +177,7 @@ def test_a_rollback_and_the_versions_survive_a_restart_on_an_empty_disk(start_cl
     cluster.start(1)
     cluster.await_healthy()
     cluster.kill(2)
-    cluster.retrying("POST", "/v1/services/numbers/rollback", node=1).ok()
+    cluster.retrying("POST", "/v1/services/numbers/rollback", {"version": 1}, node=1).ok()
     assert cluster.call("numbers/total", {}, node=1).ok() == {"by": "sum", "total": TOTAL}
 
 

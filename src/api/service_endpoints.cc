@@ -56,9 +56,10 @@ Result<> put_service(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
+// There is no default version: a retry of "the previous one" would bring back the version that the first try replaced.
 Result<> roll_back_service(ApiParts& parts, Exchange& exchange) {
   const Json body = TH_TRY(parse_object(exchange.request.body, {"version"}));
-  const std::uint32_t number = TH_TRY(count_field(body, "version", 0));
+  const std::uint32_t number = TH_TRY(count_field(body, "version"));
   parts.deployer.roll_back(deployment_by(exchange), number, exchange.answer<ServiceVersion>(render_version));
   return {};
 }

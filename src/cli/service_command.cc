@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "cli/json_client.h"
 
 namespace th {
@@ -33,10 +35,26 @@ Result<> versions(const ServiceOptions& options) {
   return {};
 }
 
+// A deploy that was retried may be listed twice, so the version just before the live one can be the same code.
+Result<unsigned> previous_version(const ServiceOptions& options) {
+  const Json versions = TH_TRY(request_json(options.client, {"GET", options.path()})).at("versions");
+  for (const Json& version : std::views::reverse(versions)) {
+    if (version.at("artifact") != versions.back().at("artifact")) return version.at("version").get<unsigned>();
+  }
+  return fail(Code::not_found, "unknown_version", "{} keeps no version with other code than the live one",
+              options.name);
+}
+
 Result<> roll_back(const ServiceOptions& options) {
-  const Json live = TH_TRY(request_json(
-      options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", options.version}}.dump()}));
-  print_versions(Json::array({live}), options.name);
+  const unsigned number = options.version != 0 ? options.version : TH_TRY(previous_version(options));
+  const auto live =
+      request_json(options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", number}}.dump()});
+  if (!live && live.error().retryable()) {
+    return fail(live.error().code, live.error().reason,
+                "{}. It may still take effect, so repeat it with its number: tallyhost service rollback {} {}",
+                live.error().detail, options.name, number);
+  }
+  print_versions(Json::array({TH_TRY(live)}), options.name);
   return {};
 }
 
@@ -59,7 +77,7 @@ void add_service_command(CLI::App& app) {
   CLI::App& back =
       add_action(command, "rollback", "Make an earlier version live again, as a new version", options, roll_back);
   back.add_option("SERVICE", options->name)->required();
-  back.add_option("VERSION", options->version, "Default: the one before the live one");
+  back.add_option("VERSION", options->version, "Default: the latest with other code than the live one");
   add_action(command, "remove", "Remove a service; its published results stay", options, remove)
       .add_option("SERVICE", options->name)
       ->required();

@@ -32,7 +32,6 @@ Result<ServiceVersion> earlier_version(const Catalog& catalog, const std::string
   if (service == catalog.services.end())
     return fail(Code::not_found, "unknown_service", "there is no service {}", name);
   const std::vector<ServiceVersion>& versions = service->second.versions;
-  if (number == 0 && versions.size() >= 2) return versions[versions.size() - 2];
   const auto found = std::ranges::find(versions, number, &ServiceVersion::number);
   if (found != versions.end()) return *found;
   return fail(Code::not_found, "unknown_version", "{} has no such earlier version; it keeps versions {} to {}", name,

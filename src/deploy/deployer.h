@@ -24,8 +24,7 @@ class Deployer {
   Deployer(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
 
   void deploy(Deployment deployment, Done<ServiceVersion> done);
-  // Makes an earlier version live again, as a new version. Zero means the one before the live one.
-  // The deployment has no wasm.
+  // Makes an earlier version live again, as a new version. The deployment has no wasm.
   void roll_back(Deployment deployment, std::uint32_t number, Done<ServiceVersion> done);
 
   deploy::Blobs& blobs() { return artifacts_.blobs(); }

@@ -220,14 +220,14 @@ TEST_F(DeployTest, TheSameBytesAreNotCompiledAgainOnAnyNode) {
 
 TEST_F(DeployTest, RollsBackToAnEarlierVersion) {
   form(5);
-  EXPECT_EQ(roll_back(0).error().reason, "unknown_service");
+  EXPECT_EQ(roll_back(1).error().reason, "unknown_service");
   ASSERT_TRUE(deploy("one"));
-  EXPECT_EQ(roll_back(0).error().reason, "unknown_version");
   ASSERT_TRUE(deploy("two"));
+  EXPECT_EQ(roll_back(0).error().reason, "unknown_version");
   world.run_for(2min);
   for (const NodeId id : world.nodes()) EXPECT_TRUE(loaded(id, "two") && !loaded(id, "one"));
 
-  const ServiceVersion version = roll_back(0).value();
+  const ServiceVersion version = roll_back(1).value();
   EXPECT_EQ(version.number, 3);
   EXPECT_EQ(version.artifact, sha256("one"));
   EXPECT_EQ(version.deployed_by, "bob");
