@@ -151,6 +151,15 @@ def test_a_keyed_write_applies_once(cluster, table):
         assert table.rows(account) == []
 
 
+def test_a_body_without_rows_holds_its_key_like_any_other(table):
+    used, empty = {"Idempotency-Key": "used"}, {"Idempotency-Key": "empty"}
+    table.post([row(1, 1)], headers=used).ok()
+    assert table.post([], headers=used).json()["code"] == "key_reused"
+    for _ in range(2):
+        assert table.post([], headers=empty).ok() == {"inserted": 0, "duplicates": 0}
+    assert table.post([row(2, 1)], headers=empty).json()["code"] == "key_reused"
+
+
 def test_a_column_can_be_added(cluster, table):
     table.post([row(1, 1)]).ok()
     wider = {**SCHEMA, "columns": [*SCHEMA["columns"], {"name": "note", "type": "string", "nullable": True}]}

@@ -89,7 +89,6 @@ void Ingest::parse(const JobPtr& job) {
                               "the rows for one partition take more than {} bytes when stored; send fewer at a time",
                               env_.limits.body_bytes));
     }
-    if (job->proposals->empty()) return finish(job, WriteOutcome{});
     job->write.request().idempotency_key ? claim(job) : commit(job);
   });
 }
@@ -102,6 +101,7 @@ void Ingest::claim(const JobPtr& job) {
 }
 
 void Ingest::commit(const JobPtr& job) {
+  if (job->proposals->empty()) return finish(job, WriteOutcome{});
   cluster_.proposer().submit(*std::move(job->proposals), job->deadline - env_.loop.now(),
                              [this, job](const auto& outcomes) {
                                const Result<WriteOutcome> total = job->write.total(outcomes);
