@@ -153,6 +153,13 @@ TEST_P(Http, HeadGetsTheLengthWithoutTheBodyAndHttp10IsClosed) {
   EXPECT_THAT(old.read(), EndsWith("[/old]"));
 }
 
+TEST_P(Http, ATargetMayBeAWholeUrl) {
+  start();
+  EXPECT_THAT(exchange("GET HTTP://db1:7101/a?b HTTP/1.1\r\n\r\n"), EndsWith("[/a?b]"));
+  EXPECT_THAT(exchange("GET https://db1?b HTTP/1.1\r\n\r\n"), EndsWith("[/?b]"));
+  EXPECT_THAT(exchange("GET /http://db1/a HTTP/1.1\r\n\r\n"), EndsWith("[/http://db1/a]"));
+}
+
 TEST_P(Http, AClientThatAsksIsToldWhetherToSendItsBody) {
   start();
   RawSocket welcome(port);

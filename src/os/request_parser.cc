@@ -13,6 +13,20 @@ using boost::beast::iequals;
 using boost::beast::string_view;
 using boost::system::error_code;
 
+namespace {
+
+// A server must also take a target in the form that proxies are sent, "http://host/path" (RFC 9112, section 3.2.2).
+std::string path_and_query(string_view target) {
+  for (const string_view scheme : {"http://", "https://"}) {
+    if (!iequals(target.substr(0, scheme.size()), scheme)) continue;
+    const string_view rest = target.substr(std::min(target.find_first_of("/?", scheme.size()), target.size()));
+    return (rest.starts_with('/') ? "" : "/") + std::string(rest);
+  }
+  return target;
+}
+
+}  // namespace
+
 class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true> {
  public:
   explicit Beast(const Limits& limits) : limits(limits) {
@@ -33,7 +47,7 @@ class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true>
   void on_request_impl(http::verb /*verb*/, string_view method, string_view target, int version,
                        error_code& /*error*/) override {
     request.method = method;
-    request.target = target;
+    request.target = path_and_query(target);
     request.headers.reserve(8);
     http_1_1 = version == 11;
   }
