@@ -146,6 +146,7 @@ def test_a_half_restored_cluster_answers_nothing_and_a_second_run_finishes_it(st
                 ):
                     response = cluster.request(method, path, node=node, token=token)
                     assert (response.status, response.json()["reason"]) == (503, "restoring")
+                    assert ("tallyhost-call-id" in response.headers) == path.startswith("/services/")
         assert "is not finished" in cluster.cli("status").stdout
         assert "being restored" in refusal(cluster, "backup", tmp_path / "none")
         assert "holds a part of" in refusal(cluster, "restore", tmp_path / "other")

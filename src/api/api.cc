@@ -127,7 +127,7 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
   if (!found) return respond(std::move(found).error());
   const Endpoint& endpoint = *found->endpoint;
   if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
-    return respond(problem(open.error()));
+    return respond(turn_away(parts, request, open.error()));
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
