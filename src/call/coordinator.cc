@@ -108,14 +108,7 @@ void Coordinator::look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> fin
   auto fenced = [this, group, find = std::move(find), respond = std::move(respond)](std::vector<Fenced> fence) mutable {
     const auto machine = fence[0].passed ? parts_.replicas.machine(group) : nullptr;
     if (!machine) return respond(fence[0].hint);
-    auto work = [machine, find = std::move(find)]() mutable {
-      CallOutcome outcome = find(static_cast<const ResultStore&>(*machine));
-      const Code code = outcome.result ? Code::internal : outcome.result.error().code;
-      if (code == Code::corrupt || code == Code::io) {  // Another replica will take over.
-        outcome.result = fail(Code::unavailable, "result_store", "{}", outcome.result.error().detail);
-      }
-      return outcome;
-    };
+    auto work = [machine, find = std::move(find)]() mutable { return find(static_cast<const ResultStore&>(*machine)); };
     offload(env_, Pool::request, std::move(work), std::move(respond));
   };
   parts_.replicas.fence({group}, env_.limits.fence_patience, std::move(fenced));

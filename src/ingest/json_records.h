@@ -17,7 +17,6 @@ class JsonRecords {
 
   std::string_view object() const { return object_; }
   std::uint64_t line() const { return line_; }
-  bool in_array() const { return state_ == State::array; }
 
  private:
   enum class State : std::uint8_t { start, sequence, array };

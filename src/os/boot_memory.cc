@@ -74,9 +74,4 @@ Result<fs::path> open_boot_memory(const fs::path& data_dir) {
   return current;
 }
 
-void clear_boot_memory(const fs::path& data_dir) {
-  std::error_code ignored;
-  fs::remove_all(folder_of(resolved(data_dir)), ignored);
-}
-
 }  // namespace th

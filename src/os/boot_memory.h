@@ -12,6 +12,5 @@ namespace th {
 
 // Makes the folder if need be, and removes those whose data folder has gone.
 Result<std::filesystem::path> open_boot_memory(const std::filesystem::path& data_dir);
-void clear_boot_memory(const std::filesystem::path& data_dir);
 
 }  // namespace th
