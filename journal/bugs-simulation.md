@@ -40,3 +40,7 @@ first forgot its callers with each new round of questions (1 of 4,000 seeds of m
 node back among the voters just as that node was marked removed and switched off, and after a power loss the group waited for
 it. 1 of 9,000 seeds of moves and lost disks. A leader now changes members only after a fenced refresh of the catalog that
 began in its own term. `ANewLeaderWithAnOldCatalogDoesNotUndoAMove`.
+
+**Not a bug: a drained node that came back.** In 2 of 30,000 seeds a node lost its disk while it was drained, joined again as a
+new member, as a node on an empty disk should, and was then switched off by the simulated operator. Moves to it waited for
+`replace_absent_after`, longer than the check allows. The operator now declares such a node lost when it shows as absent.
