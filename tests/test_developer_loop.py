@@ -128,5 +128,9 @@ def test_a_function_that_cannot_combine_is_caught(shop):
 
 def test_a_function_that_is_not_additive_is_caught(shop):
     edit(shop / "service.cc", "struct Revenue {", "struct Revenue { static constexpr bool additive = true;")
-    edit(shop / "service.cc", "    for (auto [product, total] : rows) {", '++out.by_product["all"].orders;\nfor (auto [product, total] : rows) {')
+    edit(
+        shop / "service.cc",
+        "    for (auto [product, total] : rows) {",
+        '++out.by_product["all"].orders;\nfor (auto [product, total] : rows) {',
+    )
     assert "Revenue sets additive" in refusal("test", shop, "revenue")

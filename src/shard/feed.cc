@@ -25,7 +25,8 @@ std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets
   return count;
 }
 
-Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position, const Counted* counted) {
+Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position,
+                    const Counted* counted) {
   partition_ = targets.partitions[position];
   rows_ = counted != nullptr ? counted->rows : 0;
   const rows::Bookmark* const except = counted != nullptr ? &counted->mark : nullptr;

@@ -73,7 +73,8 @@ PartialCache::PartialCache(Env& env)
       size_gauge_(env.metrics.gauge("partial_cache_bytes", "Memory held by cached partials")) {}
 
 Reuse PartialCache::plan(const Job& job, const Targets& targets, std::span<const Feed::Shard> shards) {
-  if (env_.limits.partial_cache_bytes == 0 || targets.keys || job.inputs.size() != 1 || job.inputs[0].grouped) return {};
+  if (env_.limits.partial_cache_bytes == 0 || targets.keys || job.inputs.size() != 1 || job.inputs[0].grouped)
+    return {};
   const TableId table = job.inputs[0].table;
   const rows::TableVersion* const first = shards[0].version->find(table);
   if (first == nullptr) return {};

@@ -51,7 +51,8 @@ struct Seen {
 // One host's partitions, whose orders run with and without the cache.
 class Host {
  public:
-  explicit Host(std::uint64_t seed) : world_(seed), skewed_(random().chance(0.7)), refunds_(random().one_of({0.0, 0.1, 0.9})) {
+  explicit Host(std::uint64_t seed)
+      : world_(seed), skewed_(random().chance(0.7)), refunds_(random().one_of({0.0, 0.1, 0.9})) {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
     world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
     if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
@@ -123,7 +124,8 @@ class Host {
     const Seen cached = seen(outcome, job);
     EXPECT_EQ(cached, plain) << "stage " << job.stage << " at " << clock();
     if (outcome.disclosure && (setup.reuse.base || setup.reuse.keep)) {
-      cache_.learn(setup.reuse, outcome.fell_back, std::accumulate(cached.rows.begin(), cached.rows.end(), 0UL), outcome.made);
+      cache_.learn(setup.reuse, outcome.fell_back, std::accumulate(cached.rows.begin(), cached.rows.end(), 0UL),
+                   outcome.made);
     }
     fall_backs += outcome.fell_back ? 1 : 0;
     return setup.reuse.base && !outcome.fell_back;
@@ -171,7 +173,8 @@ class Host {
 
 std::string random_arguments(Host& host) {
   std::string text = fmt::format(R"("k":{})", host.random().chance(0.8) ? 2 : 40);
-  if (host.random().chance(0.9)) text += fmt::format(R"(,"from":{})", host.clock() / 100 * 100 - kSpan + host.below(150));
+  if (host.random().chance(0.9))
+    text += fmt::format(R"(,"from":{})", host.clock() / 100 * 100 - kSpan + host.below(150));
   if (host.random().chance(0.7)) text += fmt::format(R"(,"to":{})", host.clock() + 10 - host.below(30));
   if (host.random().chance(0.1)) text += R"(,"least":5)";
   return text;
@@ -187,7 +190,8 @@ TEST(PartialCache, GivesWhatAScanGivesWhileRowsChange) {
     const auto route = static_cast<std::uint32_t>(seed % kRoutes);
     Versions older = host.versions();
     for (int step = 0; step < 200; ++step) {
-      for (std::int64_t i = host.below(6); i > 0; --i) host.insert(host.random().chance(lateness) ? host.below(kSpan) : 0);
+      for (std::int64_t i = host.below(6); i > 0; --i)
+        host.insert(host.random().chance(lateness) ? host.below(kSpan) : 0);
       const Job job = Host::job_for(route, random_arguments(host));
       if (host.random().chance(0.1)) host.expect_same_with_cache(job, older);
       if (host.random().chance(0.3)) older = host.versions();

@@ -148,7 +148,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                   std::move(on_outcome));
 }
 
-void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline, bool wants_receipt) {
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline,
+                         bool wants_receipt) {
   for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;

@@ -124,8 +124,12 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     constexpr bool kAdditive = requires { requires Stage::additive; };
     static_assert(!kAdditive || (sizeof...(Inputs) == 1 && !(Inputs::kGrouped || ...)),
                   "an additive stage has one input, of Rows");
-    constexpr bool kWhole = needs_whole_partitions(std::type_identity<decltype(std::declval<Partial&>().th_fields())>{});
-    return {std::string(type_name<Stage>()), {Inputs::Reader::describe(Inputs::kGrouped)...}, kCombine || kAdditive, kAdditive && !kWhole};
+    constexpr bool kWhole =
+        needs_whole_partitions(std::type_identity<decltype(std::declval<Partial&>().th_fields())>{});
+    return {std::string(type_name<Stage>()),
+            {Inputs::Reader::describe(Inputs::kGrouped)...},
+            kCombine || kAdditive,
+            kAdditive && !kWhole};
   }
 
   static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
