@@ -42,7 +42,13 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
   wall_us_.reset();
   if (beats.size() * 2 <= expected) return;
   wall_us_ = lower_median(beats, &Beat::wall_us);
-  judge_lag(beats);
+  // A busy gateway lags far more than a host does, and taking its calls away would only sink the other gateways.
+  std::map<NodeRole, std::vector<Beat>> by_role;
+  for (const Beat& beat : beats) {
+    const NodeInfo* node = catalog.find(beat.member.node);
+    by_role[node != nullptr ? node->profile.role : NodeRole::data].push_back(beat);
+  }
+  for (const auto& [role, alike] : by_role) judge_lag(alike);
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
