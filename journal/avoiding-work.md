@@ -48,7 +48,7 @@ Filtered calls cost the same as before (6.8 ms for B by amount, either way): the
 which repeats often enough to be kept and seldom enough to miss, and pays for the deeper top: 9.1 against 7.0.
 
 On a 12-node cluster at 1,500 calls/s, the first version cut the rows given to functions from 1.1 M to 0.4-0.5 M a call, with 72% of admitted
-orders hitting.
+orders hitting. Its CPU could not be compared there: the machine was so oversubscribed that both sides refused calls.
 
 ## What is left
 

@@ -63,12 +63,6 @@ void RowBatchBuilder::append(std::span<const Value> row) {
   }
 }
 
-void RowBatchBuilder::append_all(const RowBatchBuilder& other) {
-  TH_CHECK(other.schema_->columns.size() == schema_->columns.size());
-  bytes_.append(other.bytes_, kHeaderBytes);
-  rows_ += other.rows_;
-}
-
 Result<RowBatch> decode_rows(const Schema& schema, std::string_view bytes) {
   RowBatch batch{.columns = schema.columns.size()};
   if (bytes.empty()) return batch;

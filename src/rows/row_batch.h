@@ -15,8 +15,6 @@ class RowBatchBuilder {
 
   // One value for each column of the schema, in order, already checked against its type.
   void append(std::span<const Value> row);
-  // Appends all the rows of another builder of the same schema.
-  void append_all(const RowBatchBuilder& other);
   std::uint32_t rows() const { return rows_; }
   std::size_t size_bytes() const { return bytes_.size(); }
   Bytes finish() && { return std::move(bytes_); }
