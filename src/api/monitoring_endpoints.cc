@@ -72,12 +72,8 @@ Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> get_activity(ApiParts& parts, Exchange& exchange) {
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : exchange.caller.catalog->nodes) {
-    if (node.state != NodeState::removed) nodes.push_back(id);
-  }
   cluster::ask_all(
-      parts.bus, nodes, AskActivity{}, kActivityTimeout,
+      parts.bus, exchange.caller.catalog->current_nodes(), AskActivity{}, kActivityTimeout,
       [&env = parts.env, respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
         offload(
             env, Pool::request, [replies = std::move(replies)] { return render_activity(replies); },

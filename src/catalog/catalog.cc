@@ -25,6 +25,14 @@ const NodeInfo* Catalog::find(NodeId node) const {
   return found == nodes.end() ? nullptr : &found->second;
 }
 
+std::vector<NodeId> Catalog::current_nodes() const {
+  std::vector<NodeId> current;
+  for (const auto& [id, node] : nodes) {
+    if (node.state != NodeState::removed) current.push_back(id);
+  }
+  return current;
+}
+
 bool Catalog::names(Member member) const {
   const NodeInfo* info = find(member.node);
   return info != nullptr && info->incarnation == member.incarnation;

@@ -126,6 +126,8 @@ struct Catalog {
 
   // Null if there is no such node.
   const NodeInfo* find(NodeId node) const;
+  // Those that have not been removed, whether or not they answer.
+  std::vector<NodeId> current_nodes() const;
   // Whether this life of the node's disk is the one on record.
   bool names(Member member) const;
   // The group's placement, as the voters that it should have.

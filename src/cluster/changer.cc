@@ -13,14 +13,6 @@ const std::string* table_of(const CatalogChange& change) {
   return nullptr;
 }
 
-std::vector<NodeId> unremoved_nodes(const Catalog& catalog) {
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : catalog.nodes) {
-    if (node.state != NodeState::removed) nodes.push_back(id);
-  }
-  return nodes;
-}
-
 }  // namespace
 
 void submit_command(Proposer& proposer, const CatalogCommand& command, Duration timeout, Done<> done) {
@@ -50,7 +42,7 @@ void Changer::spread_loss(JobPtr job) {
   const Catalog& catalog = *context_.catalog;
   const auto lost = lost_members(catalog, std::get<DeclareLost>(job->change));
   if (!lost) return job->done(std::unexpected(lost.error()));
-  sweeper_.sweep({.lost = *lost}, unremoved_nodes(catalog),
+  sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
                  [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
 }
 
@@ -79,7 +71,7 @@ void Changer::await_effect(JobPtr job) {
     }
     if (!refreshed) return job->done(std::move(refreshed));
     // A node that the catalog's leader has given up on may still serve the others.
-    sweeper_.spread(unremoved_nodes(*context_.catalog), [job = std::move(job)] { job->done({}); });
+    sweeper_.spread(context_.catalog->current_nodes(), [job = std::move(job)] { job->done({}); });
   });
 }
 

@@ -79,12 +79,8 @@ bool Governor::plan_due() {
 }
 
 void Governor::sweep() {
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : context_.catalog->nodes) {
-    if (node.state != NodeState::removed) nodes.push_back(id);
-  }
   const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), plan_due()};
-  sweeper_.sweep({.bulletin = bulletin}, nodes,
+  sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), with_sizes = bulletin.wants_sizes](
                      const Sweeper::Beats& beats) { swept(*before, beats, with_sizes); });
 }

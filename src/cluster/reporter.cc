@@ -80,10 +80,8 @@ void Reporter::report(Fn<void(ClusterReport)> done) {
 }
 
 void Reporter::ask_nodes() {
-  std::vector<NodeId> nodes = ids_of(context_.catalog->nodes);
-  std::erase_if(nodes, [&](NodeId id) { return context_.catalog->find(id)->state == NodeState::removed; });
   served_ = std::exchange(waiting_, {});
-  ask_all(context_.bus, nodes, Inspect{}, kInspectTimeout, [this](Replies<Inspect> first) {
+  ask_all(context_.bus, context_.catalog->current_nodes(), Inspect{}, kInspectTimeout, [this](Replies<Inspect> first) {
     const ClusterReport report = assemble(first);
     if (std::ranges::all_of(report.groups, [](const GroupReport& group) { return bool(group.hint.leader); })) {
       return deliver(report);
