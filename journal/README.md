@@ -1,0 +1,46 @@
+# Journal
+
+Why things are as they are: each problem, the options with their figures, and what failed. The figures are those of the
+code at the time; the current ones are in [docs/performance.md](../docs/performance.md). The *starting design* is the
+outline that was written before the code.
+
+| Calls | Decides |
+|---|---|
+| [waves.md](waves.md) | how calls share their messages to hosts |
+| [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
+| [fence.md](fence.md) | a quorum round, against leases and witnesses |
+| [top-k.md](top-k.md) | exact rankings without sending whole tallies |
+| [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
+| [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
+| [publication.md](publication.md) | storing results, and expiring them by two marks |
+
+| User code | Decides |
+|---|---|
+| [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
+| [activation.md](activation.md) | warming a new version without waiting for dead nodes |
+
+| Rows | Decides |
+|---|---|
+| [row-layout.md](row-layout.md) | blocks sorted by time, and cached by key as well |
+| [scan-speed.md](scan-speed.md) | where a scan's cache misses were |
+| [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
+
+| Replication and the cluster | Decides |
+|---|---|
+| [log.md](log.md) | atomic batches, dropping segments, and the proof of a whole disk |
+| [replication.md](replication.md) | heartbeats, snapshots and cutting the log |
+| [failover.md](failover.md) | fitting an election inside a call's deadline |
+| [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
+| [formation.md](formation.md) | forming and joining without ever making a second cluster |
+| [placement.md](placement.md) | where replicas and leaders go |
+| [backup.md](backup.md) | online backup, and restoring into a new cluster |
+| [transport.md](transport.md) | the loop, sockets, threads and the allocator |
+
+| Testing | Holds |
+|---|---|
+| [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
+| [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
+| [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
+| [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
+| [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |
+| [bugs-cluster.md](bugs-cluster.md) | bugs that tests found in the catalog and cluster |
