@@ -85,13 +85,14 @@ stage_asan() { sanitized build-asan address,undefined .; }
 # The other modules' tests run on one thread.
 stage_tsan() { sanitized build-tsan thread '^(os|sandbox)'; }
 
-stage_fuzz() { run_fuzzers 5; }
+# With a fixed seed, so that a failure belongs to the change under test. ./dev fuzz explores.
+stage_fuzz() { run_fuzzers 5 -seed=1; }
 
 fuzz_one() {
   local name=$1 seconds=$2 work=build-fuzz/corpus
   mkdir -p "$work/$name"
-  if "build-fuzz/bin/$name" -max_total_time="$seconds" -timeout=20 -artifact_prefix="$work/$name-" "$work/$name" \
-    >"$work/$name.log" 2>&1; then
+  if "build-fuzz/bin/$name" -max_total_time="$seconds" -timeout=20 -artifact_prefix="$work/$name-" "${@:3}" \
+    "$work/$name" >"$work/$name.log" 2>&1; then
     echo "$name: $(tail -n 1 "$work/$name.log")"
   else
     tail -n 60 "$work/$name.log"
@@ -99,13 +100,14 @@ fuzz_one() {
   fi
 }
 
+# run_fuzzers [SECONDS [LIBFUZZER_FLAG...]]
 run_fuzzers() {
   local names
   mapfile -t names < <(project_files '*_fuzz.cc' | xargs basename --suffix .cc)
   configure build-fuzz address,undefined,fuzzer-no-link
   build build-fuzz "${names[@]}"
   export -f fuzz_one
-  printf '%s\n' "${names[@]}" | xargs -P "$jobs" -I NAME bash -c 'fuzz_one "$@"' bash NAME "${1:-10}"
+  printf '%s\n' "${names[@]}" | xargs -P "$jobs" -I NAME bash -c 'fuzz_one "$@"' bash NAME "${1:-10}" "${@:2}"
 }
 
 # Runs every stage even if one fails.
