@@ -123,7 +123,10 @@ void KeyReader::serve(ReadKey request, Done<KeyRows> done) {
         const LeaderHint hint = fenced.front().hint;
         const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
         const auto version = partition ? partition->version() : nullptr;
-        if (!fenced.front().passed || !version) return reply(KeyRows{.leader = hint});
+        // A replica that is being repaired may have gone back since the fence.
+        if (!fenced.front().passed || !version || version->index() < fenced.front().index) {
+          return reply(KeyRows{.leader = hint});
+        }
         offload(
             env_, Pool::storage,
             [version, hint, request = std::move(request)] { return scan(*version, request, hint); }, std::move(reply));
