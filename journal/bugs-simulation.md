@@ -44,3 +44,8 @@ began in its own term. `ANewLeaderWithAnOldCatalogDoesNotUndoAMove`.
 **Not a bug: a drained node that came back.** In 2 of 30,000 seeds a node lost its disk while it was drained, joined again as a
 new member, as a node on an empty disk should, and was then switched off by the simulated operator. Moves to it waited for
 `replace_absent_after`, longer than the check allows. The operator now declares such a node lost when it shows as absent.
+
+**A disk could no longer be declared lost.** The catalog remembered a node's last eight disks. A node was wiped more often than
+that while one group still listed its earliest disk as a voter, and the replicas in doubt then waited for a disk that no
+declaration could name. 1 of 6,000 seeds of moves and lost disks. The catalog now remembers 256, which moves the bound and does
+not remove it.

@@ -9,7 +9,7 @@ namespace th {
 namespace {
 
 constexpr std::size_t kOutcomesKept = 256;
-constexpr std::size_t kFormerIncarnationsKept = 8;
+constexpr std::size_t kFormerIncarnationsKept = 256;  // A disk that is forgotten can no longer be declared lost.
 
 Result<> run(Catalog& catalog, const FoundCatalog& found) {
   if (!catalog.cluster) catalog = found.genesis;
