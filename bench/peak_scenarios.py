@@ -17,6 +17,7 @@ RESTART_S = 12  # about how long a node takes to go, come back and lead again
 DOWN_S = 1
 PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
 CALM_S, STORM_S = 6, 15
+NORMAL_TENTHS = 30  # in a row; longer than a pause, so that its end counts too
 
 
 def describe(reports: Sequence[Report]) -> str:
@@ -32,12 +33,13 @@ def describe(reports: Sequence[Report]) -> str:
     )
 
 
-def recovery_s(report: Report, calm_until_s: int, since_s: float) -> float:
-    """How long after `since_s` a tenth of a second last had a miss, or a median above the calm seconds' p99."""
+def recovery(report: Report, calm_until_s: int, since_s: int) -> str:
+    """A tenth of a second is disturbed if it has a miss, or a median above the calm seconds' p99."""
     calm_p99_ms = statistics.median(second["latency"]["p99_ms"] for second in report["timeline"][:calm_until_s])
-    tenths = enumerate(report["tenths"], start=1)
-    last = max((end for end, tenth in tenths if tenth["missed"] or tenth["p50_ms"] > calm_p99_ms), default=0)
-    return max(0, last / 10 - since_s)
+    disturbed = [tenth["missed"] or tenth["p50_ms"] > calm_p99_ms for tenth in report["tenths"][10 * since_s :]]
+    first = next(start for start in range(len(disturbed) + 1) if not any(disturbed[start : start + NORMAL_TENTHS]))
+    last = max((end for end, bad in enumerate(disturbed, start=1) if bad), default=0)
+    return f"normal after {first / 10} s, last disturbed at {last / 10} s"
 
 
 def restart_under_load(cluster: Cluster, count: int, stop: Callable[[int], int]) -> str:
@@ -93,8 +95,8 @@ def pause(cluster: Cluster) -> str:
             time.sleep(PAUSE_S)
         finally:
             cluster.send_signal(node, signal.SIGCONT)
-    share, recovered_s = load.report["overall"]["on_time_share"], recovery_s(load.report, PAUSE_AT_S, PAUSE_AT_S)
-    return f"{share:.3%} on time, normal {recovered_s:.1f} s after it began; {describe([load.report])}"
+    share, recovered = load.report["overall"]["on_time_share"], recovery(load.report, PAUSE_AT_S, PAUSE_AT_S)
+    return f"{share:.3%} on time, {recovered}; {describe([load.report])}"
 
 
 def deploys(cluster: Cluster) -> str:
@@ -121,7 +123,7 @@ def overload(cluster: Cluster) -> str:
     return (
         f"{held:.0f} calls/s on time ({held / goodput:.0%} of the goodput) of {attempts:.0f} attempts/s, "
         f"first refusal p50 {refusal['p50_ms']:.1f}, p99 {refusal['p99_ms']:.1f} ms, "
-        f"normal {recovery_s(report, CALM_S, CALM_S + STORM_S):.1f} s after the end"
+        f"from its end {recovery(report, CALM_S, CALM_S + STORM_S)}"
     )
 
 

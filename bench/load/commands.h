@@ -41,6 +41,7 @@ struct RunOptions {
 
 struct GoodputOptions {
   double start_rate = 500;
+  double step = 2;  // between probes, until one has passed and one has failed
   double probe_s = 5;
   double hold_s = 60;
   double precision = 0.05;

@@ -63,7 +63,7 @@ Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options) {
     (search.passes(rate, options.probe_s, true) ? good : bad) = rate;
     if (good > 0 && bad > 0 && bad <= std::max(good + 1, good * (1 + options.precision))) break;
     if (good == 0 || bad == 0) {
-      rate = std::round(good == 0 ? rate / 2 : rate * 2);
+      rate = std::round(good == 0 ? rate / options.step : rate * options.step);
     } else {
       rate = std::round(std::sqrt(good * bad));
     }

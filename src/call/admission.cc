@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kSpan = 250ms;
 constexpr Duration kBurst = 1s;
+constexpr Duration kRefusing = 400ms;  // How long after a refusal a flow counts as overloaded.
 
 }  // namespace
 
@@ -52,7 +53,7 @@ Result<> Admission::admit(const Applicant& call) {
   Result<> admitted = check_load(call);
   if (!admitted) {
     early_retries_.note_refusal(call.identity, now);
-    strains_[call.flow].refusing_until = now + kSpan;
+    strains_[call.flow].refusing_until = now + kRefusing;
   }
   return admitted;
 }
@@ -62,6 +63,18 @@ Result<> Admission::check_load(const Applicant& call) {
   TH_TRY(check_backlog(call.flow, call.time_left));
   if (throttle_.admit(env_.loop.now(), env_.loop.rested())) return {};
   return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
+}
+
+// With one threshold, an overloaded flow would take all calls and then none, and overshoot while reports travel. So
+// once it refuses, each call draws a lower one, and the share that is admitted falls smoothly as the backlog grows.
+std::uint64_t Admission::allowed_percent(Strain& strain, bool strained) {
+  const Instant now = env_.loop.now();
+  const std::uint64_t usual = env_.limits.backlog_percent;
+  const bool refusing = now < strain.refusing_until;
+  if (strained && !refusing && now >= strain.lasts_until) strain.burst_until = now + kBurst;
+  if (strained || refusing) strain.lasts_until = now + kBurst;
+  if (refusing) return usual / 5 + env_.loop.random() % (usual / 2 + 1);
+  return now < strain.burst_until ? std::max(usual, env_.limits.burst_backlog_percent) : usual;
 }
 
 Result<> Admission::check_backlog(FlowId flow, Duration time_left) {
@@ -76,11 +89,7 @@ Result<> Admission::check_backlog(FlowId flow, Duration time_left) {
   const auto within = [&](std::uint64_t percent) {
     return wait * 100 <= time_left * static_cast<std::int64_t>(percent);
   };
-  if (within(env_.limits.backlog_percent)) return {};
-  Strain& strain = strains_[flow];
-  if (now >= strain.lasts_until) strain.burst_until = now + kBurst;
-  strain.lasts_until = now + kBurst;
-  if (now < strain.burst_until && within(env_.limits.burst_backlog_percent)) return {};
+  if (within(allowed_percent(strains_[flow], !within(env_.limits.backlog_percent)))) return {};
   return fail(Code::unavailable, "overloaded", "this route has {} ms of work queued, too much for a deadline of {} ms",
               wait / 1ms, time_left / 1ms);
 }

@@ -51,6 +51,7 @@ class Admission {
   Reports& reports_of(FlowId flow);
   bool must_give_way(const Applicant& call) const;
   Result<> check_load(const Applicant& call);
+  std::uint64_t allowed_percent(Strain& strain, bool strained);
   Result<> check_backlog(FlowId flow, Duration time_left);
 
   Env& env_;

@@ -45,6 +45,21 @@ TEST(Admission, AllowsALongerBacklogOnlyInItsFirstSecond) {
   }
 }
 
+TEST(Admission, OnceRefusingItAdmitsAShareThatFallsWithTheBacklog) {
+  const auto admitted_of_100 = [](Duration backlog) {
+    fake::World world;
+    Admission admission(world.boot(NodeId(1)));
+    admission.note_backlog(FlowId(1), backlog);
+    EXPECT_FALSE(admission.admit({FlowId(1), 1ms, 0, 0}));
+    int admitted = 0;
+    for (std::uint64_t call = 1; call <= 100; ++call) admitted += admission.admit({FlowId(1), 800ms, 0, call}) ? 1 : 0;
+    return admitted;
+  };
+  EXPECT_EQ(admitted_of_100(50ms), 100);
+  EXPECT_NEAR(admitted_of_100(125ms), 50, 20);
+  EXPECT_EQ(admitted_of_100(250ms), 0);
+}
+
 TEST(Admission, AnEarlyRetryWaitsAndGivesWayToNewCalls) {
   fake::World world;
   Admission admission(world.boot(NodeId(1)));
@@ -56,7 +71,7 @@ TEST(Admission, AnEarlyRetryWaitsAndGivesWayToNewCalls) {
   world.run_for(100ms);
   EXPECT_EQ(admission.hold(retried), 400ms);
   EXPECT_FALSE(admission.admit(retried));
-  EXPECT_TRUE(admission.admit({FlowId(1), 800ms, 0, 8}));
+  EXPECT_TRUE(admission.admit({FlowId(1), 10s, 0, 8}));
 
   world.run_for(400ms);
   EXPECT_EQ(admission.hold(retried), 0ms);

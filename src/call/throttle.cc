@@ -6,8 +6,9 @@ namespace th {
 namespace {
 
 constexpr Duration kWindow = 100ms;
-// The burst after a failover may keep the loop busy for one window or two.
 constexpr unsigned kRestlessWindows = 3;
+// While calls come no faster than usual, the cause may be a failover, whose work ends by itself.
+constexpr unsigned kRestlessWindowsAtUsualRate = 10;
 constexpr Duration kLongestSpacing = 10ms;
 constexpr Duration kBurst = 30ms;
 
@@ -29,11 +30,14 @@ bool Throttle::admit(Instant now, Duration rested) {
 void Throttle::adjust(Duration span, Duration rested) {
   const Duration recent_spacing = span / std::max(admitted_, 1U);
   if (rested * 16 < span) {
-    if (++restless_windows_ < kRestlessWindows && spacing_ == Duration{}) return;
+    const bool surge = recent_spacing * 2 < usual_spacing_;
+    const unsigned patience = surge ? kRestlessWindows : kRestlessWindowsAtUsualRate;
+    if (++restless_windows_ < patience && spacing_ == Duration{}) return;
     spacing_ = std::min(std::max(spacing_, recent_spacing) * 5 / 4, kLongestSpacing);
     return;
   }
   restless_windows_ = 0;
+  usual_spacing_ += (std::min(recent_spacing, kLongestSpacing) - usual_spacing_) / 8;
   if (rested * 8 < span) return;
   spacing_ = spacing_ * 2 < recent_spacing ? Duration{} : spacing_ * (rested * 3 < span ? 15 : 12) / 16;
 }

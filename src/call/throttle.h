@@ -19,7 +19,8 @@ class Throttle {
   Duration rested_before_{};
   unsigned admitted_ = 0;  // In this window.
   unsigned restless_windows_ = 0;
-  Duration spacing_{};  // Between calls; zero while there is no limit.
+  Duration spacing_{};                                      // Between calls; zero while there is no limit.
+  Duration usual_spacing_ = std::chrono::milliseconds(10);  // Between the calls of recent windows with some rest.
   Instant next_call_;
 };
 
