@@ -33,7 +33,8 @@ The missing fence went unseen for three reasons.
   prefer the node that last answered for the account.
 - A node that failed lately leads little, so random victims were mostly followers. Most faults now strike a leader.
 
-With all three, two minutes on six nodes reported `P2` 4 times and `P3 expiry` 3 times (a published id was "not found").
+With all three, two minutes on six nodes caught each of the five: no fence (`P2` 8 times, and 5 published ids "not found"),
+the old disk's vote (`P1` 10), the slot filled twice (`P4` 118), the missing slot (`P4` 882) and the second result (`P3` 3).
 
 The relay first found a connection's node in `/proc/net/tcp`. On a busy machine that stalled it, and with it the whole
 cluster, for tens of seconds. It now asks `sock_diag` about the one connection.
