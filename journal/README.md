@@ -8,6 +8,7 @@ outline that was written before the code.
 |---|---|
 | [waves.md](waves.md) | how calls share their messages to hosts |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
+| [overload.md](overload.md) | surviving clients that retry at once |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies |
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
@@ -30,6 +31,7 @@ outline that was written before the code.
 | [log.md](log.md) | atomic batches, dropping segments, and the proof of a whole disk |
 | [replication.md](replication.md) | heartbeats, snapshots and cutting the log |
 | [failover.md](failover.md) | fitting an election inside a call's deadline |
+| [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
 | [placement.md](placement.md) | where replicas and leaders go |
@@ -40,6 +42,7 @@ outline that was written before the code.
 |---|---|
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
+| [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |
