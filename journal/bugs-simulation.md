@@ -49,3 +49,11 @@ new member, as a node on an empty disk should, and was then switched off by the 
 that while one group still listed its earliest disk as a voter, and the replicas in doubt then waited for a disk that no
 declaration could name. 1 of 6,000 seeds of moves and lost disks. The catalog now remembers 256, which moves the bound and does
 not remove it.
+
+**A replica waited 40 s for a snapshot from a node that had left.** The time allowed for opening a snapshot doubled with each
+timeout, whichever source had been silent, and the replica's old member list still named a node that was switched off. 2 of
+100,000 seeds. Each source now has its own count. Both seeds pass with this change alone; no scripted test holds it.
+
+**Not a bug: clients that ignored `Retry-After`.** In 2 of 100,000 seeds, with 36 nodes and room for two calls on the only
+coordinator, the final audit retried every 200 ms and was rightly refused for that. It now waits as long as it is told, with
+the same number of tries and the same ten seconds.

@@ -94,9 +94,9 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
   ++fetching_;
   const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
   const OpenSnapshot request{replica.id, std::max(replica.raft.snapshot_needed(), replica.base.position.index)};
-  const Duration timeout = kOpenTimeout * (1U << std::min(need.timeouts, 8U));
+  const Duration timeout = kOpenTimeout * (1U << std::min(need.timeouts[source], 8U));
   bus_.ask(source, request, timeout, [this, fetch](Result<OpenSnapshot::Reply> reply) {
-    if (!reply && reply.error().reason == "timeout") ++needs_[fetch->replica->id].timeouts;
+    if (!reply && reply.error().reason == "timeout") ++needs_[fetch->replica->id].timeouts[fetch->source];
     if (!reply) return finish(fetch, std::unexpected(reply.error()));
     fetch->snapshot = *std::move(reply);
     auto work = [&env = env_, group = fetch->replica->id, &checkpoint = fetch->snapshot.checkpoint] {

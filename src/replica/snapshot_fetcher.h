@@ -22,7 +22,7 @@ class SnapshotFetcher {
   struct Need {
     Instant try_at;
     unsigned tries = 0;
-    unsigned timeouts = 0;
+    std::map<NodeId, unsigned> timeouts;  // By source, so that one that is gone does not slow the others.
     bool fetching = false;
   };
   struct Fetch {
