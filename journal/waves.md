@@ -53,3 +53,17 @@ answer for top-K tallies, and a gate that can drop a relay's reply whole; there 
 The first sketch let the old and the new leader's replies race into the gate, and asked again unmerged after an overlap. Now an ask
 is revoked before its partitions are asked for again, so overlaps cannot arise in normal running and no unmerged mode is needed. The
 gate still checks. A host that owes a reply says so every 50 ms, so a long function is not mistaken for a dead host.
+
+## 6. Every long run on 300 machines
+
+| Commit | Offered | Held | On time | p50 | p99 |
+|---|---|---|---|---|---|
+| 6a62c74 | 3,250 | 40 s | 99.998% | 153 | 460 |
+| 77d9459 | 2,000 | 60 s | 99.780% | 91 | 259 |
+| 77d9459 | 3,200 | 60 s | 99.171% | 133 | 564 |
+| 77d9459 | 2,000 | 60 s | 100% | 94 | 265 |
+| 77d9459 | 2,800 | 60 s | 99.855% | 124 | 568 |
+
+In the first run at 2,000, partitions 130, 430, 730 and 1030, all led by one host, had no answering leader for about a second. Most
+of the misses were at one gateway, so a stalled link between the two is a suspect: calls are not routed around a single bad link. It was
+not confirmed, and the second run is a second sample, not a correction.
