@@ -6,8 +6,10 @@ Single runs of `bench/scenarios`: 12 nodes, `day`, 28 cores of an idle AMD EPYC 
 |---|---|---|---|---|
 | 65aa21b | 564 | 3 | 122 of 21,635, all refused as `overloaded` | 522 ms |
 | A longer backlog for one second (ff576ff) | 1,400 | 3 | 177 of 53,040, all `overloaded`, in one second of one kill | 474 ms |
+| A later throttle (372dbf1) | 1,173 | 6 | none of 86,759 | 337 ms |
 
 Elections were never the problem: no call was late. The misses were refusals of calls that would have been on time.
+The last run was at a lower rate, since its goodput came from a longer hold, so it does not prove the last change.
 
 **The backlog.** New leaders have cold caches and get the stalled calls all at once, so a real queue forms and then drains. The
 threshold of 35% of the deadline is meant for a queue that keeps growing. In its first second a backlog may now reach 60%. The price

@@ -8,8 +8,10 @@ the call was due, and gives each retry a fresh deadline, so the server cannot se
 |---|---|---|---|---|
 | One threshold on the backlog (65aa21b) | 805 | 156 calls/s, 19% | 11.9 | 2.4 s |
 | Early retries wait and give way (ff576ff) | 2,000 | 1,573 calls/s, 79% | 2.3 | 1.2 s |
+| A share that falls with the backlog (372dbf1) | 1,676 | 1,440 calls/s, 86% | 2.4 | 1.8 s |
 
-The goodput rose between the first two rows because of [cached partials](avoiding-work.md), which also changed the mix of costs.
+The goodput rose between the first two rows because of [cached partials](avoiding-work.md), which also changed the mix of costs. The
+second is from a 6 s hold and the third from a 60 s one, which gives less, so their shares do not compare.
 
 ## A quick refusal feeds the storm
 
@@ -33,3 +35,7 @@ three times the capacity, for as long as reports took to arrive.
 Now, once a route has refused, each call draws its own threshold between a fifth and seven tenths of the usual one (ff8c9d9). The
 admitted share then falls smoothly with the backlog, and the queue settles where that share equals the capacity. Until the
 first refusal the usual threshold applies, so a steady load near the limit loses nothing.
+
+Between the storm's first and last seconds, refusals were then the main misses, and the median answer fell to about 370 ms. But no more
+calls were on time than before: the waste had not been the limit. The target of 90% is still missed. The first second, with its longer
+backlog, held 868 calls, and the others 1,481 on average.
