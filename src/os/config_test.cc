@@ -109,5 +109,11 @@ TEST_F(Config, PlainTextOffLoopbackMustBeAskedFor) {
   EXPECT_EQ(read("listen = '[::1]:1'\npeer_listen = '127.0.0.9:1'\nseeds = ['localhost:1']"), "");
 }
 
+TEST(LimitTable, ZeroTurnsThePartialCacheOff) {
+  Limits limits;
+  ASSERT_TRUE(set_limit(limits, "partial_cache_bytes", "0"));
+  EXPECT_EQ(limits.partial_cache_bytes, 0U);
+}
+
 }  // namespace
 }  // namespace th

@@ -111,8 +111,9 @@ Result<> set_limit(Limits& limits, std::string_view name, std::string_view value
     if (candidate != name) return;
     Field parsed{};
     auto wanted = parse_field(name, value, parsed);
-    // Zero would stop a queue or make a timer spin, unless it is the default.
-    if (!wanted && !std::is_same_v<Field, bool> && parsed == Field() && field != Field()) wanted = "more than zero";
+    // Zero would stop a queue or make a timer spin, unless it is the default or turns a cache off.
+    const bool takes_zero = std::is_same_v<Field, bool> || field == Field() || name == "partial_cache_bytes";
+    if (!wanted && parsed == Field() && !takes_zero) wanted = "more than zero";
     if (!wanted) field = parsed;
     outcome = wanted ? fail(Code::bad_request, "config", "{} must be {}, not '{}'", name, *wanted, value) : Result<>();
   };
