@@ -11,6 +11,20 @@
 Not fixed: calls are not routed around a single cut link. In that same run, calls whose coordinator could not reach one of
 their leaders were refused for as long as the cut lasted.
 
+Not fixed: a deploy can be acknowledged while a split hides a coordinator from it. With 6 of 12 nodes out of reach, one
+accepted 5 calls under the old version, and published them within 0.2 s of the split's end. The guarantees state this
+exception. The checker cannot tell whom a deploy reached, so it reports such calls under `deploy`.
+
+## Long runs
+
+Each had 12 nodes and `--load 100`. Operations checked:
+
+| Code | Minutes | Faults | `P1` | `P2`, `P4` | `P3` | `top-K` | `write once` | Broken |
+|---|---|---|---|---|---|---|---|---|
+| before 440a5b8 | 24 of 30 | 335 | 244,199 | 85,621 | 103,759 | 70,699 | 94,380 | `progress` once: the stray replica |
+| ca4d166 | 30 | 428 | 316,582 | 135,309 | 128,631 | 88,191 | 121,498 | none |
+| 4e5c363 | 15 | 203 | 162,639 | 68,621 | 66,454 | 44,862 | 62,372 | `deploy` in 5 of 44,862 calls: the split above |
+
 ## In the run itself
 
 A clean run proves little unless the run can fail. So the simulator's planted bugs were switched on in a scratch build of
