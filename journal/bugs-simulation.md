@@ -55,5 +55,7 @@ timeout, whichever source had been silent, and the replica's old member list sti
 100,000 seeds. Each source now has its own count. Both seeds pass with this change alone; no scripted test holds it.
 
 **Not a bug: clients that ignored `Retry-After`.** In 2 of 100,000 seeds, with 36 nodes and room for two calls on the only
-coordinator, the final audit retried every 200 ms and was rightly refused for that. It now waits as long as it is told, with
-the same number of tries and the same ten seconds.
+coordinator, the final audit retried every 200 ms and was rightly refused for that. After an `overloaded` refusal it now waits as long as it is told, with
+the same number of tries and the same ten seconds. The first form of this waited after every 503, which was less strict: it would have
+passed a node that still had no leader after two seconds. Seeds 1 to 100,000 but for 94,801 to 95,980 passed under that form (77d9459).
+Those 1,180, the two above and the first 2,000 were then run under the strict one.

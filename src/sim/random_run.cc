@@ -126,8 +126,10 @@ class RandomRun {
 
   void ask_through(NodeId via, Callers::CallNumber call, int tries) {
     stage_.callers.send(call, via, 800ms, [=, this](const Reply& reply) {
+      // Only an overloaded node may ask for time. Any other refusal means that the cluster has not recovered.
+      const bool overloaded = reply && reply->body.contains(R"("reason":"overloaded")");
       const int retry_after_s =
-          reply ? std::atoi(header_of(*reply, "retry-after").c_str()) : 0;  // NOLINT(cert-err34-c)
+          overloaded ? std::atoi(header_of(*reply, "retry-after").c_str()) : 0;  // NOLINT(cert-err34-c)
       const Duration pause = std::max<Duration>(200ms, std::chrono::seconds(retry_after_s));
       if (tries > 1 && is_retryable(reply)) world_.after(pause, [=, this] { ask_through(via, call, tries - 1); });
     });
