@@ -101,7 +101,7 @@ def assert_restored(cluster, saved):
 @pytest.mark.parametrize("nodes", [1, pytest.param(5, marks=pytest.mark.smoke)])
 def test_everything_comes_back_on_another_number_of_nodes_and_life_goes_on(start_cluster, saved, nodes):
     cluster = start_cluster(nodes=nodes)
-    cluster.cli("restore", saved.folder)
+    cluster.cli("restore", saved.folder, "--keep-tokens")
     assert_restored(cluster, saved)
     cluster.kill(*cluster.ids)
     cluster.up()
@@ -117,9 +117,18 @@ def test_everything_comes_back_on_another_number_of_nodes_and_life_goes_on(start
     assert cluster.retrying("POST", "/v1/services/risk/rollback", {"version": 1}).ok()["version"] == 3
 
 
+def test_a_restore_revives_no_token_and_a_new_one_finds_its_principals_results(start_cluster, saved):
+    cluster = start_cluster(nodes=1)
+    cluster.cli("restore", saved.folder)
+    assert [cluster.request("GET", "/v1/cluster", token=old).status for old in (saved.admin, saved.token)] == [401, 401]
+    token = cluster.retrying("POST", "/v1/principals/app/tokens").ok()["token"]
+    assert published(cluster, token) == saved.calls
+    assert keyed_write(cluster, token).ok() == saved.written
+
+
 def test_new_calls_are_published_after_restored_ones_have_expired(start_cluster, saved):
     cluster = start_cluster(limits={"result_retention": "3s"})
-    cluster.cli("restore", saved.folder)
+    cluster.cli("restore", saved.folder, "--keep-tokens")
     eventually(lambda: all(call[0] == 410 for call in published(cluster, saved.token)), "the results to expire")
     assert all(call[0] == 200 for call in published(cluster, cluster.token))
 
@@ -152,7 +161,7 @@ def test_a_half_restored_cluster_answers_nothing_and_a_second_run_finishes_it(st
         assert "holds a part of" in refusal(cluster, "restore", tmp_path / "other")
 
     with relay(cluster, until_inside_a_block) as url:
-        assert "run the restore again" in through(url, cluster, "restore", saved.folder).stderr
+        assert "run the restore again" in through(url, cluster, "restore", saved.folder, "--keep-tokens").stderr
     assert_closed()
     # The half of a block must reach a new disk through a snapshot, and survive a crash of every node.
     cluster.kill(2)
@@ -164,11 +173,11 @@ def test_a_half_restored_cluster_answers_nothing_and_a_second_run_finishes_it(st
     assert_closed()
 
     with relay(cluster, lambda _, path, __: not path.endswith("/catalog")) as url:
-        assert through(url, cluster, "restore", saved.folder).returncode == 1
+        assert through(url, cluster, "restore", saved.folder, "--keep-tokens").returncode == 1
     assert_closed()
     for path, body in steps:  # Late copies.
         cluster.retrying("PUT", path, body).ok()
-    cluster.cli("restore", saved.folder)
+    cluster.cli("restore", saved.folder, "--keep-tokens")
     for node in cluster.ids:
         cluster.stop(node)
         assert_restored(cluster, saved)
@@ -189,7 +198,7 @@ def test_a_restore_outlives_a_node(start_cluster, saved, fault):
         return True
 
     with relay(cluster, strike_the_leader) as url:
-        done = through(url, cluster, "restore", saved.folder)
+        done = through(url, cluster, "restore", saved.folder, "--keep-tokens")
         if fault == "pause":
             cluster.resume(*struck)
     assert done.returncode == 0 and struck, done.stderr

@@ -43,7 +43,7 @@ def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
 def test_a_backup_gives_the_same_answers(start_cluster, fixture):
     recorded = json.loads((fixture / "backup.json").read_text())
     cluster = start_cluster(partitions=4)
-    cluster.cli("restore", fixture / "backup")
+    cluster.cli("restore", fixture / "backup", "--keep-tokens")
     # The restore keeps the new cluster's token, which the recording cannot know.
     admin = next(
         each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin"

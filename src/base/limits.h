@@ -7,7 +7,20 @@
 
 namespace th {
 
+// Declares a limit for which zero has a meaning. An operator cannot set any other to zero, which would stop a queue or
+// make a timer spin.
+template <class T>
+class OrZero {
+ public:
+  constexpr OrZero(T value) : value_(value) {}     // NOLINT(*-explicit-constructor)
+  constexpr operator T() const { return value_; }  // NOLINT(*-explicit-constructor)
+
+ private:
+  T value_;
+};
+
 // Every bound and period of a node. No promise depends on these values, so the simulator varies them.
+// Sizes in memory are those of a node with 4 GiB; see limits_for_memory.
 struct Limits {
   // ---- Network and HTTP
   std::uint64_t message_bytes = 96_MiB;
@@ -68,7 +81,7 @@ struct Limits {
   Duration catalog_change_deadline = 20s;
   Duration expire_rows_interval = 10min;
   std::uint64_t moves_per_node = 4;              // Replicas on their way to one node at a time.
-  std::uint64_t coordinators = 0;                // Without gateways; zero is about the square root of the nodes.
+  OrZero<std::uint64_t> coordinators = 0;        // Without gateways; zero is about the square root of the nodes.
   std::uint64_t proposal_window_bytes = 16_MiB;  // Sent to one leader and not yet answered.
   std::uint64_t proposal_queue_bytes = 1_GiB;
 
@@ -114,7 +127,7 @@ struct Limits {
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
-  std::uint64_t partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
+  OrZero<std::uint64_t> partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
 
   Duration wave_gap(std::size_t hosts) const {
     const auto count = static_cast<std::int64_t>(hosts);

@@ -10,10 +10,10 @@
 #include "cli/formation.h"
 #include "cli/node_process.h"
 #include "os/certificates.h"
+#include "os/control_group.h"
 #include "os/limit_table.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
-#include "os/threads.h"
 #include "os/tls.h"
 
 namespace th {
@@ -193,6 +193,7 @@ std::vector<std::string> LocalCluster::node_arguments(const ClusterFile::Node& n
   add("--secret-file", secret_file());
   if (!file_.ca.empty()) add("--tls-dir", dir_ / kTlsFolder);
   add("--cores", std::to_string(settings_.cores != 0 ? settings_.cores : share));
+  add("--memory", fmt::format("{}MiB", available_memory_bytes() / file_.nodes.size() / 1_MiB));
   // When every address has changed, the catalog's record of them is no help.
   const std::size_t seeds = readdressed_ && formed() ? file_.nodes.size() : std::min(kSeeds, file_.nodes.size());
   std::string addresses;

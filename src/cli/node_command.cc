@@ -1,6 +1,8 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "os/control_group.h"
+#include "os/limit_table.h"
 #include "os/run_node.h"
 
 namespace th {
@@ -13,8 +15,8 @@ struct NodeArguments {
   bool show_config = false;
 };
 
-Result<NodeConfig> configured(const NodeArguments& arguments) {
-  NodeConfig config;
+Result<NodeConfig> configured_over(const Limits& defaults, const NodeArguments& arguments) {
+  NodeConfig config{.limits = defaults};
   if (!arguments.config_file.empty()) TH_TRY(read_config_file(config, arguments.config_file));
   for (const auto& [name, value] : arguments.settings) TH_TRY(configure(config, name, value));
   for (const std::string& limit : arguments.limits) {
@@ -23,6 +25,12 @@ Result<NodeConfig> configured(const NodeArguments& arguments) {
     TH_TRY(configure(config, "limits." + limit.substr(0, equals), limit.substr(equals + 1)));
   }
   return config;
+}
+
+// Twice, because one setting chooses the defaults that the others override.
+Result<NodeConfig> configured(const NodeArguments& arguments) {
+  const std::uint64_t memory_bytes = TH_TRY(configured_over({}, arguments)).memory_bytes;
+  return configured_over(limits_for_memory(memory_bytes != 0 ? memory_bytes : available_memory_bytes()), arguments);
 }
 
 void add_setting(CLI::App& command, const Setting& setting, NodeArguments& arguments) {

@@ -17,6 +17,7 @@ struct Arguments {
   ClientOptions client;
   std::string folder;
   bool check_only = false;
+  bool keep_tokens = false;
 };
 
 // A backup that has been read through and found whole. Then safe from any thread.
@@ -103,18 +104,25 @@ Result<> send_group(Client& client, const std::string& path, Source& source, Gro
   return fail(Code::conflict, "steps_differ", "group {} has taken {} of {} steps", group, applied, cut);
 }
 
-Result<> send_all(Client& client, const ClientOptions& options, const std::string& path, Source& source) {
+// A backup cannot know which of its tokens have been revoked since.
+Catalog without_tokens(Catalog catalog) {
+  for (auto& [name, principal] : catalog.principals) principal.tokens.clear();
+  return catalog;
+}
+
+Result<> send_all(Client& client, const Arguments& arguments, const std::string& path, Source& source) {
   const Catalog& catalog = source.index().catalog;
-  TH_TRY(backup::for_each_group(options, result_group(0), source.end(), [&](Client& own_client, GroupId group) {
-    return send_group(own_client, path, source, group);
-  }));
+  TH_TRY(backup::for_each_group(
+      arguments.client, result_group(0), source.end(),
+      [&](Client& own_client, GroupId group) { return send_group(own_client, path, source, group); }));
   for (const auto& [name, service] : catalog.services) {
     for (const ServiceVersion& version : service.versions) {
       const SavedVersion saved{version, TH_TRY(source.wasm(version))};
       std::ignore = TH_TRY(put(client, fmt::format("{}/services/{}", path, name), encode(saved), kCompileTimeout));
     }
   }
-  const FinishRestore finish{.saved = catalog, .newest_term = source.newest_term()};
+  const FinishRestore finish{.saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
+                             .newest_term = source.newest_term()};
   std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
   return {};
 }
@@ -134,11 +142,13 @@ Result<> restore(const Arguments& arguments) {
   const std::string path = "/v1/restores/" + index.id;
   const Json begin{{"partitions", index.catalog.partitions}};
   std::ignore = TH_TRY(client.send_retrying({.method = "PUT", .target = path, .body = begin.dump()}));
-  if (const Result<> sent = send_all(client, arguments.client, path, source); !sent) {
+  if (const Result<> sent = send_all(client, arguments, path, source); !sent) {
     return fail(sent.error().code, sent.error().reason, "{}; run the restore again to finish it", sent.error().detail);
   }
   fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", index.catalog.tables.size(),
              index.catalog.services.size(), index.catalog.principals.size());
+  if (!arguments.keep_tokens)
+    fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");
   return {};
 }
 
@@ -150,6 +160,8 @@ void add_restore_command(CLI::App& app) {
   add_client_options(command, arguments->client);
   command.add_option("src", arguments->folder, "The folder of a backup")->required();
   command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
+  command.add_flag("--keep-tokens", arguments->keep_tokens,
+                   "Make the backup's tokens work again, even those revoked since");
   on_run(command, [arguments] { return restore(*arguments); });
 }
 

@@ -51,7 +51,7 @@ Result<> store_address(NodeConfig& config, Text text) {
   return store(config.*kField, parse_address(text));
 }
 
-constexpr std::array<Setting, 14> kSettings{{
+constexpr std::array<Setting, 15> kSettings{{
     {"id", Kind::value, "This node's number, unique in the cluster",
      [](NodeConfig& config, Text text) { return store(config.id, parse_count(text, 1'000'000)); }},
     {"data_dir", Kind::path, "The data folder, made if it is missing", store_text<&NodeConfig::data_dir>},
@@ -76,6 +76,8 @@ constexpr std::array<Setting, 14> kSettings{{
      [](NodeConfig& config, Text text) { return store(config.role, parse_choice(text, {"data", "gateway"})); }},
     {"cores", Kind::value, "Sizes the thread pools [all that the process may use]",
      [](NodeConfig& config, Text text) { return store(config.cores, parse_count(text, 1024)); }},
+    {"memory", Kind::value, "Sizes the caches, as in 4GiB [all that the process may use]",
+     [](NodeConfig& config, Text text) { return store(config.memory_bytes, parse_size(text)); }},
     {"log_level", Kind::value, "debug, info, warn or error [info]",
      [](NodeConfig& config, Text text) {
        return store(config.log_level, parse_choice(text, {"debug", "info", "warn", "error"}));

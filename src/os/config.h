@@ -25,7 +25,8 @@ struct NodeConfig {
   bool no_tls = false;
   std::string zone;
   NodeRole role = NodeRole::data;
-  unsigned cores = 0;  // Zero for all that the process may use.
+  unsigned cores = 0;              // Zero for all that the process may use.
+  std::uint64_t memory_bytes = 0;  // Likewise. It only chooses the defaults of `limits`.
   log::Level log_level = log::Level::info;
   Limits limits;
 };

@@ -113,6 +113,24 @@ TEST(LimitTable, ZeroTurnsThePartialCacheOff) {
   Limits limits;
   ASSERT_TRUE(set_limit(limits, "partial_cache_bytes", "0"));
   EXPECT_EQ(limits.partial_cache_bytes, 0U);
+  EXPECT_TRUE(set_limit(limits, "coordinators", "3") && set_limit(limits, "coordinators", "0"));
+  EXPECT_FALSE(set_limit(limits, "row_cache_bytes", "0"));
+}
+
+TEST(LimitTable, EveryDefaultCanBeSetAsItIsShownWhateverTheMemory) {
+  for (const std::uint64_t memory_bytes : {1_MiB, 700_MiB, 4_GiB, 1024 * 1_GiB}) {
+    Limits limits = limits_for_memory(memory_bytes);
+    for (const auto& [name, value] : list_limits(limits)) EXPECT_TRUE(set_limit(limits, name, value)) << name;
+    EXPECT_TRUE(check_limits(limits));
+  }
+}
+
+TEST(LimitTable, CachesFollowTheMemory) {
+  EXPECT_EQ(list_limits(limits_for_memory(4_GiB)), list_limits({}));
+  EXPECT_EQ(limits_for_memory(1_GiB).row_cache_bytes, 256_MiB);
+  EXPECT_EQ(limits_for_memory(1_GiB).new_rows_bytes, Limits().new_rows_bytes / 4);
+  EXPECT_EQ(limits_for_memory(64_GiB).row_cache_bytes, 16_GiB);
+  EXPECT_EQ(limits_for_memory(64_GiB).new_rows_bytes, Limits().new_rows_bytes);
 }
 
 }  // namespace

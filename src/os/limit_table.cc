@@ -34,6 +34,15 @@ constexpr std::string_view field_name() {
 }
 static_assert(field_name<&kSample<Limits>.body_bytes>() == "body_bytes");
 
+template <class Field>
+struct Plain {
+  using Type = Field;
+};
+template <class Value>
+struct Plain<OrZero<Value>> {
+  using Type = Value;
+};
+
 template <class Field, class Visit>
 void for_each_limit(const std::string& name, Field& field, Visit& visit) {
   if constexpr (std::is_aggregate_v<Field>) {
@@ -105,15 +114,33 @@ std::string show_field(std::string_view name, Field field) {
 
 }  // namespace
 
+Result<std::uint64_t> parse_size(std::string_view text) {
+  if (const auto bytes = parse_amount(text, kByteUnits, UINT64_MAX / 2)) return *bytes;
+  return fail(Code::bad_request, "config", "'{}' is not a size such as 512MiB or 4GiB", text);
+}
+
+Limits limits_for_memory(std::uint64_t memory_bytes) {
+  constexpr std::uint64_t kUsualMiB = 4_GiB / 1_MiB;
+  const std::uint64_t memory_mib = std::max<std::uint64_t>(memory_bytes / 1_MiB, kUsualMiB / 16);
+  Limits limits;
+  limits.row_cache_bytes = limits.row_cache_bytes / kUsualMiB * memory_mib / 1_MiB * 1_MiB;
+  const auto shrink = [mib = std::min(memory_mib, kUsualMiB)](auto&... sizes) {
+    ((sizes = sizes / kUsualMiB * mib / 1_MiB * 1_MiB), ...);
+  };
+  shrink(limits.result_cache_bytes, limits.partial_cache_bytes, limits.cached_entry_bytes, limits.new_rows_bytes,
+         limits.write_bodies_bytes, limits.kept_tally_bytes);
+  return limits;
+}
+
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value) {
   Result<> outcome = fail(Code::bad_request, "config", "there is no limit '{}'; --show-config lists them", name);
   auto set = [&]<class Field>(const std::string& candidate, Field& field) {
     if (candidate != name) return;
-    Field parsed{};
+    using Value = Plain<Field>::Type;
+    constexpr bool kTakesZero = std::is_same_v<Field, bool> || !std::is_same_v<Field, Value>;
+    Value parsed{};
     auto wanted = parse_field(name, value, parsed);
-    // Zero would stop a queue or make a timer spin, unless it is the default or turns a cache off.
-    const bool takes_zero = std::is_same_v<Field, bool> || field == Field() || name == "partial_cache_bytes";
-    if (!wanted && parsed == Field() && !takes_zero) wanted = "more than zero";
+    if (!wanted && parsed == Value() && !kTakesZero) wanted = "more than zero";
     if (!wanted) field = parsed;
     outcome = wanted ? fail(Code::bad_request, "config", "{} must be {}, not '{}'", name, *wanted, value) : Result<>();
   };
@@ -123,7 +150,9 @@ Result<> set_limit(Limits& limits, std::string_view name, std::string_view value
 
 std::vector<std::pair<std::string, std::string>> list_limits(const Limits& limits) {
   std::vector<std::pair<std::string, std::string>> all;
-  auto add = [&all](const std::string& name, auto field) { all.emplace_back(name, show_field(name, field)); };
+  auto add = [&all]<class Field>(const std::string& name, Field field) {
+    all.emplace_back(name, show_field<typename Plain<Field>::Type>(name, field));
+  };
   for_each_limit("", limits, add);
   return all;
 }

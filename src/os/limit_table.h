@@ -10,6 +10,12 @@
 // in "default_budget.rows". Values are written as 250ms, 30s, 5min, 24h, 30d; 4096, 64KiB, 16MiB, 1GiB; true, false.
 namespace th {
 
+Result<std::uint64_t> parse_size(std::string_view text);
+
+// The defaults of a node that may use this much memory. The row cache is a quarter of it, and below 4 GiB the other
+// caches and buffers shrink in proportion.
+Limits limits_for_memory(std::uint64_t memory_bytes);
+
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value);
 std::vector<std::pair<std::string, std::string>> list_limits(const Limits& limits);
 // Refuses values that contradict each other.

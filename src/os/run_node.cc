@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "os/boot_memory.h"
+#include "os/control_group.h"
 #include "os/http_server.h"
 #include "os/logging.h"
 #include "os/peer_network.h"

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 
 namespace th {
 namespace {
@@ -170,18 +169,6 @@ void IoThreads::stop() {
   for (const auto& loop : own_) loop->stop();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
   for (const auto& loop : own_) loop->drop_tasks();
-}
-
-unsigned available_cores() {
-  cpu_set_t allowed;
-  unsigned cores =
-      sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : std::thread::hardware_concurrency();
-  std::uint64_t quota_us = 0;
-  std::uint64_t period_us = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us && period_us > 0) {
-    cores = std::min<std::uint64_t>(cores, (quota_us + period_us - 1) / period_us);
-  }
-  return std::max(cores, 1U);
 }
 
 }  // namespace th

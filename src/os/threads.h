@@ -103,7 +103,4 @@ class IoThreads {
   std::atomic<std::size_t> turn_ = 0;
 };
 
-// The cores that this process may use, by its affinity and its control group's quota.
-unsigned available_cores();
-
 }  // namespace th
