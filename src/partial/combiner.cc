@@ -3,6 +3,8 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "partial/forecast.h"
+#include "partial/intake.h"
 #include "partial/partial.h"
 #include "partial/top_k.h"
 
@@ -14,7 +16,7 @@ constexpr std::uint64_t kSliceKeys = 128 * 1024;
 constexpr std::uint64_t kSliceBytes = 2_MiB;
 constexpr std::uint64_t kMostSlices = 64;
 
-auto bad_answer() { return fail(Code::internal, "bad_answer", "a host's answer does not fit the top-K question"); }
+using disclosure::bad_answer;
 
 }  // namespace
 
@@ -24,69 +26,24 @@ struct Combiner::State {
     TopK::Next next = TopK::Next::round;
   };
 
-  Result<> charge(std::uint64_t bytes);
-  Result<> take_reply(std::size_t source, std::string_view bytes);
-  Result<> take_answer(const Round::Question& question, std::string_view bytes);
   Result<> take_slice(std::string_view bytes);
   Result<Step> advance();
   Round ask_round();
   Shuffle ask_slices();
-  Result<Step> finish();
+  Finished finish();
 
-  abi::Budget budget;
-  std::uint64_t spent_bytes = 0;
-  std::size_t sources = 0;
-  MergedTallies merged;
+  Intake intake;
+  Bytes forecast;
   std::map<std::uint32_t, Ranked> spanning;  // By position of the tally.
   Step asked;
   std::vector<std::uint32_t> shuffled;
 };
 
-Result<> Combiner::State::charge(std::uint64_t bytes) {
-  spent_bytes += bytes;
-  if (spent_bytes <= budget.call_bytes) return {};
-  return fail(Code::budget, "partial_bytes", "the partials of this call come to more than the cap of {} bytes",
-              budget.call_bytes);
-}
-
-Result<> Combiner::State::take_reply(std::size_t source, std::string_view bytes) {
-  TH_TRY(charge(bytes.size()));
-  const auto reply = TH_TRY(decode<disclosure::Reply>(bytes));
-  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(reply.partial));
-  TH_TRY(Footprint::of(tallies).check(budget));
-  TH_TRY(merged.expect(tallies));
-  for (std::uint32_t i = 0; i < tallies.size(); ++i) {
-    MergedTally& known = merged.tallies()[i];
-    const auto rest = std::ranges::find(reply.rests, i, &disclosure::Rest::tally);
-    if (rest == reply.rests.end()) {
-      if (tallies[i].size() != 0 && tallies[i].header.ranking == abi::Ranking::spanning) return bad_answer();
-      TH_TRY(known.add(tallies[i]));
-      continue;
-    }
-    if (tallies[i].header.ranking != abi::Ranking::spanning) return bad_answer();
-    if (!spanning.contains(i)) spanning.emplace(i, Ranked{TopK(known, sources)});
-    TH_TRY(spanning.at(i).proof.learn(source, tallies[i], *rest));
-  }
-  return merged.check(budget);
-}
-
-Result<> Combiner::State::take_answer(const Round::Question& question, std::string_view bytes) {
-  const auto asks = std::get<0>(TH_TRY(decode<disclosure::Question>(question.bytes)));
-  const auto reply = TH_TRY(decode<disclosure::Reply>(bytes));
-  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(reply.partial));
-  if (tallies.size() != asks.size() || reply.rests.size() != asks.size()) return bad_answer();
-  TH_TRY(Footprint::of(tallies).check(budget));
-  for (std::size_t i = 0; i < asks.size(); ++i) {
-    TH_TRY(spanning.at(asks[i].tally).proof.learn(question.reply, tallies[i], reply.rests[i]));
-  }
-  return merged.check(budget);
-}
-
 Result<> Combiner::State::take_slice(std::string_view bytes) {
   const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(bytes));
   if (tallies.size() != shuffled.size()) return bad_answer();
-  for (std::size_t i = 0; i < tallies.size(); ++i) TH_TRY(merged.tallies()[shuffled[i]].add(tallies[i]));
-  return merged.check(budget);
+  for (std::size_t i = 0; i < tallies.size(); ++i) TH_TRY(intake.merged().tallies()[shuffled[i]].add(tallies[i]));
+  return intake.merged().check(intake.budget());
 }
 
 Result<Combiner::Step> Combiner::State::advance() {
@@ -95,7 +52,7 @@ Result<Combiner::Step> Combiner::State::advance() {
   };
   for (auto& [position, ranked] : spanning) {
     if (ranked.next != TopK::Next::round) continue;
-    ranked.next = ranked.proof.plan(std::min(kRoundBytes, (budget.call_bytes - spent_bytes) / 4 / spanning.size()));
+    ranked.next = ranked.proof.plan(std::min(kRoundBytes, intake.bytes_left() / 4 / spanning.size()));
   }
   if (any(TopK::Next::round)) return asked = ask_round();
   if (any(TopK::Next::shuffle)) return asked = ask_slices();
@@ -104,7 +61,7 @@ Result<Combiner::Step> Combiner::State::advance() {
 
 Combiner::Round Combiner::State::ask_round() {
   Round round;
-  for (std::uint32_t source = 0; source < sources; ++source) {
+  for (std::uint32_t source = 0; source < intake.sources(); ++source) {
     std::vector<disclosure::Ask> asks;
     for (const auto& [position, ranked] : spanning) {
       const auto ask = ranked.next == TopK::Next::round ? ranked.proof.ask(source) : std::nullopt;
@@ -122,12 +79,13 @@ Combiner::Shuffle Combiner::State::ask_slices() {
   std::uint64_t bytes = 0;
   for (const auto& [position, ranked] : spanning) {
     if (ranked.next != TopK::Next::shuffle) continue;
-    keys += ranked.proof.total_keys();
-    bytes += ranked.proof.total_keys() * ranked.proof.bytes_per_key();
+    const Evidence& evidence = intake.spanning().at(position);
+    keys += evidence.total_keys();
+    bytes += evidence.total_keys() * evidence.bytes_per_key();
     shuffled.push_back(position);
-    merged.tallies()[position].retain({});
+    intake.merged().tallies()[position].retain({});
   }
-  const std::uint64_t slice_keys = std::clamp<std::uint64_t>(budget.keys / 2, 1, kSliceKeys);
+  const std::uint64_t slice_keys = std::clamp<std::uint64_t>(intake.budget().keys / 2, 1, kSliceKeys);
   const auto count =
       static_cast<std::uint32_t>(std::min(std::max(keys / slice_keys, bytes / kSliceBytes) + 1, kMostSlices));
   Shuffle shuffle;
@@ -137,30 +95,37 @@ Combiner::Shuffle Combiner::State::ask_slices() {
   return shuffle;
 }
 
-Result<Combiner::Step> Combiner::State::finish() {
+Combiner::Finished Combiner::State::finish() {
   asked = Finished{};
-  for (const auto& [position, ranked] : spanning) {
-    if (ranked.next == TopK::Next::proved) merged.tallies()[position].retain(ranked.proof.exact_rows());
-  }
-  return Finished{rewrite(TH_TRY(merged.freeze())->views(), final_rows)};
+  Forecaster forecaster(forecast, intake.budget());
+  Bytes partial = intake.merged().write([&](std::uint32_t position, const MergedTally& tally) {
+    const auto ranked = spanning.find(position);
+    if (ranked == spanning.end() || ranked->second.next != TopK::Next::proved)
+      return tally.final_rows(tally.all_rows());
+    const Evidence::Bounds& bounds = ranked->second.proof.bounds();
+    TallyRows winners = tally.final_rows(bounds.exact);
+    forecaster.add(position, intake.spanning().at(position), bounds, winners);
+    return winners;
+  });
+  return {std::move(partial), forecaster.encode()};
 }
 
-Combiner::Combiner(const abi::Budget& budget) : state_(std::make_unique<State>(budget)) {}
+Combiner::Combiner(const abi::Budget& budget) : state_(std::make_unique<State>(Intake(budget))) {}
 Combiner::Combiner(Combiner&&) noexcept = default;
 Combiner& Combiner::operator=(Combiner&&) noexcept = default;
 Combiner::~Combiner() = default;
 
-Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies) {
-  *state_ = State{.budget = state_->budget, .sources = replies.size()};
-  for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(state_->take_reply(source, replies[source]));
+Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies, std::string_view forecast) {
+  *state_ = State{Intake(state_->intake.budget()), Bytes(forecast)};
+  TH_TRY(state_->intake.take_replies(replies, forecast));
+  for (auto& [position, evidence] : state_->intake.spanning()) state_->spanning.emplace(position, TopK(evidence));
   return state_->advance();
 }
 
 Result<Combiner::Step> Combiner::resume(std::span<const Bytes> answers) {
-  for (const Bytes& answer : answers) TH_TRY(state_->charge(answer.size()));
+  for (const Bytes& answer : answers) TH_TRY(state_->intake.charge(answer.size()));
   if (const auto* round = std::get_if<Round>(&state_->asked)) {
-    if (answers.size() != round->questions.size()) return bad_answer();
-    for (std::size_t i = 0; i < answers.size(); ++i) TH_TRY(state_->take_answer(round->questions[i], answers[i]));
+    TH_TRY(state_->intake.take_answers(*round, answers));
     return state_->advance();
   }
   const auto* shuffle = std::get_if<Shuffle>(&state_->asked);

@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-auto bad_question() { return fail(Code::internal, "bad_question", "a top-K question does not fit the kept tallies"); }
+using disclosure::bad_question;
 
 // Must agree between hosts.
 std::uint32_t slice_of(const abi::TallyView& tally, std::size_t row, std::uint32_t slices) {
@@ -59,10 +59,10 @@ Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const std::vect
       return bad_question();
     }
     const abi::TallyView& tally = tallies[ask.tally];
-    const std::vector<abi::TallyView> listed = TH_TRY(read_tallies(ask.named));
-    if (listed.size() != 1 || listed[0].header.key_kind != tally.header.key_kind) return bad_question();
+    const auto listed = read_key_list(ask.named, tally.header.key_kind);
+    if (!listed) return bad_question();
     KeySet named(tally.header.key_kind);
-    named.insert(listed[0]);
+    named.insert(*listed);
     disclosure::Rest& rest = reply.rests.emplace_back(ask.tally, 0, abi::Wide{}, bytes_per_key(tally));
     const auto select = [&](auto score) { return select_asked(tally, ask, named, score, rest); };
     write_rows(out, tally, tally.columns[0].values.visit(select));
@@ -105,7 +105,7 @@ std::uint64_t KeptTallies::size_bytes() const {
 Result<Bytes> merge_slice(std::string_view /*question*/, std::span<const Bytes> answers, const abi::Budget& budget) {
   MergedTallies merged;
   for (const Bytes& answer : answers) TH_TRY(merged.add(TH_TRY(read_tallies(answer)), budget));
-  return rewrite(TH_TRY(merged.freeze())->views(), final_rows);
+  return merged.write_final();
 }
 
 }  // namespace th

@@ -58,6 +58,14 @@ void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t
   out.tally(header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());
 }
 
+void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,
+                   std::span<const std::uint32_t> numbers) const {
+  if (integer_) {
+    return out.tally(header, columns, numbers.size(), [&](std::size_t i) { return integers_.key(numbers[i]); }, {});
+  }
+  write_byte_keys(out, header, columns, numbers.size(), [&](std::size_t i) { return strings_.key(numbers[i]); });
+}
+
 KeySet KeySet::subset(std::span<const std::uint32_t> numbers) const {
   KeySet chosen(kind());
   for (const std::uint32_t number : numbers) {
@@ -66,10 +74,10 @@ KeySet KeySet::subset(std::span<const std::uint32_t> numbers) const {
   return chosen;
 }
 
-Bytes KeySet::encode() const {
+Bytes KeySet::encode(std::span<const std::uint32_t> numbers) const {
   Bytes bytes;
   TallyWriter out(1, {&bytes});
-  write(out, {.key_kind = kind()}, 0);
+  write(out, {.key_kind = kind()}, 0, numbers);
   return bytes;
 }
 

@@ -17,6 +17,7 @@ class KeySet {
 
   explicit KeySet(abi::KeyKind kind) : integer_(kind == abi::KeyKind::integer) {}
 
+  abi::KeyKind kind() const { return integer_ ? abi::KeyKind::integer : abi::KeyKind::bytes; }
   std::uint32_t size() const { return integer_ ? integers_.size() : strings_.size(); }
   std::size_t key_bytes() const { return strings_.bytes().size(); }
 
@@ -28,15 +29,19 @@ class KeySet {
     return (integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row))).has_value();
   }
 
-  // Starts a tally with all the keys.
+  bool less(std::uint32_t a, std::uint32_t b) const {
+    return integer_ ? integers_.key(a) < integers_.key(b) : strings_.key(a) < strings_.key(b);
+  }
+
+  // Starts a tally with all the keys, or with some.
   void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const;
+  void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,
+             std::span<const std::uint32_t> numbers) const;
   KeySet subset(std::span<const std::uint32_t> numbers) const;
   // A partial with one tally, of these keys and no columns.
-  Bytes encode() const;
+  Bytes encode(std::span<const std::uint32_t> numbers) const;
 
  private:
-  abi::KeyKind kind() const { return integer_ ? abi::KeyKind::integer : abi::KeyKind::bytes; }
-
   // Differs from process to process, so a guest cannot choose keys that collide.
   struct SeededHash {
     template <class Key>

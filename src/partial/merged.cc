@@ -5,9 +5,6 @@
 namespace th {
 namespace {
 
-// Half of what a partial may hold, so that a merged one can always be read back.
-constexpr Int128 kLargest = Int128{1} << 109;
-
 Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
   if (merge == abi::Merge::sum) return a + b;
   return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
@@ -15,10 +12,10 @@ Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
 
 Int128 identity(abi::Merge merge) {
   if (merge == abi::Merge::sum) return 0;
-  return merge == abi::Merge::min ? kLargest : -kLargest;
+  return merge == abi::Merge::min ? kLargestValue : -kLargestValue;
 }
 
-bool in_range(Int128 value) { return value >= -kLargest && value <= kLargest; }
+bool in_range(Int128 value) { return value >= -kLargestValue && value <= kLargestValue; }
 
 bool absorb_dense(abi::Merge merge, Int128* values, const abi::Ints& from, std::span<const std::uint32_t> rows) {
   return from.visit([=](auto value) {
@@ -51,7 +48,8 @@ Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
   TH_TRY(absorb(tally, TH_TRY(locate(tally))));
   const std::uint32_t leaders = abi::deepen(keep_, depth);
   const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
-  return crowded ? drop_losers(leaders) : Result<>();
+  if (crowded) retain(best(all_rows(), leaders));
+  return {};
 }
 
 Result<> MergedTally::expect(const abi::TallyView& tally) {
@@ -111,12 +109,20 @@ bool MergedTally::absorb_sparse(Column& column, const abi::ColumnView& from, std
   return true;
 }
 
-Result<> MergedTally::drop_losers(std::uint32_t leaders) {
-  Bytes whole;
-  TallyWriter out(1, {&whole});
-  write(out);
-  retain(best_rows(TH_TRY(read_tallies(whole)).front(), leaders));
-  return {};
+TallyRows MergedTally::best(TallyRows rows, std::size_t count) const {
+  if (count >= rows.size()) return rows;
+  const auto better = [this, score = scores()](std::uint32_t a, std::uint32_t b) {
+    return score[a] != score[b] ? score[a] > score[b] : keys_.less(a, b);
+  };
+  std::ranges::nth_element(rows, rows.begin() + static_cast<std::ptrdiff_t>(count), better);
+  rows.resize(count);
+  return rows;
+}
+
+TallyRows MergedTally::final_rows(TallyRows rows) const {
+  if (ranking_ != abi::Ranking::none) rows = best(std::move(rows), keep_);
+  std::ranges::sort(rows, [this](std::uint32_t a, std::uint32_t b) { return keys_.less(a, b); });
+  return rows;
 }
 
 void MergedTally::retain(std::span<const std::uint32_t> rows) {
@@ -142,17 +148,27 @@ void MergedTally::count_into(Footprint& total) const {
                  entries_ * Footprint::kEntryBytes;
 }
 
-void MergedTally::write(TallyWriter& out) const {
-  keys_.write(out, header(), columns_.size());
+template <class Row>
+void MergedTally::write_columns(TallyWriter& out, std::size_t count, Row row) const {
   for (const Column& column : columns_) {
     if (!column.header.sparse) {
-      out.column(column.header.merge, keys_.size(), [&](std::size_t row) { return abi::Wide::of(column.values[row]); });
+      out.column(column.header.merge, count, [&](std::size_t i) { return abi::Wide::of(column.values[row(i)]); });
       continue;
     }
-    out.sparse_column(column.header.merge, keys_.size(), [&](std::size_t row, auto emit) {
-      for (const Entry& entry : column.entries[row]) emit(entry.index, abi::Wide::of(entry.value));
+    out.sparse_column(column.header.merge, count, [&](std::size_t i, auto emit) {
+      for (const Entry& entry : column.entries[row(i)]) emit(entry.index, abi::Wide::of(entry.value));
     });
   }
+}
+
+void MergedTally::write(TallyWriter& out) const {
+  keys_.write(out, header(), columns_.size());
+  write_columns(out, keys_.size(), std::identity());
+}
+
+void MergedTally::write(TallyWriter& out, std::span<const std::uint32_t> rows) const {
+  keys_.write(out, header(), columns_.size(), rows);
+  write_columns(out, rows.size(), [rows](std::size_t i) { return rows[i]; });
 }
 
 Result<> MergedTallies::add(std::span<const abi::TallyView> partial, const abi::Budget& budget) {
@@ -168,17 +184,21 @@ Result<> MergedTallies::expect(std::span<const abi::TallyView> partial) {
   return {};
 }
 
-Result<> MergedTallies::check(const abi::Budget& budget) const {
+Footprint MergedTallies::footprint() const {
   Footprint total;
   for (const MergedTally& tally : tallies_) tally.count_into(total);
-  return total.check(budget);
+  return total;
 }
 
-Result<std::shared_ptr<const Tallies>> MergedTallies::freeze() const {
+Bytes MergedTallies::write_whole() const {
   Bytes bytes;
   TallyWriter out(tallies_.size(), {&bytes});
   for (const MergedTally& tally : tallies_) tally.write(out);
-  return Tallies::read(std::move(bytes));
+  return bytes;
+}
+
+Bytes MergedTallies::write_final() const {
+  return write([](std::uint32_t /*position*/, const MergedTally& tally) { return tally.final_rows(tally.all_rows()); });
 }
 
 }  // namespace th

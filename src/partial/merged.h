@@ -22,6 +22,8 @@ class MergedTally {
   Result<> expect(const abi::TallyView& tally);
   // The two halves of add(). Between them, the row of a key that was already here may be changed to kSkip.
   Result<TallyRows> locate(const abi::TallyView& tally);
+  // Makes room for a list of keys, without values. An absorb() must follow.
+  TallyRows locate_keys(const abi::TallyView& list) { return keys_.insert(list); }
   Result<> absorb(const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 
   abi::TallyHeader header() const { return {name_, key_kind_, ranking_, keep_}; }
@@ -30,7 +32,14 @@ class MergedTally {
   std::span<const Int128> scores() const { return columns_[0].values; }
   void count_into(Footprint& total) const;
 
+  TallyRows all_rows() const { return first_rows(keys_.size()); }
+  // The `count` of these rows that rank first, in no order.
+  TallyRows best(TallyRows rows, std::size_t count) const;
+  // Those of these rows that a reducer needs, in order of key.
+  TallyRows final_rows(TallyRows rows) const;
+
   void write(TallyWriter& out) const;
+  void write(TallyWriter& out, std::span<const std::uint32_t> rows) const;
   // Forgets all other keys, and numbers these anew.
   void retain(std::span<const std::uint32_t> rows);
 
@@ -46,7 +55,8 @@ class MergedTally {
   };
 
   bool absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows);
-  Result<> drop_losers(std::uint32_t leaders);
+  template <class Row>
+  void write_columns(TallyWriter& out, std::size_t count, Row row) const;
 
   std::string name_;
   abi::KeyKind key_kind_;
@@ -69,9 +79,22 @@ class MergedTallies {
   // The first step of add(), for a caller who merges tally by tally.
   Result<> expect(std::span<const abi::TallyView> partial);
   std::span<MergedTally> tallies() { return tallies_; }
-  Result<> check(const abi::Budget& budget) const;
+  Footprint footprint() const;
+  Result<> check(const abi::Budget& budget) const { return footprint().check(budget); }
 
-  Result<std::shared_ptr<const Tallies>> freeze() const;
+  Result<std::shared_ptr<const Tallies>> freeze() const { return Tallies::read(write_whole()); }
+  Bytes write_whole() const;
+  // As a reducer takes it.
+  Bytes write_final() const;
+  // A partial of the rows that `choose` gives for each position and tally.
+  template <class Choose>
+  Bytes write(Choose choose) const {
+    Bytes bytes;
+    if (tallies_.empty()) return bytes;
+    TallyWriter out(tallies_.size(), {&bytes});
+    for (std::uint32_t i = 0; i < tallies_.size(); ++i) tallies_[i].write(out, choose(i, tallies_[i]));
+    return bytes;
+  }
 
  private:
   std::vector<MergedTally> tallies_;

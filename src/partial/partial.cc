@@ -3,27 +3,64 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "partial/forecast.h"
 #include "partial/merged.h"
 #include "partial/protocol.h"
 
 namespace th {
 namespace {
 
-// How many keys to tell unasked: enough that a skewed ranking is usually proved at once, within a share of the budget.
-std::size_t first_disclosure(const abi::TallyView& tally, std::uint32_t sources, const abi::Budget& budget) {
-  constexpr std::uint64_t kKeysForFewSources = 2400;
-  const std::uint64_t wanted = std::max(4 * std::uint64_t{tally.header.keep} + 40, kKeysForFewSources / sources);
-  return std::min(wanted, budget.call_bytes / 16 / sources / bytes_per_key(tally));
+// The rows above `threshold`, and in `rest` what then remains.
+template <class Score>
+TallyRows rows_above(const abi::TallyView& tally, Int128 threshold, Score score, disclosure::Rest& rest) {
+  TallyRows rows;
+  Int128 next = kBelowAll;
+  for (std::uint32_t row = 0; row < tally.size(); ++row) {
+    if (score(row) > threshold) {
+      rows.push_back(row);
+    } else {
+      next = std::max<Int128>(next, score(row));
+    }
+  }
+  rest.keys = tally.size() - rows.size();
+  if (rest.keys != 0) rest.next = abi::Wide::of(next);
+  return rows;
 }
 
 // The best rows, less those that tie with the best row that is held back.
 TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::Rest& rest) {
+  rest.keys = 0;
   if (tally.size() <= count) return all_rows(tally);
   const abi::Ints& scores = tally.columns[0].values;
   TallyRows rows = best_rows(tally, count + 1);
   rest.next = scores.wide(rows.back());
   while (!rows.empty() && scores.wide(rows.back()) == rest.next) rows.pop_back();
   rest.keys = tally.size() - rows.size();
+  return rows;
+}
+
+// The forecast's keys, and the others that could matter if it holds.
+TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, disclosure::Rest& rest) {
+  KeySet named(tally.header.key_kind);
+  named.insert(expected.keys);
+  const KeySet::Matches found = named.find(tally);
+  const abi::Ints& scores = tally.columns[0].values;
+  Int128 winners = 0;
+  for (std::size_t i = 0; i < found.rows.size(); ++i) {
+    if (found.numbers[i] < tally.header.keep) winners += scores.wide(found.rows[i]).value();
+  }
+  const Int128 threshold = expected.threshold(winners, Expected::kHostPercent);
+  TallyRows rows = scores.visit([&](auto score) { return rows_above(tally, threshold, score, rest); });
+  if (rows.size() < depth.least || rows.size() > depth.most) {
+    rows = tell_best(tally, std::clamp(rows.size(), depth.least, depth.most), rest);
+  }
+  rest.told_forecast = true;
+  if (rest.keys == 0) return rows;
+  for (const std::uint32_t row : found.rows) {
+    if (scores.wide(row).value() > rest.next.value()) continue;
+    rows.push_back(row);
+    --rest.keys;
+  }
   return rows;
 }
 
@@ -62,7 +99,7 @@ Result<std::shared_ptr<const Tallies>> Partial::freeze() {
   return only_ ? only_ : Tallies::read({});
 }
 
-Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget) && {
+Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast) && {
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
   disclosure::Reply reply;
@@ -71,7 +108,9 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
     disclosure::Rest rest{.tally = position++, .bytes_per_key = bytes_per_key(tally)};
     if (tally.header.ranking == abi::Ranking::none || tally.size() == 0) return all_rows(tally);
     if (tally.header.ranking == abi::Ranking::local) return best_rows(tally, tally.header.keep);
-    TallyRows rows = tell_best(tally, first_disclosure(tally, std::max(sources, 1U), budget), rest);
+    const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
+    const auto expected = Expected::in(forecast, rest.tally, tally.header.key_kind);
+    TallyRows rows = expected ? tell_expected(tally, *expected, depth, rest) : tell_best(tally, depth.most, rest);
     reply.rests.push_back(rest);
     return rows;
   });

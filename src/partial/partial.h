@@ -46,8 +46,8 @@ class Partial {
   Result<> add(Bytes guest_output, const abi::Budget& budget);
   Result<> merge(Partial other, const abi::Budget& budget);
 
-  // What to tell the coordinator, which expects about `sources` such replies.
-  Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget) &&;
+  // What to tell the coordinator or a relay. About `sources` hosts share the plan. See Combiner::Finished::forecast.
+  Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {}) &&;
 
  private:
   friend class BasePartial;
@@ -64,11 +64,14 @@ class Partial {
 // The coordinator's side: merges the replies that the gate accepted, and leads top-K rounds until the result is exact.
 class Combiner {
  public:
-  // The merged partial, as abi::Reduction takes it.
   struct Finished {
-    Bytes partial;
+    Bytes partial;  // As abi::Reduction takes it.
+    // Which keys lead, if any are known to. Given to all the hosts, relays and the Combiner of a similar call, it
+    // usually saves the later rounds. A wrong one cannot change the partial.
+    Bytes forecast;
   };
-  // Put each question to the KeptTallies behind that reply, and pass the answers to resume() in the same order.
+  // Put each question to the KeptTallies or Merger behind that reply, and pass the answers to resume() in the same
+  // order.
   struct Round {
     struct Question {
       std::uint32_t reply;
@@ -89,7 +92,7 @@ class Combiner {
   Combiner& operator=(Combiner&&) noexcept;
   ~Combiner();
 
-  Result<Step> start(std::span<const std::string_view> replies);
+  Result<Step> start(std::span<const std::string_view> replies, std::string_view forecast = {});
   Result<Step> resume(std::span<const Bytes> answers);
 
  private:

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "partial/protocol.h"
-#include "partial/test_tallies.h"
+#include "partial/test_tree.h"
 
 namespace th::testing {
 namespace {
@@ -23,12 +23,15 @@ std::string refusal(const Result<T>& result) {
   return (result.error().code == Code::budget ? "budget " : "failed ") + result.error().reason;
 }
 
-// The outcome on one host and over several must agree.
+// The outcome on one host, over several and through relays must agree.
 std::string refusal_of(const std::vector<Bytes>& outputs, const abi::Budget& budget) {
   Partial partial;
   Result<> added;
   for (const Bytes& output : outputs) added = added ? partial.add(output, budget) : added;
   EXPECT_EQ(refusal(added), refusal(settle_outputs(outputs, budget)));
+  for (const std::size_t cell : {1, 2, 3}) {
+    EXPECT_EQ(refusal(added), refusal(Tree(budget, outputs.size()).settle_cells(outputs, cell))) << cell;
+  }
   return refusal(added);
 }
 

@@ -5,18 +5,25 @@
 #include <variant>
 #include <vector>
 
-#include "base/types.h"
+#include "base/result.h"
 #include "tallyhost/abi/partial.h"
 
 // What hosts and a coordinator say about partials. Views point into the message. A tally is named by its position.
 namespace th::disclosure {
 
-// What a host still holds back of one spanning tally. It has told every key with a value above `next`.
+// What a source (a host, or a relay for several) still holds back of one spanning tally. It has told or hinted at every
+// key with a value above `next`. What it tells of a key is its whole share.
 struct Rest {
   std::uint32_t tally = 0;
   std::uint64_t keys = 0;
   abi::Wide next;  // The highest value among them, if there are any.
   std::uint64_t bytes_per_key = 0;
+  bool told_forecast = false;  // It has told those of the forecast's keys that it has.
+  std::uint32_t hosts = 1;
+  // A relay's keys that only some of its hosts have told: a partial with one tally and two columns, the sum so far and
+  // the most that the other hosts can add. They replace its earlier hints.
+  std::string_view hints;
+  bool as_before = false;  // The answer is of named keys alone, and the last Rest stands.
 };
 
 // A host's first reply holds every tally. An answer to a question holds those asked about, in that order.
@@ -42,5 +49,26 @@ struct Slice {
 };
 
 using Question = std::variant<std::vector<Ask>, Slice>;
+
+inline auto bad_question() {
+  return fail(Code::internal, "bad_question", "a top-K question does not fit the kept tallies");
+}
+inline auto bad_answer() {
+  return fail(Code::internal, "bad_answer", "a host's answer does not fit the top-K question");
+}
+
+// How one spanning tally came out in earlier calls. Nothing in it need be true.
+struct Lead {
+  static constexpr std::uint32_t kWhole = 1U << 24;
+
+  std::uint32_t tally = 0;
+  std::string_view keys;            // As Ask::named. The last call's winners come first.
+  std::uint32_t bar_share = 0;      // The last winner's total over the sum of all the winners', out of kWhole.
+  std::vector<std::uint32_t> ages;  // How many of the keys, in order, were last near the top 0, 1, 2... calls ago.
+};
+
+struct Forecast {
+  std::vector<Lead> leads;
+};
 
 }  // namespace th::disclosure

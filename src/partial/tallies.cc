@@ -50,10 +50,8 @@ void write_keys(TallyWriter& out, const abi::TallyView& tally, std::span<const s
     const auto key = [&](std::size_t i) { return tally.keys.narrow(rows[i]); };
     return out.tally(tally.header, tally.columns.size(), rows.size(), key, {});
   }
-  Bytes bytes;
-  std::vector<std::int64_t> ends;
-  for (const std::uint32_t row : rows) ends.push_back(std::ssize(bytes.append(tally.bytes_key(row))));
-  out.tally(tally.header, tally.columns.size(), rows.size(), [&](std::size_t i) { return ends[i]; }, bytes);
+  const auto key = [&](std::size_t i) { return tally.bytes_key(rows[i]); };
+  write_byte_keys(out, tally.header, tally.columns.size(), rows.size(), key);
 }
 
 }  // namespace
@@ -62,6 +60,15 @@ Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes) {
   auto views = abi::PartialReader::read(bytes);
   if (!views) return fail(Code::failed, "malformed_partial", "a function output a malformed partial");
   return *std::move(views);
+}
+
+std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind kind, std::size_t columns) {
+  auto views = abi::PartialReader::read(bytes);
+  if (!views || views->size() != 1) return std::nullopt;
+  abi::TallyView& list = views->front();
+  if (list.header.key_kind != kind || list.columns.size() != columns) return std::nullopt;
+  if (std::ranges::any_of(list.columns, [](const auto& column) { return column.header.sparse; })) return std::nullopt;
+  return std::move(list);
 }
 
 Result<std::shared_ptr<const Tallies>> Tallies::read(Bytes bytes) {
@@ -106,15 +113,20 @@ TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
   return tally.columns[0].values.visit([&](auto score) { return select_best(tally, count, score); });
 }
 
-TallyRows all_rows(const abi::TallyView& tally) {
-  TallyRows rows(tally.size());
+TallyRows all_rows(const abi::TallyView& tally) { return first_rows(tally.size()); }
+
+TallyRows first_rows(std::size_t count) {
+  TallyRows rows(count);
   std::iota(rows.begin(), rows.end(), 0);
   return rows;
 }
 
-TallyRows final_rows(const abi::TallyView& tally) {
-  TallyRows rows = tally.header.ranking == abi::Ranking::none ? all_rows(tally) : best_rows(tally, tally.header.keep);
-  std::ranges::sort(rows, [&](std::uint32_t a, std::uint32_t b) { return key_less(tally, a, b); });
+TallyRows highest(TallyRows rows, std::span<const Int128> values, std::size_t count) {
+  count = std::min(count, rows.size());
+  if (count == 0) return {};
+  std::ranges::nth_element(rows, rows.begin() + static_cast<std::ptrdiff_t>(count - 1), std::greater(),
+                           [values](std::uint32_t row) { return values[row]; });
+  rows.resize(count);
   return rows;
 }
 

@@ -14,6 +14,12 @@ namespace th {
 using abi::Int128;
 using TallyRows = std::vector<std::uint32_t>;
 
+// Half of what a partial may hold, so that a merged one can always be read back.
+inline constexpr Int128 kLargestValue = Int128{1} << 109;
+// Beyond every value of a partial. As thresholds, they ask for everything and for nothing.
+inline constexpr Int128 kBelowAll = -(Int128{1} << 120);
+inline constexpr Int128 kAboveAll = Int128{1} << 120;
+
 struct AppendTo {
   Bytes* out;
   void operator()(std::string_view bytes) const { out->append(bytes); }
@@ -22,6 +28,9 @@ using TallyWriter = abi::PartialWriter<AppendTo>;
 
 // The views point into `bytes`.
 Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes);
+
+// The one tally of a list of keys in a message, if it has this kind of key and this many dense columns.
+std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind kind, std::size_t columns = 0);
 
 // A checked partial that owns its bytes. Immutable and safe from any thread.
 class Tallies {
@@ -54,9 +63,20 @@ std::uint64_t bytes_per_key(const abi::TallyView& tally);
 
 // The rows with the `count` highest values in the first column, best first. Ties go to the smaller key.
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count);
-// The rows that a reducer needs, in order of key.
-TallyRows final_rows(const abi::TallyView& tally);
 TallyRows all_rows(const abi::TallyView& tally);
+TallyRows first_rows(std::size_t count);
+// The `count` rows with the highest values, in no order but that the worst of them comes last.
+TallyRows highest(TallyRows rows, std::span<const Int128> values, std::size_t count);
+
+// Starts a tally with the keys that `key` gives for 0 to count - 1.
+template <class Key>
+void write_byte_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns, std::size_t count,
+                     Key key) {
+  Bytes bytes;
+  std::vector<std::int64_t> ends(count);
+  for (std::size_t i = 0; i < count; ++i) ends[i] = std::ssize(bytes.append(key(i)));
+  out.tally(header, columns, count, [&](std::size_t i) { return ends[i]; }, bytes);
+}
 
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 

@@ -52,11 +52,15 @@ inline Result<Settled> settle_outputs(std::span<const Bytes> outputs,
   return settle(hosts, budget);
 }
 
-inline Result<Settled> settle_top(std::span<const Sums> hosts, std::uint32_t k,
-                                  const abi::Budget& budget = Limits{}.default_budget) {
+inline std::vector<Bytes> outputs_of(std::span<const Sums> hosts, std::uint32_t k) {
   std::vector<Bytes> outputs;
   for (const Sums& host : hosts) outputs.push_back(output_of(host, abi::Ranking::spanning, k));
-  return settle_outputs(outputs, budget);
+  return outputs;
+}
+
+inline Result<Settled> settle_top(std::span<const Sums> hosts, std::uint32_t k,
+                                  const abi::Budget& budget = Limits{}.default_budget) {
+  return settle_outputs(outputs_of(hosts, k), budget);
 }
 
 inline Sums totals_of(const Sums& rows) {
@@ -97,6 +101,29 @@ struct Zipf {
     return std::clamp<std::int64_t>(std::llround(rank), 1, count) - 1;
   }
 };
+
+inline std::vector<Sums> random_hosts(std::mt19937_64& random) {
+  const auto pick = [&](std::initializer_list<std::int64_t> choices) {
+    return choices.begin()[random() % choices.size()];
+  };
+  const Zipf key(pick({5, 60, 400, 3000}), static_cast<double>(pick({0, 5, 10, 15})) / 10);
+  std::uniform_int_distribution<std::int64_t> value(pick({-1000, -30, -2, 0, 1}), pick({1, 3, 40, 1000}));
+  std::vector<Sums> hosts(pick({1, 2, 3, 7, 20}));
+  for (Sums& host : hosts) {
+    host.resize(pick({0, 3, 200, 1000, 1000}));
+    for (auto& row : host) row = {key(random) * 31 % 3001 - 99, value(random)};
+    host = totals_of(host);
+    std::ranges::shuffle(host, random);
+  }
+  return hosts;
+}
+
+// So small that hosts tell only a few keys unasked.
+inline abi::Budget tight_budget(std::uint64_t call_bytes) {
+  abi::Budget budget = Limits{}.default_budget;
+  budget.call_bytes = call_bytes;
+  return budget;
+}
 
 // Log-normal, by the Box-Muller transform.
 inline std::int64_t random_amount(std::mt19937_64& random, double refunds) {

@@ -1,19 +1,15 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
-#include "partial/merged.h"
-#include "partial/protocol.h"
+#include "partial/evidence.h"
 
 namespace th {
 
 // Proves the top K of one tally whose keys are spread over sources, from as little of it as it can.
 //
-// Each source has told every key above its `next` value. A key that it has not told is absent or at most `next`, so it
-// adds at most max(0, next): the source's ceiling. A key is exact once every source has told it, been asked for it by
-// name, or told everything. The ranking is proved when K exact keys strictly beat the upper bound of every other key,
-// including keys that nobody has told. Lower bounds are never used, so refunds do no harm.
+// The ranking is proved when K exact keys strictly beat the upper bound of every other key, including keys that nobody
+// has told. Lower bounds are never used, so refunds do no harm.
 //
 // With k = 1, let A hold {X: 100, Y: 10} and B {X: -100, Y: 10}, and let each tell its best key. X is then at most 100
 // and Y at most 20. Asking for both by name gives 0 and 20, and an untold key is at most 10 + 0, so Y wins.
@@ -21,55 +17,29 @@ class TopK {
  public:
   enum class Next : std::uint8_t { proved, round, shuffle };
 
-  // `known` is empty, collects what the sources tell, and outlives this object.
-  TopK(MergedTally& known, std::size_t sources) : known_(known), sources_(sources) {}
-
-  Result<> learn(std::size_t source, const abi::TallyView& told, const disclosure::Rest& rest);
+  // `evidence` outlives this object.
+  explicit TopK(Evidence& evidence) : evidence_(evidence) {}
 
   // Call when every source that was asked has answered. The answers to a round come to about `allowance_bytes` at most.
   Next plan(std::uint64_t allowance_bytes);
   // After Next::round: the question for one source, if it has anything left to tell. It points into this object.
   std::optional<disclosure::Ask> ask(std::size_t source) const;
-  // After Next::proved: the keys that are exact, by their number in `known`.
-  const TallyRows& exact_rows() const { return exact_; }
-
-  // Of all the sources' tallies, told or not.
-  std::uint64_t total_keys() const;
-  std::uint64_t bytes_per_key() const { return bytes_per_key_; }
+  // As of the last plan(). After Next::proved, the winners are the best of its exact keys.
+  const Evidence::Bounds& bounds() const { return bounds_; }
 
  private:
-  struct Source {
-    TallyRows told;
-    std::uint64_t held_keys = 0;
-    Int128 next = 0;
-  };
-  struct Bounds {
-    std::vector<Int128> upper;  // By key.
-    TallyRows inexact;
-    Int128 untold = 0;  // The upper bound of a key that nobody has told.
-    std::uint64_t open_sources = 0;
-    std::uint64_t held_keys = 0;
-  };
+  std::optional<Int128> kth_guess(TallyRows rows) const;
+  Next lower_threshold(Int128 goal);
+  Next start_round(const TallyRows& named, Int128 threshold);
 
-  Bounds bound();
-  std::optional<Int128> kth_score(TallyRows rows) const;
-  TallyRows best(TallyRows rows, std::size_t count) const;
-  Next lower_threshold(const Bounds& bounds, Int128 goal);
-  Next start_round(TallyRows named, Int128 threshold);
-
-  MergedTally& known_;
-  std::vector<Source> sources_;
-  std::vector<bool> looked_up_;  // By key: every source was asked for it in an earlier round.
-  TallyRows exact_;
-  std::uint64_t bytes_per_key_ = 1;
+  Evidence& evidence_;
+  Evidence::Bounds bounds_;
   std::uint32_t rounds_ = 0;
 
   // The round under way.
-  TallyRows named_;
-  Bytes encoded_names_;
-  Int128 threshold_ = 0;
+  Bytes named_;
+  Int128 threshold_ = 0;  // For one host.
   std::uint64_t allowed_keys_ = 0;
-  std::uint64_t held_keys_ = 0;
 };
 
 }  // namespace th

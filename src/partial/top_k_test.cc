@@ -6,13 +6,6 @@
 namespace th::testing {
 namespace {
 
-// So small that hosts tell only a few keys unasked.
-abi::Budget tight_budget(std::uint64_t call_bytes) {
-  abi::Budget budget = Limits{}.default_budget;
-  budget.call_bytes = call_bytes;
-  return budget;
-}
-
 TEST(TopK, N1_WinnerThatRanksJustBelowTheTopEverywhereComesFirst) {
   for (const std::uint32_t k : {1U, 20U, 1000U}) {
     std::vector<Sums> hosts(300);
@@ -59,22 +52,6 @@ TEST(TopK, AbsentKeysDoNotOutrankNegativeOnes) {
   for (std::int64_t key = 1; key < 9000; ++key) hosts[key % 3].emplace_back(key, -key);
   hosts[0].emplace_back(1, -100);
   EXPECT_EQ(sums_in(settle_top(hosts, 2).value().partial), (Sums{{2, -2}, {3, -3}}));
-}
-
-std::vector<Sums> random_hosts(std::mt19937_64& random) {
-  const auto pick = [&](std::initializer_list<std::int64_t> choices) {
-    return choices.begin()[random() % choices.size()];
-  };
-  const Zipf key(pick({5, 60, 400, 3000}), static_cast<double>(pick({0, 5, 10, 15})) / 10);
-  std::uniform_int_distribution<std::int64_t> value(pick({-1000, -30, -2, 0, 1}), pick({1, 3, 40, 1000}));
-  std::vector<Sums> hosts(pick({1, 2, 3, 7, 20}));
-  for (Sums& host : hosts) {
-    host.resize(pick({0, 3, 200, 1000, 1000}));
-    for (auto& row : host) row = {key(random) * 31 % 3001 - 99, value(random)};
-    host = totals_of(host);
-    std::ranges::shuffle(host, random);
-  }
-  return hosts;
 }
 
 TEST(TopK, EqualsSortingOnRandomTallies) {

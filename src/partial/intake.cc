@@ -1,0 +1,68 @@
+#include "partial/intake.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "partial/forecast.h"
+
+namespace th {
+
+using disclosure::bad_answer;
+
+Result<> Intake::charge(std::uint64_t bytes) {
+  spent_bytes_ += bytes;
+  if (spent_bytes_ <= budget_.call_bytes) return {};
+  return fail(Code::budget, "partial_bytes", "the partials of this call come to more than the cap of {} bytes",
+              budget_.call_bytes);
+}
+
+Result<> Intake::take_replies(std::span<const std::string_view> replies, std::string_view forecast) {
+  sources_ = replies.size();
+  for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source]));
+  for (auto& [position, evidence] : spanning_) {
+    const auto expected = Expected::in(forecast, position, evidence.known().keys().kind());
+    if (expected && evidence.all_told_forecast()) evidence.note_looked_up(expected->keys);
+  }
+  return {};
+}
+
+Result<> Intake::take_reply(std::size_t source, std::string_view bytes) {
+  TH_TRY(charge(bytes.size()));
+  const auto reply = TH_TRY(decode<disclosure::Reply>(bytes));
+  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(reply.partial));
+  TH_TRY(Footprint::of(tallies).check(budget_));
+  TH_TRY(merged_.expect(tallies));
+  for (std::uint32_t i = 0; i < tallies.size(); ++i) {
+    MergedTally& known = merged_.tallies()[i];
+    const auto rest = std::ranges::find(reply.rests, i, &disclosure::Rest::tally);
+    if (rest == reply.rests.end()) {
+      if (tallies[i].size() != 0 && tallies[i].header.ranking == abi::Ranking::spanning) return bad_answer();
+      TH_TRY(known.add(tallies[i]));
+      continue;
+    }
+    if (tallies[i].header.ranking != abi::Ranking::spanning) return bad_answer();
+    TH_TRY(known.expect(tallies[i]));
+    TH_TRY(spanning_.try_emplace(i, known, sources_).first->second.learn(source, tallies[i], *rest));
+  }
+  return merged_.check(budget_);
+}
+
+Result<> Intake::take_answers(const Combiner::Round& round, std::span<const Bytes> answers) {
+  if (answers.size() != round.questions.size()) return bad_answer();
+  for (std::size_t i = 0; i < answers.size(); ++i) TH_TRY(take_answer(round.questions[i], answers[i]));
+  return {};
+}
+
+Result<> Intake::take_answer(const Combiner::Round::Question& question, std::string_view bytes) {
+  const auto asks = std::get<0>(TH_TRY(decode<disclosure::Question>(question.bytes)));
+  const auto reply = TH_TRY(decode<disclosure::Reply>(bytes));
+  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(reply.partial));
+  if (tallies.size() != asks.size() || reply.rests.size() != asks.size()) return bad_answer();
+  TH_TRY(Footprint::of(tallies).check(budget_));
+  for (std::size_t i = 0; i < asks.size(); ++i) {
+    TH_TRY(spanning_.at(asks[i].tally).learn(question.reply, tallies[i], reply.rests[i]));
+  }
+  return merged_.check(budget_);
+}
+
+}  // namespace th

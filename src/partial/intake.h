@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "partial/evidence.h"
+#include "partial/partial.h"
+
+namespace th {
+
+// Merges the replies and answers of several sources, within a budget: what a coordinator and a relay both do.
+class Intake {
+ public:
+  explicit Intake(const abi::Budget& budget) : budget_(budget) {}
+
+  // Call once. It charges for the replies.
+  Result<> take_replies(std::span<const std::string_view> replies, std::string_view forecast);
+  Result<> take_answers(const Combiner::Round& round, std::span<const Bytes> answers);
+
+  // Against Budget::call_bytes.
+  Result<> charge(std::uint64_t bytes);
+  std::uint64_t bytes_left() const { return budget_.call_bytes - spent_bytes_; }
+
+  const abi::Budget& budget() const { return budget_; }
+  std::size_t sources() const { return sources_; }
+  MergedTallies& merged() { return merged_; }
+  // By position of the tally.
+  std::map<std::uint32_t, Evidence>& spanning() { return spanning_; }
+
+ private:
+  Result<> take_reply(std::size_t source, std::string_view bytes);
+  Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
+
+  abi::Budget budget_;
+  std::uint64_t spent_bytes_ = 0;
+  std::size_t sources_ = 0;
+  MergedTallies merged_;
+  std::map<std::uint32_t, Evidence> spanning_;
+};
+
+}  // namespace th
