@@ -3,28 +3,35 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import http.client
 import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from harness import Cluster
+from harness import Cluster, Response
 
 
 @contextlib.contextmanager
-def relay(cluster: Cluster, admit: Callable[[str, str, bytes], bool]) -> Iterator[str]:
-    """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error."""
+def relay(cluster: Cluster, admit: Callable[[str, str, bytes], bool], copies: list[Callable[[], Response]] | None = None) -> Iterator[str]:
+    """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error.
+
+    `copies` collects a way to send each request again."""
     turn = threading.Lock()
 
     class Handler(BaseHTTPRequestHandler):
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            headers = {name: self.headers[name] for name in ("Content-Type", "Idempotency-Key") if name in self.headers}
+            send = functools.partial(cluster.request, self.command, self.path, body, headers=headers)
+            if copies is not None:
+                copies.append(send)
             with turn:
                 admitted = admit(self.command, self.path, body)
             status, answer = 500, b'{"detail": "cut short"}'
             if admitted:
                 try:
-                    response = cluster.request(self.command, self.path, body)
+                    response = send()
                 except (OSError, http.client.HTTPException):
                     return
                 status, answer = response.status, response.body

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import TALLYHOST, eventually, tallyhost
+from relay import relay
 
 SCHEMA = {
     "columns": [
@@ -138,6 +139,24 @@ def test_the_last_row_wins_with_replace(cluster, table, tmp_path):
     first = cluster.cli("table", "rows", table, "--key=0", "--limit=1")
     assert json.loads(first.stdout)["amount"] == 5
     assert "more rows" in first.stderr
+
+
+def test_a_late_copy_of_a_piece_does_not_undo_a_delete(cluster, table):
+    copies = []
+    with relay(cluster, lambda *_: True, copies) as url:
+        tallyhost("load", table, "-", "--url", url, "--token", cluster.token, input=CSV)
+    assert "2 deleted" in cluster.cli("table", "delete", table, "--key", 7).stdout
+    assert copies[-1]().ok()["inserted"] == 2
+    assert cluster.cli("table", "rows", table, "--key", 7).stdout == ""
+
+
+def test_commands_pass_over_a_frozen_node(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.create_table("t", SCHEMA)
+    (tmp_path / "a.csv").write_text(CSV)
+    cluster.pause(1)
+    assert "2 inserted" in cluster.cli("load", "t", tmp_path / "a.csv").stdout
+    assert "2 deleted" in cluster.cli("table", "delete", "t", "--key", 7).stdout
 
 
 def test_a_load_outlives_a_node_and_shows_its_progress(start_cluster):

@@ -45,6 +45,16 @@ def test_retries_repeat_one_key_and_stop_at_a_published_result(scripted):
     assert scripted.seen[4][0] != scripted.seen[0][0]
 
 
+def test_only_an_overload_is_waited_out(scripted, monkeypatch):
+    pauses_s = []
+    monkeypatch.setattr(tallyhost.time, "sleep", pauses_s.append)
+    headers = {"Retry-After": "3", **PROBLEM}
+    scripted.script = [(503, headers, {"retryable": True, "reason": why}) for why in ("no_leader", "overloaded")]
+    scripted.script.append((200, {}, 1))
+    assert tallyhost.Client(scripted.url, "token").call("s/r", {}).status == 200
+    assert [int(pause_s) for pause_s in pauses_s] == [0, 3]
+
+
 def test_a_final_refusal_is_raised_and_an_open_outcome_keeps_its_key(scripted):
     scripted.script = [(500, PROBLEM, {"retryable": False, "reason": "function_trapped"}), None]
     with pytest.raises(tallyhost.Refused, match="function_trapped"):

@@ -106,7 +106,7 @@ void Caller::end(Flight& flight, bool answered, std::string text) {
   record.text = std::move(text);
   record.question.possible_rows = progress_->sent;
   if (policy_.foreign_writes) {
-    const int64_t last_row = Ledger::first_row_at(record.question.call.to_us + kMaxLatenessUs) + 1;
+    const int64_t last_row = traffic_->ledger().first_row_at(record.question.call.to_us + kMaxLatenessUs) + 1;
     record.question.possible_rows = std::max(record.question.possible_rows, static_cast<uint32_t>(last_row + 1));
   }
 }

@@ -23,7 +23,7 @@ class Caller {
   // Makes one call and waits for it. With `again`, it reuses the last call's key.
   Record& call(const Call& call, bool again = false);
 
-  int64_t present_us() const { return Ledger::clock(progress_->sent); }
+  int64_t present_us() const { return traffic_->ledger().clock(progress_->sent); }
   Records& records() { return records_; }
 
  private:

@@ -56,7 +56,7 @@ Json sample_calls(const Traffic& traffic, const RunOptions& options, uint32_t ro
   Json out = {{"lists", Json::array()}, {"calls", Json::array()}};
   std::vector<Question> questions;
   for (size_t i = 0; i < calls; ++i) {
-    const Call call = traffic.draw(random, options.types, Ledger::clock(rows));
+    const Call call = traffic.draw(random, options.types, traffic.ledger().clock(rows));
     out["calls"].push_back(describe(call));
     if (i < answers) questions.push_back({call, rows, rows});
   }

@@ -45,10 +45,10 @@ Ledger::Ledger(const LedgerShape& shape)
   }
 }
 
-int64_t Ledger::clock(int64_t number) { return kOriginUs + (number * kStepUs / kStepRows); }
+int64_t Ledger::clock(int64_t number) const { return kOriginUs + (number * kStepUs * shape_.slice / kStepRows); }
 
-int64_t Ledger::first_row_at(int64_t time_us) {
-  return std::max<int64_t>(0, (time_us - kOriginUs) * kStepRows / kStepUs);
+int64_t Ledger::first_row_at(int64_t time_us) const {
+  return std::max<int64_t>(0, (time_us - kOriginUs) * kStepRows / (kStepUs * shape_.slice));
 }
 
 Row Ledger::row(int64_t number) const {
@@ -56,7 +56,7 @@ Row Ledger::row(int64_t number) const {
   const auto amount = static_cast<int32_t>(amounts_.draw(bits(number, Field::kAmount)) + 1);
   const uint64_t time = bits(number, Field::kTime);
   const int64_t offset_us = is_late(number) ? -static_cast<int64_t>(scale(time, kMaxLatenessUs))
-                                            : static_cast<int64_t>(scale(time, kStepUs / kStepRows));
+                                            : static_cast<int64_t>(scale(time, kStepUs * shape_.slice / kStepRows));
   return {.ts = clock(number) + offset_us,
           .account = account_of(number),
           .merchant_id = merchant_ids_[merchants_.draw(bits(number, Field::kMerchant))],

@@ -23,8 +23,9 @@ struct LedgerShape {
   double merchant_skew = 1.0;
   double refund_share = 0.08;
   double late_share = 0.02;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(LedgerShape, seed, accounts, merchants, account_skew, merchant_skew, refund_share,
-                                 late_share)
+  int64_t slice = 1;  // one node's part of a larger ledger: rows arrive this many times more slowly
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(LedgerShape, seed, accounts, merchants, account_skew, merchant_skew,
+                                              refund_share, late_share, slice)
 };
 
 // A row's number is its txn_id.
@@ -44,9 +45,9 @@ class Ledger {
  public:
   explicit Ledger(const LedgerShape& shape);
 
-  static int64_t clock(int64_t number);
+  int64_t clock(int64_t number) const;
   // A row number before which every ts is below `time_us`.
-  static int64_t first_row_at(int64_t time_us);
+  int64_t first_row_at(int64_t time_us) const;
 
   const LedgerShape& shape() const { return shape_; }
   Row row(int64_t number) const;

@@ -56,6 +56,8 @@ void add_ledger_options(CLI::App& app, State& state) {
   app.add_option("--account-skew", shape.account_skew, "Zipf exponent; 0 is flat")->check(CLI::Range(0.0, 4.0));
   app.add_option("--merchant-skew", shape.merchant_skew, "Zipf exponent; 0 is flat")->check(CLI::Range(0.0, 4.0));
   app.add_option("--refund-share", shape.refund_share, "Rows with a negative amount")->check(CLI::Range(0.0, 1.0));
+  app.add_option("--slice", shape.slice, "Rows arrive this many times more slowly, as on one node of many")
+      ->check(CLI::Range(1, 1000));
   app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
 }
 

@@ -37,7 +37,7 @@ void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, c
   for (const char type : std::set(options.types.begin(), options.types.end())) {
     int64_t have = std::ranges::count_if(records, [&](const Record& record) {
       const Call& call = record.question.call;
-      return record.answered && call.type == type && call.settled && call.to_us > Ledger::clock(kRowsAnHour);
+      return record.answered && call.type == type && call.settled && call.to_us > traffic.ledger().clock(0) + kHourUs;
     });
     for (int failures = 0; have < options.min_exact && failures < kMaxTopUpFailures;) {
       const Call call = traffic.draw(random, {&type, 1}, caller.present_us(), false);

@@ -56,8 +56,8 @@ struct Reach {
   int64_t first = INT64_MAX;
   int64_t end = 0;
 
-  void add(const Question& question) {
-    first = std::min(first, Ledger::first_row_at(question.call.from_us));
+  void add(const Ledger& ledger, const Question& question) {
+    first = std::min(first, ledger.first_row_at(question.call.from_us));
     end = std::max<int64_t>(end, question.possible_rows);
   }
 };
@@ -73,7 +73,7 @@ Oracle::Oracle(const Traffic& traffic, std::span<const Question> questions, size
   account_spans_.assign(ledger.shape().accounts, UINT32_MAX);
   for (const Question& question : questions) {
     const Call& call = question.call;
-    (call.type == 'A' ? listed : unlisted).add(question);
+    (call.type == 'A' ? listed : unlisted).add(ledger, question);
     if (call.type != 'A' || list_seen[call.list]) continue;
     list_seen[call.list] = true;
     for (const uint32_t account : traffic.lists()[call.list]) {

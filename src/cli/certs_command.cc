@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "os/certificates.h"
+#include "os/local_files.h"
 #include "os/secret.h"
 
 namespace th {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "cli/cluster_file.h"
-#include "os/secret.h"
+#include "os/local_files.h"
 
 namespace th {
 namespace {
@@ -18,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 
 // Nodes that refuse connections for this long are down, not restarting.
 constexpr Duration kUnreachablePatience = 3s;
+constexpr Duration kProbeTimeout = 2s;
 
 void default_to_variable(std::string& value, const char* name) {
   const char* const found = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): never set here.
@@ -96,11 +97,28 @@ void Client::authorize(HttpRequest& request) const {
   if (!request.header("authorization")) request.headers.emplace_back("authorization", "Bearer " + token_);
 }
 
+void Client::move_on() {
+  current_ = (current_ + 1) % nodes_.size();
+  current_probed_ = false;
+}
+
+// The kernel takes connections for a process that is stopped, so a request would wait there for its whole timeout.
+bool Client::frozen() {
+  if (std::exchange(current_probed_, true)) return false;
+  const auto answer = nodes_[current_].http.send({.method = "GET", .target = "/healthz"}, kProbeTimeout);
+  return !answer && answer.error().reason == "timeout";
+}
+
 Result<HttpResponse> Client::deliver(const HttpRequest& request, Duration timeout) {
   for (std::size_t tried = 1;; ++tried) {
+    const bool last = tried == nodes_.size();
+    if (!last && frozen()) {
+      move_on();
+      continue;
+    }
     auto response = nodes_[current_].http.send(request, timeout);
     if (!response || response->status == 503) move_on();
-    if (response || response.error().reason != "unreachable" || tried == nodes_.size()) return response;
+    if (response || response.error().reason != "unreachable" || last) return response;
   }
 }
 
@@ -113,12 +131,12 @@ Result<HttpResponse> Client::send(HttpRequest request, Duration timeout) {
   return successful(exchange(std::move(request), timeout));
 }
 
-Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patience) {
+Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patience, Duration silence) {
   authorize(request);
   const auto give_up = Clock::now() + patience;
   auto reached = Clock::now();
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {
-    auto delivered = deliver(request, std::chrono::ceil<Duration>(give_up - Clock::now()));
+    auto delivered = deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now())));
     if (delivered || delivered.error().reason != "unreachable") reached = Clock::now();
     auto response = successful(std::move(delivered));
     if (response || !response.error().retryable()) return response;

@@ -23,12 +23,13 @@ class Client {
   // Does not connect yet. Clients with different `first_node` start at different nodes.
   static Result<Client> open(const ClientOptions& options, std::size_t first_node = 0);
 
-  // Sends the request at most once, to the first node that takes a connection. Any status is a success.
+  // Sends the request at most once, to the first node that shows signs of life. Any status is a success.
   Result<HttpResponse> exchange(HttpRequest request, Duration timeout = 60s);
   // The same, but a status of 400 or above becomes an Error.
   Result<HttpResponse> send(HttpRequest request, Duration timeout = 60s);
-  // For requests that are safe to repeat: sends again after retryable errors, until `patience` has passed.
-  Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s);
+  // For requests that are safe to repeat: sends again after retryable errors, or when a node has been silent for
+  // `silence`, until `patience` has passed. The default outlasts a write's deadline.
+  Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s, Duration silence = 35s);
 
   // The URL of the node in use.
   const std::string& url() const { return nodes_[current_].url; }
@@ -42,10 +43,12 @@ class Client {
   Client() = default;
   void authorize(HttpRequest& request) const;
   Result<HttpResponse> deliver(const HttpRequest& request, Duration timeout);
-  void move_on() { current_ = (current_ + 1) % nodes_.size(); }
+  bool frozen();
+  void move_on();
 
   std::vector<Node> nodes_;
   std::size_t current_ = 0;
+  bool current_probed_ = false;
   std::string token_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "os/secret.h"
+#include "os/local_files.h"
 
 namespace th {
 namespace {

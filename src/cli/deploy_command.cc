@@ -2,10 +2,12 @@
 
 #include "cli/client.h"
 #include "cli/commands.h"
-#include "os/secret.h"
+#include "os/local_files.h"
 
 namespace th {
 namespace {
+
+constexpr Duration kPatience = 5min;  // A node says nothing while it compiles.
 
 struct DeployOptions {
   ClientOptions client;
@@ -18,7 +20,8 @@ Result<> deploy(const DeployOptions& options) {
   Bytes wasm = TH_TRY(read_local_file(options.file));
   Client client = TH_TRY(Client::open(options.client));
   const HttpResponse response = TH_TRY(client.send_retrying(
-      {"PUT", "/v1/services/" + url_escape(name), {{"content-type", "application/wasm"}}, std::move(wasm)}, 5min));
+      {"PUT", "/v1/services/" + url_escape(name), {{"content-type", "application/wasm"}}, std::move(wasm)}, kPatience,
+      kPatience));
   const auto version = nlohmann::json::parse(response.body);
   fmt::print("Version {} of {} is live at {}/services/{}/\n", version.value("version", 0), name, client.url(), name);
   return {};

@@ -90,8 +90,8 @@ HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece 
                       {{"content-type", file.format == Format::csv ? "text/csv" : "application/json"}},
                       std::move(piece.body)};
   for (const auto& [name, value] : file.options) request.target += fmt::format("&{}={}", name, url_escape(value));
-  // Otherwise a late copy of a resent piece could undo a later piece.
-  if (options.on_conflict == "replace") request.headers.emplace_back("idempotency-key", make_secret());
+  // Otherwise a late copy of a resent piece could undo a later piece, or a later delete.
+  request.headers.emplace_back("idempotency-key", make_secret());
   return request;
 }
 

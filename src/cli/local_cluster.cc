@@ -12,6 +12,7 @@
 #include "os/certificates.h"
 #include "os/control_group.h"
 #include "os/limit_table.h"
+#include "os/local_files.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
 #include "os/tls.h"

@@ -10,8 +10,8 @@
 #include <csignal>
 #include <thread>
 
+#include "os/local_files.h"
 #include "os/posix_files.h"
-#include "os/secret.h"
 
 namespace th {
 namespace {

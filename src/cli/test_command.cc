@@ -10,9 +10,9 @@
 #include "cli/develop/toolchain.h"
 #include "cli/json_client.h"
 #include "deploy/manifest_check.h"
+#include "os/local_files.h"
 #include "os/posix_files.h"
 #include "os/process_compiler.h"
-#include "os/secret.h"
 
 namespace th {
 namespace {

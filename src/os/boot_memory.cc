@@ -6,8 +6,8 @@
 #include <cstdlib>
 
 #include "base/hash.h"
+#include "os/local_files.h"
 #include "os/posix_files.h"
-#include "os/secret.h"
 
 namespace th {
 namespace {

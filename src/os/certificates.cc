@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "os/local_files.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
 #include "os/tls.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "os/secret.h"
+#include "os/local_files.h"
 #include "os/test_support.h"
 #include "os/tls.h"
 

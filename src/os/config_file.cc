@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "os/config.h"
-#include "os/secret.h"
+#include "os/local_files.h"
 
 namespace th {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "os/limit_table.h"
-#include "os/secret.h"
+#include "os/local_files.h"
 #include "os/test_support.h"
 
 namespace th {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "os/boot_memory.h"
+#include "os/local_files.h"
 #include "os/process.h"
 #include "os/secret.h"
 #include "os/test_support.h"

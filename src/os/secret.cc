@@ -4,11 +4,8 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "base/check.h"
-#include "os/posix_files.h"
+#include "os/local_files.h"
 
 namespace th {
 namespace {
@@ -49,20 +46,5 @@ Digest sign(std::string_view secret, std::string_view message) {
 }
 
 std::string formation_token(std::string_view secret) { return to_hex(sign(secret, "tallyhost formation token")); }
-
-Result<std::string> read_local_file(const std::filesystem::path& path) {
-  std::error_code ignored;
-  if (std::filesystem::is_directory(path, ignored)) return system_failure("read", path, EISDIR);
-  const std::ifstream in(path, std::ios::binary);
-  if (!in) return system_failure("read", path, errno);
-  std::ostringstream content;
-  content << in.rdbuf();
-  return std::move(content).str();
-}
-
-Result<> write_private_file(const std::filesystem::path& path, std::string_view content) {
-  PosixFiles folder(std::filesystem::absolute(path).parent_path());
-  return write_file(folder, path.filename(), content);
-}
 
 }  // namespace th

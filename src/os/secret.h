@@ -22,9 +22,4 @@ Digest sign(std::string_view secret, std::string_view message);
 // The bearer token that may form the cluster. It does not reveal the secret.
 std::string formation_token(std::string_view secret);
 
-// Whole files outside a data folder.
-Result<std::string> read_local_file(const std::filesystem::path& path);
-// Replaces the file atomically and durably, with mode 0600.
-Result<> write_private_file(const std::filesystem::path& path, std::string_view content);
-
 }  // namespace th

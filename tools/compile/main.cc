@@ -30,6 +30,8 @@ bool lower_limit(int resource, rlim_t value) {
 
 bool confine(rlim_t memory_bytes, rlim_t cpu_s) {
   setpriority(PRIO_PROCESS, 0, kNiceness);  // Refused only if the priority is lower already.
+  std::ofstream("/proc/self/oom_score_adj")
+      << 1000;  // If memory runs out, the kernel ends the compiler and not the node.
   return prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && lower_limit(RLIMIT_AS, memory_bytes) &&
          lower_limit(RLIMIT_CPU, cpu_s) && lower_limit(RLIMIT_FSIZE, kFileBytes) && lower_limit(RLIMIT_CORE, 0);
 }

@@ -101,6 +101,13 @@ def _is_final(answer: Answer) -> bool:
     raise Refused(answer.status, *(str(problem.get(field, "")) for field in ("code", "reason", "detail")))
 
 
+def _asked_wait_s(answer: Answer) -> float:
+    """After an overload, an early retry only adds to it. Other refusals are best repeated at once, at another node."""
+    overloaded = answer.headers.get("content-type") == "application/problem+json" and answer.json().get("reason") == "overloaded"
+    wait_s = answer.headers.get("retry-after", "")
+    return int(wait_s) if overloaded and wait_s.isdecimal() else 0
+
+
 class Client:
     """Stays with one node until it fails, then tries the next. Use one client for each thread.
 
@@ -205,11 +212,13 @@ class Client:
         give_up = time.monotonic() + self._patience_s
         pause_s = 0.02
         while True:
+            asked_s = 0.0
             try:
                 answer = self._attempt(method, path, content, sent, timeout_s)
                 if _is_final(answer):
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
+                asked_s = _asked_wait_s(answer)
             except (ssl.SSLCertVerificationError, http.client.InvalidURL, ValueError):
                 self.close()
                 raise
@@ -217,9 +226,9 @@ class Client:
                 cause = repr(error)
             self.close()
             self._node = (self._node + 1) % len(self._urls)
-            if time.monotonic() + pause_s > give_up:
+            if time.monotonic() + asked_s + pause_s > give_up:
                 raise Unknown(key, cause)
-            time.sleep(pause_s * random.uniform(0.5, 1))
+            time.sleep(asked_s + pause_s * random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, 2)
 
     def _attempt(self, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_s: float) -> Answer:

@@ -3,7 +3,7 @@
 #include "cli/load/source.h"
 #include "ingest/schema_json.h"
 #include "ingest/write.h"
-#include "os/secret.h"
+#include "os/local_files.h"
 
 namespace th::develop {
 namespace {
