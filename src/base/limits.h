@@ -118,10 +118,13 @@ struct Limits {
   std::uint64_t running_calls = 8192;        // On one coordinator, waiting retries included.
   std::uint64_t backlog_percent = 35;        // Of a call's deadline: a longer backlog refuses it at the door.
   std::uint64_t burst_backlog_percent = 60;  // The same, in the first second of a backlog.
-  Duration wave_gap_per_host = 300us;  // Under load, waves are this far apart for each host that the last one reached,
-  Duration longest_wave_gap = 40ms;    // up to this, which spares the hosts,
-  Duration host_message_cost = 80us;   // but at least this much for each, which spares the coordinator.
-  Duration doubt_host_after = 100ms;   // Of silence: look for other leaders of its partitions.
+  Duration wave_gap_per_host = 300us;   // Under load, waves are this far apart for each host that the last one reached,
+  Duration wave_spacing = 7ms;          // up to this much for each coordinator
+  Duration longest_wave_gap = 40ms;     // and this much in all, which spares the hosts,
+  Duration host_message_cost = 80us;    // but at least this much for each message, which spares the coordinator.
+  std::uint64_t relay_from_hosts = 48;  // A cluster with this many sends its waves through relays.
+  Duration relay_turn = 250ms;          // Then the next host of the cell takes over.
+  Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
@@ -129,9 +132,10 @@ struct Limits {
   std::uint64_t kept_tally_bytes = 1_GiB;
   OrZero<std::uint64_t> partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
 
-  Duration wave_gap(std::size_t hosts) const {
-    const auto count = static_cast<std::int64_t>(hosts);
-    return std::max(std::min(wave_gap_per_host * count, longest_wave_gap), host_message_cost * count);
+  // After one of `senders` has reached `hosts` with `messages`.
+  Duration wave_gap(std::int64_t hosts, std::int64_t messages, std::int64_t senders) const {
+    return std::max(std::min({wave_gap_per_host * hosts, wave_spacing * senders, longest_wave_gap}),
+                    host_message_cost * messages);
   }
 };
 

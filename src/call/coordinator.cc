@@ -10,14 +10,14 @@ CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.i
 
 }  // namespace
 
-Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts)
+Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves)
     : env_(env),
       admission_(env),
-      waves_(env, bus, cluster.router(), admission_),
       guests_(env, Pool::request),
-      parts_{env, replicas, cluster, artifacts, admission_, waves_, guests_},
+      parts_{env, replicas, cluster, artifacts, admission_, waves, guests_},
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
+  waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog.flow, Duration(backlog.wait_us)); });
   bus.serve<ToCoordinator>([this](NodeId, ToCoordinator message, Respond respond) {
     if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
     accept({message.group, env_.loop.now() + Duration(message.time_left_us),
@@ -117,7 +117,7 @@ void Coordinator::look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> fin
 void Coordinator::count_calls(int change) {
   running_calls_ += change;
   running_gauge_.Set(static_cast<double>(running_calls_));
-  waves_.set_busy(running_calls_ > 1);
+  parts_.waves.set_busy(running_calls_ > 1);
 }
 
 }  // namespace th

@@ -15,7 +15,7 @@ namespace th {
 // call, so a storm of retries adds no work on the hosts. Loop thread only.
 class Coordinator {
  public:
-  Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts);
+  Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
 
   bool idle() const { return running_calls_ == 0; }
 
@@ -52,7 +52,6 @@ class Coordinator {
 
   Env& env_;
   Admission admission_;
-  Waves waves_;
   Scheduler guests_;
   CallParts parts_;
   std::uint64_t last_serial_;

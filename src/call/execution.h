@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "call/admission.h"
 #include "call/gather.h"
 #include "call/protocol.h"
 #include "deploy/deployer.h"

@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kRetryStep = 4ms;  // Each retry of a call waits this much longer than the last: its budget.
 constexpr std::size_t kNamedPartitions = 16;
 
-// Whether the fault is one host's own, so that asking again, perhaps elsewhere, can mend it.
-bool local_fault(const Error& error) { return error.code == Code::io || error.code == Code::corrupt; }
-
 std::string name_partitions(const std::vector<PartitionId>& partitions) {
   std::string names = partitions.size() == 1 ? "partition" : "partitions";
   for (std::size_t i = 0; i < std::min(partitions.size(), kNamedPartitions); ++i) {
@@ -43,7 +40,7 @@ Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope,
   }
   std::vector<std::uint32_t> all(plan.targets.partitions.size());
   std::iota(all.begin(), all.end(), 0);
-  ask(all);
+  ask(all, Paths::Prefer::relays);
 }
 
 Scatter::~Scatter() {
@@ -53,68 +50,78 @@ Scatter::~Scatter() {
   }
 }
 
-void Scatter::ask(std::span<const std::uint32_t> positions) {
-  std::vector<std::pair<NodeId, Targets>> shares;
-  absl::flat_hash_map<NodeId, std::size_t> share_of(std::min(positions.size(), scope_.catalog->nodes.size()));
-  for (const std::uint32_t position : positions) {
-    const NodeId host = router_.leader(group_of(plan_.targets.partitions[position]));
-    const auto [share, added] = share_of.try_emplace(host, shares.size());
-    if (added) {
-      shares.emplace_back(host, Targets{})
-          .second.partitions.reserve(positions.size() / scope_.catalog->nodes.size() + 2);
-    }
-    shares[share->second].second.append(plan_.targets, position);
-  }
-  sources_ = std::max(sources_, static_cast<std::uint32_t>(shares.size()));
-  const std::int64_t time_left_us = (deadline_ - env_.loop.now()).count();
-  for (auto& [host, targets] : shares) {
-    sent_bytes_ += plan_.job.size() + 2 * targets.partitions.size() + (targets.keys ? 9 * targets.key_ends.back() : 0);
+void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
+  if (positions.empty()) return;
+  std::vector<Paths::Wanted> wanted(positions.size());
+  std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
+    return Paths::Wanted{position, router_.leader(group_of(plan_.targets.partitions[position]))};
+  });
+  const Instant now = env_.loop.now();
+  Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
+  sources_ = std::max(sources_, split.hosts);
+  for (auto& [node, targets, legs] : split.shares) {
     const auto tag = static_cast<std::uint32_t>(parts_.size());
-    Part& part = parts_.emplace_back(host, targets.partitions);
-    part.ask = waves_.order(host, {{}, time_left_us, sources_, plan_.job, std::move(targets)}, *this, tag);
+    Part& part = parts_.emplace_back(node, targets.partitions, legs);
+    Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
+    other_bytes_ += order.size_bytes();
+    part.ask = waves_.order(node, std::move(order), *this, tag);
   }
 }
 
-void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host) {
+// What a relay could not get is asked for directly, since only its link to the host may be at fault.
+void Scatter::ask_for_rest(const Part& part) {
+  if (part.legs.empty()) return ask_again_later(part.partitions, part.host, Paths::Prefer::direct);
+  for (std::size_t leg = 0; leg < part.legs.size(); ++leg) {
+    ask_again_later(partitions_of_leg(part.partitions, part.legs, leg), part.legs[leg].host, Paths::Prefer::direct);
+  }
+}
+
+void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer) {
   const std::vector<PartitionId>& all = plan_.targets.partitions;
+  std::vector<std::uint32_t>& waiting = waiting_[std::to_underlying(prefer)];
   refused_.resize(all.size());
   for (const PartitionId partition : partitions) {
     if (gate_.filled(partition) && !planted(PlantedFault::slot_filled_twice)) continue;
     if (router_.leader(group_of(partition)) == failed_host) router_.doubt(group_of(partition));
-    waiting_.push_back(static_cast<std::uint32_t>(std::ranges::lower_bound(all, partition) - all.begin()));
-    refused_[waiting_.back()] = true;
+    waiting.push_back(static_cast<std::uint32_t>(std::ranges::lower_bound(all, partition) - all.begin()));
+    refused_[waiting.back()] = true;
   }
-  if (waiting_.empty() || retry_timer_.pending()) return;
+  if (waiting.empty() || retry_timer_.pending()) return;
   TH_PROBE("partitions_asked_again");
-  retry_timer_.start(kRetryStep * retries_++, [this] { ask(std::exchange(waiting_, {})); });
+  retry_timer_.start(kRetryStep * retries_++, [this] {
+    for (const auto way : {Paths::Prefer::relays, Paths::Prefer::direct}) {
+      ask(std::exchange(waiting_[std::to_underlying(way)], {}), way);
+    }
+  });
 }
 
 void Scatter::on_lost(std::uint32_t tag) {
   Part& part = parts_[tag];
+  if (!part.legs.empty()) TH_PROBE("relay.lost");
   part.ask = {};
-  ask_again_later(part.partitions, part.host);
+  ask_again_later(part.partitions, part.host, Paths::Prefer::relays);
 }
 
 void Scatter::on_report(std::uint32_t tag, Report report) {
   Part& part = parts_[tag];
   part.ask = {};
-  last_host_ = part.host;
+  last_host_ = report.last_host ? report.last_host : part.host;
   for (const Declined& declined : report.declined) router_.learn(group_of(declined.partition), declined.hint);
   Result<> taken = take(part, std::move(report));
   if (!taken) return done_(std::move(taken));
-  if (!part.report || part.report->covered.size() < part.partitions.size()) ask_again_later(part.partitions, part.host);
+  if (!part.report || part.report->covered.size() < part.partitions.size()) ask_for_rest(part);
   if (part.report && gate_.complete()) done_({});
 }
 
 Result<> Scatter::take(Part& part, Report report) {
-  if (!report.partial) {
+  if (report.ends_call()) {
     Error& error = report.partial.error();
-    if (local_fault(error)) return {};
     if (error.code == Code::not_found) return fail(Code::failed, "table_missing", "{}", error.detail);
     return std::unexpected(std::move(error));
   }
-  if (report.covered.empty()) return {};
-  received_bytes_ += report.partial->size() + 3 * report.covered.size();
+  if (!report.partial || report.covered.empty()) return {};
+  received_bytes_ += report.size_bytes();
+  other_bytes_ += report.relayed_bytes;
   if (gate_.offer(part.partitions, report.covered) != Gate::Verdict::taken) {
     TH_PROBE("gate_dropped_reply");
     return {};
@@ -137,7 +144,7 @@ void Scatter::evict(std::uint32_t number) {
   gate_.evict(report->covered);
   std::vector<PartitionId> partitions;
   for (const Covered& covered : report->covered) partitions.push_back(covered.partition);
-  ask_again_later(partitions, part.host);
+  ask_again_later(partitions, part.host, Paths::Prefer::relays);
 }
 
 Error Scatter::explain_wait() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 
@@ -15,8 +16,9 @@ class Scatter final : Waves::Asker {
  public:
   // One order and, once the gate has taken it, its reply.
   struct Part {
-    NodeId host;
+    NodeId host;  // Or relay.
     std::vector<PartitionId> partitions;
+    std::vector<Leg> legs;
     AskId ask;  // While it is out.
     std::shared_ptr<const Report> report;
   };
@@ -34,11 +36,12 @@ class Scatter final : Waves::Asker {
   // Why the gate is not full, for the caller whose deadline has come.
   Error explain_wait() const;
   NodeId last_host() const { return last_host_; }
-  std::uint64_t network_bytes() const { return sent_bytes_ + received_bytes_; }
+  std::uint64_t network_bytes() const { return other_bytes_ + received_bytes_; }
 
  private:
-  void ask(std::span<const std::uint32_t> positions);
-  void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host);
+  void ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  void ask_for_rest(const Part& part);
+  void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);
   Result<> take(Part& part, Report report);
 
   void on_report(std::uint32_t tag, Report report) override;
@@ -55,12 +58,12 @@ class Scatter final : Waves::Asker {
   Gate gate_;
   std::deque<Part> parts_;
   std::uint32_t sources_ = 0;
-  std::vector<std::uint32_t> waiting_;  // Positions in the plan's targets, to be asked again.
-  std::vector<bool> refused_;           // By position: whether it ever had to wait. Sized on first use.
+  std::array<std::vector<std::uint32_t>, 2> waiting_;  // By Paths::Prefer: positions in the targets, to ask again.
+  std::vector<bool> refused_;                          // By position: whether it ever had to wait. Sized on first use.
   Timer retry_timer_;
   unsigned retries_ = 0;
   NodeId last_host_;
-  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t other_bytes_ = 0;  // Sent, or passed between relays and their hosts.
   std::uint64_t received_bytes_ = 0;
 };
 

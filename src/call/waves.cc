@@ -14,16 +14,18 @@ constexpr std::size_t kFewHosts = 8;
 
 }  // namespace
 
-Waves::Waves(Env& env, Bus& bus, Router& router, Admission& admission)
+Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
     : env_(env),
       bus_(bus),
-      router_(router),
-      admission_(admission),
+      router_(cluster.router()),
+      paths_(env.limits, env.self, env.loop.random()),
       last_id_(env.loop.random() >> 1),
       wave_timer_(env.loop),
       watch_timer_(env.loop),
       waves_(env.metrics.counter("coordinator_waves_total", "Waves sent to hosts")),
       lost_(env.metrics.counter("coordinator_lost_asks_total", "Orders and questions given up on a failed host")) {
+  paths_.follow(*cluster.catalog());
+  cluster.on_catalog([this, &cluster] { paths_.follow(*cluster.catalog()); });
   bus.on<Replies>([this](NodeId from, Replies replies) { on_replies(from, std::move(replies)); });
   bus.on_peer_reset([this](NodeId peer, Lane lane) {
     const auto host = hosts_.find(peer);
@@ -36,6 +38,7 @@ Waves::Waves(Env& env, Bus& bus, Router& router, Admission& admission)
 AskId Waves::order(NodeId node, Order order, Asker& asker, std::uint32_t tag) {
   Host& host = hosts_[node];
   order.id = open_ask(node, host, asker, tag);
+  host.reach = std::max(host.reach, std::ssize(order.legs));
   return host.outbox.orders.emplace_back(std::move(order)).id;
 }
 
@@ -83,15 +86,23 @@ void Waves::schedule_wave() {
   env_.loop.at_end_of_turn([this] { send_wave(); });
 }
 
+Duration Waves::gap_after_wave() const {
+  std::int64_t hosts = 0;
+  for (const NodeId node : outgoing_) hosts += hosts_.at(node).reach;
+  return env_.limits.wave_gap(hosts, std::ssize(outgoing_), paths_.coordinators());
+}
+
 void Waves::send_wave() {
   wave_scheduled_ = false;
-  const Duration gap = env_.limits.wave_gap(outgoing_.size());
+  const Duration gap = gap_after_wave();
+  const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
   next_wave_ = env_.loop.now() + gap;
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
+    host.reach = 1;
     if (!host.owes_reply()) host.heard = env_.loop.now();
-    host.outbox.hold_us = gap.count();
+    host.outbox.hold_us = hold.count();
     bus_.send(node, host.outbox);
     host.outbox.orders.clear();
     host.outbox.questions.clear();
@@ -103,7 +114,10 @@ void Waves::send_wave() {
 
 void Waves::on_replies(NodeId from, Replies replies) {
   hosts_[from].heard = env_.loop.now();
-  for (const Backlog& backlog : replies.backlogs) admission_.note_backlog(backlog.flow, Duration(backlog.wait_us));
+  if (replies.busy) paths_.spare(from, env_.loop.now());
+  for (const Backlog& backlog : replies.backlogs) {
+    for (auto& listener : backlog_listeners_) listener(backlog);
+  }
   for (Report& report : replies.reports) {
     const auto ask = close_ask(report.id, from);
     if (!ask) TH_PROBE("late_report_dropped");
@@ -117,13 +131,18 @@ void Waves::on_replies(NodeId from, Replies replies) {
 void Waves::watch() {
   const Instant now = env_.loop.now();
   absl::flat_hash_set<NodeId> silent;
+  std::size_t lately_asked = 0;
   for (const auto& [node, host] : hosts_) {
+    lately_asked += host.owes_reply() || now - host.heard <= env_.limits.doubt_host_after ? 1 : 0;
     if (host.owes_reply() && now - host.heard > env_.limits.doubt_host_after) silent.insert(node);
   }
   // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
-  const Duration patience = env_.limits.give_up_host_after * (silent.size() > kFewHosts + hosts_.size() / 2 ? 4 : 1);
+  const bool near_home = silent.size() > std::max(kFewHosts, lately_asked * 3 / 4);
+  const Duration patience = env_.limits.give_up_host_after * (near_home ? 4 : 1);
   if (!silent.empty()) {
-    lose(silent, [&](const Ask& ask) { return now - hosts_[ask.host].heard > patience || has_new_leader(ask); });
+    lose(silent, [&](const Ask& ask) {
+      return now - hosts_[ask.host].heard > patience || (!near_home && has_new_leader(ask));
+    });
   }
   if (!outgoing_.empty()) schedule_wave();
   if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
@@ -152,6 +171,7 @@ void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> 
     const auto ask = close_ask(id, NodeId{});
     if (!ask) continue;  // Its call ended over an earlier loss.
     lost_.Increment();
+    paths_.shun(ask->host, env_.loop.now());
     ask->asker->on_lost(ask->tag);
   }
 }

@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
-#include "call/admission.h"
-#include "cluster/router.h"
+#include "call/paths.h"
+#include "cluster/cluster.h"
 #include "shard/protocol.h"
 
 namespace prometheus {
@@ -26,13 +26,16 @@ class Waves {
     virtual ~Asker() = default;
     virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
-    // The partitions that the host is needed for. If it is silent and one of them has a new leader, the ask is lost.
+    // The partitions that the node is needed for. If it is silent and another leads one of them, the ask is lost.
     virtual std::span<const PartitionId> partitions_of(std::uint32_t tag) const = 0;
     // No reply will be passed on.
     virtual void on_lost(std::uint32_t tag) = 0;
   };
 
-  Waves(Env& env, Bus& bus, Router& router, Admission& admission);
+  Waves(Env& env, Bus& bus, Cluster& cluster);
+
+  Paths& paths() { return paths_; }
+  void on_backlog(Fn<void(Backlog)> listener) { backlog_listeners_.push_back(std::move(listener)); }
 
   // These set the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
@@ -43,11 +46,14 @@ class Waves {
 
   // Whether other calls are running, and so whether a wave is worth waiting for.
   void set_busy(bool busy) { busy_ = busy; }
+  // Lets the hosts of the next wave hold their replies for this long, as the node that it is relayed for does.
+  void hold_replies(Duration hold) { least_hold_ = std::max(least_hold_, hold); }
 
  private:
   struct Host {
     Wave outbox;
-    bool listed = false;  // In outgoing_.
+    bool listed = false;     // In outgoing_.
+    std::int64_t reach = 1;  // About how many hosts the outbox is for.
     std::size_t open_asks = 0;
     Instant heard;  // Or when it came to owe a reply.
 
@@ -64,6 +70,7 @@ class Waves {
   std::optional<Ask> close_ask(AskId id, NodeId from);
   void list(NodeId node, Host& host);
   void schedule_wave();
+  Duration gap_after_wave() const;
   void send_wave();
   void on_replies(NodeId from, Replies replies);
   void watch();
@@ -73,7 +80,8 @@ class Waves {
   Env& env_;
   Bus& bus_;
   Router& router_;
-  Admission& admission_;
+  Paths paths_;
+  std::vector<Fn<void(Backlog)>> backlog_listeners_;
   AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   absl::flat_hash_map<AskId, Ask> asks_;
   std::unordered_map<NodeId, Host> hosts_;
@@ -81,6 +89,7 @@ class Waves {
   bool busy_ = false;
   bool wave_scheduled_ = false;
   Instant next_wave_;
+  Duration least_hold_{};
   Timer wave_timer_;
   Timer watch_timer_;
   prometheus::Counter& waves_;

@@ -100,7 +100,7 @@ void Proposer::flush() {
   });
   for (const auto& [host, message] : messages) context_.bus.send(host, message.first);
   if (messages.size() > kUnpacedHosts) {
-    pace_timer_.start(limits.wave_gap(messages.size()), [this] { flush(); });
+    pace_timer_.start(limits.wave_gap(std::ssize(messages), std::ssize(messages), /*senders=*/1), [this] { flush(); });
   }
 }
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "call/coordinator.h"
+#include "call/relay.h"
 #include "partition/write_ager.h"
 #include "results/result_clock.h"
 #include "shard/shard_host.h"
@@ -56,14 +57,16 @@ struct Node::Parts {
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
   ShardHost shard_host{env, bus, replicas, artifacts};
-  Coordinator coordinator{env, bus, replicas, cluster, artifacts};
+  Waves waves{env, bus, cluster};
+  Relay relay{env, waves, shard_host};
+  Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
   Calls calls{env, bus, cluster};
   Api api{env, bus, replicas, cluster, calls, deployer, api_options};
 
   // Waits a little even when idle, for requests that were sent before the peers heard of the new leaders.
   void drain(unsigned polls_left, Task done) {
     env.loop.start_timer(kDrainPoll, [this, polls_left, done = std::move(done)]() mutable {
-      if (polls_left == 0 || (shard_host.idle() && coordinator.idle() && calls.idle())) return done();
+      if (polls_left == 0 || (shard_host.idle() && relay.idle() && coordinator.idle() && calls.idle())) return done();
       drain(polls_left - 1, std::move(done));
     });
   }

@@ -14,21 +14,32 @@ KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.lo
 }
 
 Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline) {
-  if (kept_bytes_ + tallies->size_bytes() > env_.limits.kept_tally_bytes) {
+  auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
+    offload(
+        env_, Pool::request, [tallies, question = std::move(question)] { return tallies->answer(question); },
+        std::move(done));
+  };
+  return keep({tallies->size_bytes(), std::move(answer)}, deadline);
+}
+
+Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
+  if (kept_bytes_ + holding.size_bytes > env_.limits.kept_tally_bytes) {
     return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
   }
-  kept_bytes_ += tallies->size_bytes();
+  kept_bytes_ += holding.size_bytes;
   const KeptId id = last_id_ = last_id_.next();
   const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
-  kept_.emplace(id, Kept{std::move(tallies), env_.loop.start_timer(lifetime, [this, id] { release(id); })});
+  kept_.emplace(id, Kept{std::move(holding), env_.loop.start_timer(lifetime, [this, id] { release(id); })});
   return id;
 }
 
 void KeptStore::release(KeptId id) {
   const auto entry = kept_.extract(id);
   if (!entry) return;
-  kept_bytes_ -= entry.mapped().tallies->size_bytes();
-  env_.loop.cancel_timer(entry.mapped().expiry);
+  auto& [holding, expiry] = entry.mapped();
+  kept_bytes_ -= holding.size_bytes;
+  env_.loop.cancel_timer(expiry);
+  if (holding.on_release) holding.on_release();
 }
 
 void KeptStore::answer(Question question, Done<Bytes> done) {
@@ -42,10 +53,7 @@ void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
     TH_PROBE("kept_tallies_gone");
     return done(fail(Code::not_found, "tallies_gone", "node {} no longer has those tallies", env_.self));
   }
-  offload(
-      env_, Pool::request,
-      [tallies = entry->second.tallies, question = std::move(question)] { return tallies->answer(question); },
-      std::move(done));
+  entry->second.holding.answer(std::move(question), std::move(done));
 }
 
 void KeptStore::answer_slice(Question question, Done<Bytes> done) {

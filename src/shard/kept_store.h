@@ -12,15 +12,23 @@ namespace th {
 // Loop thread only.
 class KeptStore {
  public:
+  // Tallies that are here, or that a relay can reach.
+  struct Holding {
+    std::uint64_t size_bytes = 0;
+    Fn<void(Bytes question, Done<Bytes>)> answer;
+    Task on_release;  // May be null.
+  };
+
   KeptStore(Env& env, Bus& bus);
 
   Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline);
+  Result<KeptId> keep(Holding holding, Instant deadline);
   void release(KeptId id);
   void answer(Question question, Done<Bytes> done);
 
  private:
   struct Kept {
-    std::shared_ptr<const KeptTallies> tallies;
+    Holding holding;
     Loop::TimerId expiry;
   };
 

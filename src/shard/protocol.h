@@ -3,6 +3,7 @@
 // What a coordinator and the hosts of partitions say to each other.
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/hash.h"
@@ -42,12 +43,30 @@ struct Targets {
   void copy_keys(std::size_t position, abi::Values& out) const;
 };
 
+// A run of an order's targets, and the host that should lead them.
+struct Leg {
+  NodeId host;
+  std::uint32_t end = 0;
+};
+
+inline std::uint32_t leg_begin(std::span<const Leg> legs, std::size_t leg) { return leg == 0 ? 0 : legs[leg - 1].end; }
+
+inline std::span<const PartitionId> partitions_of_leg(std::span<const PartitionId> all, std::span<const Leg> legs,
+                                                      std::size_t leg) {
+  return all.first(legs[leg].end).subspan(leg_begin(legs, leg));
+}
+
 struct Order {
   AskId id;
   std::int64_t time_left_us = 0;
   std::uint32_t sources = 0;  // About how many hosts share the plan.
   Bytes job;                  // An encoded Job.
   Targets targets;
+  std::vector<Leg> legs;  // If there are any, the receiver is to relay the order.
+
+  bool legs_fit() const;
+  // About what it takes on the wire.
+  std::uint64_t size_bytes() const;
 };
 
 struct KeptSource {
@@ -84,6 +103,7 @@ struct CoveredDetail {
   LogIndex index;
   std::uint64_t rows = 0;
   std::uint64_t run_us = 0;
+  NodeId host;
 };
 
 struct Declined {
@@ -102,6 +122,15 @@ struct Report {
   std::uint64_t rows = 0;
   PartitionId slowest;
   std::uint32_t slowest_us = 0;
+  NodeId last_host;                 // From a relay: whom it waited for longest,
+  std::uint64_t relayed_bytes = 0;  // and what passed between it and its hosts.
+
+  // Whether it is an error that asking again, perhaps elsewhere, cannot mend.
+  bool ends_call() const;
+  // Takes in all that another report says of its covered partitions, but its partial.
+  void count_in(const Report& other);
+  // About what it takes on the wire, if it has a partial.
+  std::uint64_t size_bytes() const { return partial->size() + 3 * covered.size(); }
 };
 
 struct Answer {
@@ -120,7 +149,8 @@ struct Replies {
   static constexpr MessageKind kKind{301, Lane::calls};
   std::vector<Report> reports;
   std::vector<Answer> answers;
-  std::vector<Backlog> backlogs;
+  std::vector<Backlog> backlogs;  // A relay's include those of its hosts.
+  bool busy = false;              // The sender has a backlog of its own.
 };
 
 // Between hosts, for Question::slice_of.

@@ -26,6 +26,12 @@ void ReplyBox::add(Answer answer) {
   paid_one();
 }
 
+void ReplyBox::pass_on(Backlog backlog) {
+  const auto known = std::ranges::find(ready_.backlogs, backlog.flow, &Backlog::flow);
+  if (known == ready_.backlogs.end()) return ready_.backlogs.push_back(backlog);
+  known->wait_us = std::max(known->wait_us, backlog.wait_us);
+}
+
 void ReplyBox::paid_one() {
   if (--owed_ > 0 && hold_ > Duration{}) return flush_within(hold_);
   if (std::exchange(flush_queued_, true)) return;
@@ -43,10 +49,13 @@ void ReplyBox::flush_within(Duration delay) {
 }
 
 void ReplyBox::flush() {
-  ready_.backlogs = scheduler_.backlogs();
+  const std::vector<Backlog> own = scheduler_.backlogs();
+  for (const Backlog& backlog : own) pass_on(backlog);
+  ready_.busy = !own.empty();
   bus_.send(coordinator_, ready_);
   ready_.reports.clear();
   ready_.answers.clear();
+  ready_.backlogs.clear();
   timer_.cancel();
   if (owed_ > 0) flush_within(env_.limits.heartbeat_interval);
 }

@@ -14,6 +14,10 @@ class ReplyBox {
   void owe(std::size_t replies, Duration hold);
   void add(Report report);
   void add(Answer answer);
+  // Tells the coordinator of another host's backlog, with the next replies.
+  void pass_on(Backlog backlog);
+
+  Duration hold() const { return hold_; }
 
  private:
   void paid_one();

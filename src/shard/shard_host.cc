@@ -57,6 +57,10 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
     kept_.answer(std::move(question),
                  [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
   }
+  const auto relayed =
+      std::ranges::stable_partition(wave.orders, [](const Order& order) { return order.legs.empty(); });
+  for (Order& order : relayed) relay_(std::move(order), replies);
+  wave.orders.erase(relayed.begin(), relayed.end());
   if (!wave.orders.empty()) fence(from, std::move(wave.orders));
 }
 
@@ -162,6 +166,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse&
   }
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
   if (wants_receipt) report.details = std::move(outcome.details);
+  for (CoveredDetail& detail : report.details) detail.host = env_.self;
 
   report.partial = [&]() -> Result<Bytes> {
     Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));

@@ -23,6 +23,10 @@ class ShardHost {
 
   bool idle() const { return open_orders_ == 0; }
 
+  // Orders with legs go to `relay`, which owes the box one report for each.
+  void on_relay_order(Fn<void(Order, ReplyBox&)> relay) { relay_ = std::move(relay); }
+  KeptStore& kept() { return kept_; }
+
  private:
   // What a wave's fence found, and the versions taken after it.
   struct FencedWave;
@@ -50,6 +54,7 @@ class ShardHost {
   KeptStore kept_;
   PartialCache cache_;
   std::map<NodeId, ReplyBox> boxes_;
+  Fn<void(Order, ReplyBox&)> relay_;
   // By flow, whether the plan had keys, and whether it had a base.
   std::map<std::tuple<FlowId, bool, bool>, CostEstimate> shard_costs_;
   std::size_t open_orders_ = 0;

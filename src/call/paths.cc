@@ -1,0 +1,111 @@
+#include "call/paths.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+namespace th {
+namespace {
+
+constexpr Duration kShunned = 2s;
+constexpr Duration kSpared = 5s;
+
+std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
+  std::vector<NodeId> hosts;
+  for (const auto& [id, node] : catalog.nodes) {
+    if (node.profile.role == NodeRole::data && expected_up(node.state)) hosts.push_back(id);
+  }
+  std::ranges::stable_sort(hosts, {}, [&](NodeId id) -> const std::string& { return catalog.find(id)->profile.zone; });
+  return hosts;
+}
+
+}  // namespace
+
+void Paths::follow(const Catalog& catalog) {
+  std::set<NodeId> coordinators;
+  for (std::uint32_t i = 0; i < kResultGroups && !catalog.placement.empty(); ++i) {
+    coordinators.insert(catalog.placement[result_group(i).value].front());
+  }
+  coordinators_ = std::max<std::int64_t>(std::ssize(coordinators), 1);
+
+  std::vector<NodeId> members = hosts_by_zone(catalog);
+  if (members == members_) return;
+  members_ = std::move(members);
+  hosts_.clear();
+  ranks_.clear();
+  const auto count = static_cast<std::uint32_t>(members_.size());
+  // A cell of three or more has a relay that is neither end of a cut link.
+  cells_.assign(std::max(1U, std::min(count / 3, static_cast<std::uint32_t>(std::sqrt(count)))), {});
+  for (std::uint32_t i = 0; i < cells_.size() && count > 0; ++i) {
+    const auto edge = [&](std::size_t cell) { return static_cast<std::uint32_t>(cell * count / cells_.size()); };
+    Cell& cell = cells_[i] = {edge(i), edge(i + 1)};
+    cell.relay = cell.begin + seed_ % (cell.end - cell.begin);
+    for (std::uint32_t rank = cell.begin; rank < cell.end; ++rank) hosts_[rank_of(members_[rank])].cell = &cell;
+  }
+}
+
+std::uint32_t Paths::rank_of(NodeId node) {
+  const auto [entry, added] = ranks_.try_emplace(node, static_cast<std::uint32_t>(hosts_.size()));
+  if (added) hosts_.push_back({node});
+  return entry->second;
+}
+
+void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
+void Paths::spare(NodeId node, Instant now) { hosts_[rank_of(node)].spared_until = now + kSpared; }
+
+// None if no member will do.
+NodeId Paths::relay_of(Cell& cell, Instant now) {
+  const auto usable = [&](const Host& host) { return host.id != self_ && now >= host.shunned_until; };
+  if (now < cell.turn_ends && usable(hosts_[cell.relay])) return hosts_[cell.relay].id;
+  const std::uint32_t size = cell.end - cell.begin;
+  for (const bool choosy : {true, false}) {
+    for (std::uint32_t step = 1; step <= size; ++step) {
+      const std::uint32_t rank = cell.begin + (cell.relay - cell.begin + step) % size;
+      if (!usable(hosts_[rank]) || (choosy && now < hosts_[rank].spared_until)) continue;
+      cell.relay = rank;
+      cell.turn_ends = now + limits_.relay_turn;
+      return hosts_[rank].id;
+    }
+  }
+  return {};
+}
+
+Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
+  // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.
+  std::vector<std::uint32_t> ranks(wanted.size());
+  std::ranges::transform(wanted, ranks.begin(), [this](const Wanted& one) { return rank_of(one.host); });
+  std::vector<std::uint32_t> starts(hosts_.size() + 1);
+  Split split;
+  for (const std::uint32_t rank : ranks) split.hosts += starts[rank]++ == 0 ? 1 : 0;
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::vector<std::uint32_t> sorted(wanted.size());
+  for (std::size_t i = wanted.size(); i-- > 0;) sorted[--starts[ranks[i]]] = wanted[i].position;
+
+  // With fewer hosts than cells, relays would add a hop and save no message.
+  const bool wide =
+      prefer == Prefer::relays && members_.size() >= limits_.relay_from_hosts && split.hosts > cells_.size();
+  const Cell* open_cell = nullptr;  // That of the last relayed share.
+  std::size_t open_share = 0;
+  for (std::uint32_t rank = 0; rank < hosts_.size(); ++rank) {
+    if (starts[rank] == starts[rank + 1]) continue;
+    const Host& host = hosts_[rank];
+    const NodeId relay =
+        host.cell != nullptr && (wide || now < host.shunned_until) ? relay_of(*host.cell, now) : NodeId{};
+    if (!relay) {
+      split.shares.push_back({host.id});
+      split.shares.back().targets.partitions.reserve(starts[rank + 1] - starts[rank]);
+    } else if (std::exchange(open_cell, host.cell) != host.cell) {
+      open_share = split.shares.size();
+      split.shares.push_back({relay});
+      split.shares.back().targets.partitions.reserve(starts[host.cell->end] - starts[rank]);
+      split.shares.back().legs.reserve(host.cell->end - rank);
+    }
+    Share& share = relay ? split.shares[open_share] : split.shares.back();
+    for (std::uint32_t i = starts[rank]; i < starts[rank + 1]; ++i) share.targets.append(targets, sorted[i]);
+    if (relay) share.legs.push_back({host.id, static_cast<std::uint32_t>(share.targets.partitions.size())});
+  }
+  return split;
+}
+
+}  // namespace th

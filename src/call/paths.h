@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "base/limits.h"
+#include "catalog/catalog.h"
+#include "shard/protocol.h"
+
+namespace th {
+
+// Chooses the way from a coordinator to each host. Any choice gives the same answer. A pure state machine.
+//
+// Hosts are cut into cells of about the square root of their number, zone by zone. In a large cluster, one order goes
+// to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, which
+// spreads that work. In a cluster of any size, a host that the coordinator has just failed to reach is asked through
+// its cell's relay, since only the link between the two may be at fault.
+class Paths {
+ public:
+  // What one node is sent.
+  struct Share {
+    NodeId node;
+    Targets targets;
+    std::vector<Leg> legs;  // Empty unless the node is to relay.
+  };
+  struct Split {
+    std::vector<Share> shares;
+    std::uint32_t hosts = 0;
+  };
+  // A position in a plan's targets, and where that partition's leader is thought to be.
+  struct Wanted {
+    std::uint32_t position = 0;
+    NodeId host;
+  };
+  enum class Prefer : std::uint8_t { relays, direct };
+
+  // `seed` keeps coordinators from choosing the same relays.
+  Paths(const Limits& limits, NodeId self, std::uint64_t seed) : limits_(limits), self_(self), seed_(seed) {}
+
+  void follow(const Catalog& catalog);
+  Split split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now);
+
+  // The node was silent, or its connection broke.
+  void shun(NodeId node, Instant now);
+  // The node has work queued, so others should relay if they can.
+  void spare(NodeId node, Instant now);
+
+  std::int64_t coordinators() const { return coordinators_; }
+
+ private:
+  struct Cell {
+    std::uint32_t begin = 0;  // Ranks.
+    std::uint32_t end = 0;
+    std::uint32_t relay = 0;
+    Instant turn_ends;
+  };
+  struct Host {
+    NodeId id;
+    Cell* cell = nullptr;  // Null for a node that the catalog does not expect to lead.
+    Instant shunned_until;
+    Instant spared_until;
+  };
+
+  std::uint32_t rank_of(NodeId node);
+  NodeId relay_of(Cell& cell, Instant now);
+
+  const Limits& limits_;
+  const NodeId self_;
+  const std::uint64_t seed_;
+  std::vector<NodeId> members_;
+  std::vector<Cell> cells_;
+  std::vector<Host> hosts_;  // By rank: the members, then strangers.
+  absl::flat_hash_map<NodeId, std::uint32_t> ranks_;
+  std::int64_t coordinators_ = 1;
+};
+
+}  // namespace th

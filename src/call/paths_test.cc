@@ -1,0 +1,110 @@
+#include "call/paths.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+namespace th {
+namespace {
+
+constexpr NodeId kSelf{5000};
+
+// Partition p is led by host p % hosts + 1, and has the one key 10 * p.
+class PathsTest : public testing::Test {
+ protected:
+  void form(std::uint32_t hosts) {
+    Catalog catalog;
+    for (std::uint32_t id = 1; id <= hosts; ++id) catalog.nodes[NodeId(id)].profile.zone = fmt::format("z{}", id % 2);
+    catalog.nodes[kSelf].profile.role = NodeRole::gateway;
+    paths.follow(catalog);
+    std::vector<std::int64_t> keys;
+    for (std::uint32_t p = 0; p < 4 * hosts; ++p) {
+      targets.partitions.emplace_back(p);
+      keys.push_back(std::int64_t{10} * p);
+      targets.key_ends.push_back(p + 1);
+      wanted.push_back({p, NodeId(p % hosts + 1)});
+    }
+    targets.keys = std::move(keys);
+  }
+
+  // Checks that each wanted partition reaches its host once, with its key, and gives the node that each host is asked
+  // through.
+  std::map<NodeId, NodeId> split(Paths::Prefer prefer = Paths::Prefer::relays) {
+    std::map<NodeId, NodeId> via;
+    std::map<std::uint32_t, NodeId> reached;
+    for (Paths::Share& share : paths.split(targets, wanted, prefer, now).shares) {
+      const auto& partitions = share.targets.partitions;
+      if (share.legs.empty()) share.legs = {{share.node, static_cast<std::uint32_t>(partitions.size())}};
+      for (std::size_t leg = 0; leg < share.legs.size(); ++leg) {
+        via[share.legs[leg].host] = share.node;
+        for (std::uint32_t i = leg_begin(share.legs, leg); i < share.legs[leg].end; ++i) {
+          EXPECT_TRUE(reached.emplace(partitions[i].value, share.legs[leg].host).second);
+          EXPECT_EQ(std::get<std::vector<std::int64_t>>(*share.targets.keys)[i], 10 * partitions[i].value);
+        }
+      }
+    }
+    EXPECT_EQ(reached.size(), wanted.size());
+    for (const Paths::Wanted& one : wanted) EXPECT_EQ(reached[one.position], one.host);
+    return via;
+  }
+
+  static std::set<NodeId> receivers(const std::map<NodeId, NodeId>& via) {
+    std::set<NodeId> nodes;
+    for (const auto& [host, node] : via) nodes.insert(node);
+    return nodes;
+  }
+
+  Limits limits;
+  Paths paths{limits, kSelf, 7};
+  Targets targets;
+  std::vector<Paths::Wanted> wanted;
+  Instant now{1h};
+};
+
+TEST_F(PathsTest, ASmallClusterIsAskedDirectly) {
+  form(12);
+  EXPECT_EQ(receivers(split()).size(), 12);
+}
+
+TEST_F(PathsTest, ALargeClusterIsAskedThroughOneRelayACellInItsZone) {
+  form(900);
+  const auto via = split();
+  EXPECT_EQ(receivers(via).size(), 30);
+  for (const auto& [host, relay] : via) EXPECT_EQ(host.value % 2, relay.value % 2);
+  EXPECT_EQ(receivers(split(Paths::Prefer::direct)).size(), 900);
+}
+
+TEST_F(PathsTest, AFewHostsOfALargeClusterAreAskedDirectly) {
+  form(900);
+  wanted.resize(10);
+  for (const auto& [host, node] : split()) EXPECT_EQ(host, node);
+}
+
+TEST_F(PathsTest, EveryHostTakesATurnButThoseSpared) {
+  form(100);
+  paths.spare(NodeId(7), now);
+  std::set<NodeId> relays;
+  for (int turn = 0; turn < 10; ++turn, now += limits.relay_turn) relays.merge(receivers(split()));
+  EXPECT_EQ(relays.size(), 99);
+  EXPECT_FALSE(relays.contains(NodeId(7)));
+}
+
+TEST_F(PathsTest, AShunnedHostIsReachedThroughAnotherForAWhile) {
+  form(4);
+  paths.shun(NodeId(2), now);
+  for (const auto& [host, node] : split(Paths::Prefer::direct)) EXPECT_EQ(host == node, host != NodeId(2));
+  now += 1min;
+  EXPECT_EQ(split().at(NodeId(2)), NodeId(2));
+}
+
+TEST_F(PathsTest, WithoutAUsableRelayOrACellHostsAreAskedDirectly) {
+  form(100);
+  wanted[0].host = NodeId(777);
+  EXPECT_EQ(split().at(NodeId(777)), NodeId(777));
+  for (std::uint32_t id = 1; id <= 100; ++id) paths.shun(NodeId(id), now);
+  EXPECT_EQ(receivers(split()).size(), 101);
+}
+
+}  // namespace
+}  // namespace th

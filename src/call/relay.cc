@@ -1,0 +1,142 @@
+#include "call/relay.h"
+
+#include "base/check.h"
+#include "base/metrics.h"
+#include "call/relayed_tallies.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kWorthAWorkerBytes = 16_KiB;  // Less is merged sooner than it is handed over.
+
+}  // namespace
+
+// One order. Its timer keeps it alive while asks are out.
+class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Errand> {
+ public:
+  Errand(Relay& relay, ReplyBox& box, Order order)
+      : relay_(relay),
+        env_(relay.env_),
+        box_(box),
+        order_(std::move(order)),
+        deadline_(env_.loop.now() + Duration(order_.time_left_us)),
+        legs_(order_.legs.size()),
+        open_legs_(legs_.size()),
+        report_{.id = order_.id} {}
+
+  void start() {
+    ++relay_.open_orders_[&box_];
+    if (!order_.legs_fit()) return reply(fail(Code::internal, "bad_order", "an order's legs do not fit its targets"));
+    timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
+    relay_.waves_.hold_replies(box_.hold());
+    for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
+      Order part{{}, order_.time_left_us, order_.sources, order_.job};
+      const std::uint32_t begin = leg_begin(order_.legs, leg);
+      part.targets.partitions.reserve(order_.legs[leg].end - begin);
+      for (std::uint32_t i = begin; i < order_.legs[leg].end; ++i) part.targets.append(order_.targets, i);
+      report_.relayed_bytes += part.size_bytes();
+      legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, std::move(part), *this, leg);
+    }
+  }
+
+ private:
+  struct Asked {
+    AskId ask;  // While it is out.
+    Report report;
+  };
+
+  void on_report(std::uint32_t tag, Report report) override {
+    report_.last_host = order_.legs[tag].host;
+    legs_[tag] = {{}, std::move(report)};
+    if (--open_legs_ == 0 || legs_[tag].report.ends_call()) conclude();
+  }
+
+  void on_lost(std::uint32_t tag) override {
+    TH_PROBE("relay.leg_lost");
+    legs_[tag].ask = {};
+    if (--open_legs_ == 0) conclude();
+  }
+
+  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override {
+    return partitions_of_leg(order_.targets.partitions, order_.legs, tag);
+  }
+
+  void conclude() {
+    const auto self = shared_from_this();
+    env_.loop.cancel_timer(timer_);
+    for (const Asked& leg : legs_) {
+      if (leg.ask) relay_.waves_.cancel(leg.ask);
+    }
+    Result<> outcome;
+    std::size_t bytes = 0;
+    report_.covered.reserve(order_.targets.partitions.size());
+    partials_.reserve(legs_.size());
+    for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
+      const Report& report = legs_[leg].report;
+      report_.declined.insert(report_.declined.end(), report.declined.begin(), report.declined.end());
+      if (report.ends_call()) outcome = std::unexpected(report.partial.error());
+      if (!report.partial || report.covered.empty()) continue;
+      report_.count_in(report);
+      bytes += report.partial->size();
+      partials_.emplace_back(*report.partial);
+      sources_.push_back({{order_.legs[leg].host, report.kept}, partitions_of(leg)});
+    }
+    if (!outcome) return reply(std::unexpected(std::move(outcome).error()));
+    if (partials_.empty()) return reply(Bytes());
+    if (bytes < kWorthAWorkerBytes) return reply(merge());
+    offload(
+        env_, Pool::request, [self] { return self->merge(); },
+        [self](Result<Bytes> merged) { self->reply(std::move(merged)); });
+  }
+
+  Result<Bytes> merge() {
+    const Job job = TH_TRY(decode<Job>(order_.job));
+    return merger_.emplace(job.budget).start(partials_, order_.sources, job.forecast);
+  }
+
+  void reply(Result<Bytes> merged) {
+    report_.partial = [&]() -> Result<Bytes> {
+      if (merged && merger_ && merger_->holds_back()) {
+        report_.kept = TH_TRY(relay_.kept_.keep(
+            hold_relayed_tallies(env_, relay_.waves_, *std::move(merger_), sources_, deadline_), deadline_));
+      }
+      return std::move(merged);
+    }();
+    for (const RelayedSource& source : sources_) {
+      if (source.tallies.kept && !report_.kept) relay_.waves_.release(source.tallies);
+    }
+    if (--relay_.open_orders_[&box_] == 0) relay_.open_orders_.erase(&box_);
+    box_.add(std::move(report_));
+  }
+
+  Relay& relay_;
+  Env& env_;
+  ReplyBox& box_;
+  const Order order_;
+  const Instant deadline_;
+  Loop::TimerId timer_ = 0;
+  std::vector<Asked> legs_;
+  std::size_t open_legs_;
+
+  // Of the legs that gave a partial.
+  Report report_;
+  std::vector<std::string_view> partials_;
+  std::vector<RelayedSource> sources_;
+  std::optional<Merger> merger_;
+};
+
+Relay::Relay(Env& env, Waves& waves, ShardHost& host)
+    : env_(env),
+      waves_(waves),
+      kept_(host.kept()),
+      orders_(env.metrics.counter("relay_orders_total", "Orders passed on to other hosts for a coordinator")) {
+  host.on_relay_order([this](Order order, ReplyBox& box) {
+    orders_.Increment();
+    std::make_shared<Errand>(*this, box, std::move(order))->start();
+  });
+  waves.on_backlog([this](Backlog backlog) {
+    for (const auto& [box, orders] : open_orders_) box->pass_on(backlog);
+  });
+}
+
+}  // namespace th

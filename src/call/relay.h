@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "call/waves.h"
+#include "shard/shard_host.h"
+
+namespace th {
+
+// Passes a coordinator's order on to the hosts of its legs, and merges their reports into one. Loop thread only.
+//
+// A relay asks each leg once, and decides nothing: what a host declines or never answers is left out of the report, and
+// the coordinator's gate asks for it again. Each host fences after the order has reached it, as without a relay.
+class Relay {
+ public:
+  Relay(Env& env, Waves& waves, ShardHost& host);
+
+  bool idle() const { return open_orders_.empty(); }
+
+ private:
+  class Errand;
+
+  Env& env_;
+  Waves& waves_;
+  KeptStore& kept_;
+  std::map<ReplyBox*, std::size_t> open_orders_;  // By the box of their coordinator.
+  prometheus::Counter& orders_;
+};
+
+}  // namespace th

@@ -1,0 +1,119 @@
+#include "call/relayed_tallies.h"
+
+#include <mutex>
+
+#include "base/check.h"
+
+namespace th {
+namespace {
+
+struct Held {
+  struct Source {
+    KeptSource tallies;
+    std::vector<PartitionId> partitions;
+  };
+
+  Env& env;
+  Waves& waves;
+  const Instant deadline;
+  Merger merger;
+  std::mutex mutex;  // Guards `merger`, as the slices of a shuffle come at once.
+  std::vector<Source> sources;
+};
+
+// One question. Its timer keeps it alive while asks are out.
+class Inquiry final : Waves::Asker, public std::enable_shared_from_this<Inquiry> {
+ public:
+  Inquiry(std::shared_ptr<Held> held, Bytes question, Done<Bytes> done)
+      : held_(std::move(held)), env_(held_->env), question_(std::move(question)), done_(std::move(done)) {}
+
+  void start() {
+    auto split = [this, self = shared_from_this()] {
+      const std::lock_guard lock(held_->mutex);
+      return held_->merger.split(question_);
+    };
+    offload(env_, Pool::request, std::move(split), [self = shared_from_this()](Result<Combiner::Round> round) {
+      round ? self->ask(*std::move(round)) : self->done_(std::unexpected(std::move(round).error()));
+    });
+  }
+
+ private:
+  void ask(Combiner::Round round) {
+    TH_PROBE("relay.question");
+    round_ = std::move(round);
+    unanswered_ = round_.questions.size();
+    answers_.resize(unanswered_);
+    if (unanswered_ == 0) return join();
+    const Duration time_left = std::max(held_->deadline - env_.loop.now(), Duration{});
+    timer_ = env_.loop.start_timer(time_left, [self = shared_from_this()] { self->on_lost(0); });
+    for (std::uint32_t tag = 0; tag < round_.questions.size(); ++tag) {
+      const KeptSource tallies = source(tag).tallies;
+      Question question{{}, time_left.count(), round_.questions[tag].bytes, tallies.kept};
+      asks_.push_back(held_->waves.question(tallies.host, std::move(question), *this, tag));
+    }
+  }
+
+  const Held::Source& source(std::uint32_t tag) const { return held_->sources[round_.questions[tag].reply]; }
+  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return source(tag).partitions; }
+
+  void on_answer(std::uint32_t tag, Result<Bytes> answer) override {
+    if (!answer) return give_up(std::move(answer).error());
+    answers_[tag] = *std::move(answer);
+    if (--unanswered_ == 0) join();
+  }
+
+  void on_lost(std::uint32_t /*tag*/) override {
+    give_up({Code::not_found, "tallies_gone", fmt::format("a host behind node {} did not answer", env_.self)});
+  }
+
+  void give_up(Error error) {
+    TH_PROBE("relay.question_failed");
+    const auto self = shared_from_this();
+    env_.loop.cancel_timer(timer_);
+    for (const AskId id : asks_) held_->waves.cancel(id);
+    done_(std::unexpected(std::move(error)));
+  }
+
+  void join() {
+    const auto self = shared_from_this();
+    env_.loop.cancel_timer(timer_);
+    auto join = [this, self] {
+      const std::lock_guard lock(held_->mutex);
+      return held_->merger.join(question_, round_, answers_);
+    };
+    offload(env_, Pool::request, std::move(join), std::move(done_));
+  }
+
+  const std::shared_ptr<Held> held_;
+  Env& env_;
+  const Bytes question_;
+  Done<Bytes> done_;
+  Loop::TimerId timer_ = 0;
+  Combiner::Round round_;
+  std::vector<AskId> asks_;
+  std::vector<Bytes> answers_;
+  std::size_t unanswered_ = 0;
+};
+
+}  // namespace
+
+KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, std::span<const RelayedSource> sources,
+                                        Instant deadline) {
+  const auto held = std::make_shared<Held>(env, waves, deadline, std::move(merger));
+  for (const RelayedSource& source : sources) {
+    held->sources.push_back({source.tallies, {source.partitions.begin(), source.partitions.end()}});
+  }
+  return {.size_bytes = held->merger.size_bytes(),
+          .answer =
+              [held](Bytes question, Done<Bytes> done) {
+                std::make_shared<Inquiry>(held, std::move(question), std::move(done))->start();
+              },
+          .on_release =
+              [held] {
+                for (const Held::Source& source : held->sources) {
+                  if (source.tallies.kept) held->waves.release(source.tallies);
+                }
+              }};
+}
+
+}  // namespace th

@@ -1,0 +1,112 @@
+#include "sim/test_script.h"
+
+namespace th::sim {
+namespace {
+
+using fake::Packet;
+
+bool to_relay(const Packet& packet) {
+  const auto wave = read<Wave>(packet);
+  return wave && std::ranges::any_of(wave->orders, [](const Order& order) { return !order.legs.empty(); });
+}
+
+// Few enough keys fit a call that top-K needs rounds.
+class Relays : public Script {
+ protected:
+  Relays() {
+    world.limits().relay_from_hosts = 3;
+    world.limits().default_budget.call_bytes = 8_KiB;
+  }
+
+  void write_many() {
+    std::vector<std::int64_t> accounts(600);
+    for (std::int64_t& account : accounts) account = static_cast<std::int64_t>(bed.random().below(Stage::kAccounts));
+    stage.writers.insert(accounts);
+    ASSERT_TRUE(stage.finish_writes());
+  }
+
+  static bool between_hosts(const Packet& packet) { return !is_gateway(packet.from) && !is_gateway(packet.to); }
+};
+
+TEST_P(Relays, AWideCallCostsItsCoordinatorOneMessageACell) {
+  write();
+  std::size_t waves = 0;
+  drop("count", [&](const Packet& it) {
+    waves += is_gateway(it.from) && is<Wave>(it) && !read<Wave>(it)->orders.empty() ? 1 : 0;
+    return false;
+  });
+  EXPECT_THAT(call(), HasStatus(200));
+  EXPECT_EQ(waves, 2);
+  lift("count");
+}
+
+TEST_P(Relays, AKilledOrPausedRelayCostsOnlyTime) {
+  write_many();
+  for (const bool killed : {true, false}) {
+    const Match reply_to_relay = [](const Packet& it) { return is<Replies>(it) && between_hosts(it); };
+    hold("replies", reply_to_relay);
+    const Expected reply = send(stage.callers.prepare({}), kGateway, 800ms);
+    ASSERT_TRUE(run_until_held(reply_to_relay));
+    const NodeId relay = net.held().front().to;
+    killed ? bed.host(relay).crash() : bed.host(relay).pause();
+    lift("replies");
+    net.release();
+    EXPECT_THAT(await(reply), HasStatus(200));
+    killed ? restart(relay) : bed.host(relay).resume();
+    EXPECT_TRUE(bed.run_until_healthy(60s));
+  }
+}
+
+TEST_P(Relays, TheLateReportOfARelayThatWasGivenUpCountsNothingTwice) {
+  write_many();
+  hold("order", to_relay);
+  const Expected reply = send(stage.callers.prepare({}));
+  ASSERT_TRUE(run_until_held(to_relay));
+  const NodeId relay = net.held().front().to;
+  hold("report", [&](const Packet& it) { return is<Replies>(it) && it.from == relay && is_gateway(it.to); });
+  lift("order");
+  net.release();
+  const std::uint64_t lost = probe_counts()["relay.lost"];
+  ASSERT_TRUE(world.run_until([&] { return probe_counts()["relay.lost"] > lost; }, 1s));
+  lift("report");
+  net.release();
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+TEST_P(Relays, HostsThatARelayCannotReachAreAskedDirectly) {
+  write_many();
+  drop("cut", [](const Packet& it) { return is<Wave>(it) && between_hosts(it); });
+  EXPECT_THAT(call({}, 800ms), HasStatus(200));
+}
+
+TEST_P(Relays, LosingAHostBehindARelayBetweenTopKRoundsKeepsTheAnswerExact) {
+  write_many();
+  const Match round = [](const Packet& it) {
+    return is<Wave>(it) && between_hosts(it) && !read<Wave>(it)->questions.empty();
+  };
+  const std::uint64_t failures = probe_counts()["relay.question_failed"];
+  hold("round", round);
+  const Expected reply = send(stage.callers.prepare({.k = 3}));
+  ASSERT_TRUE(run_until_held(round));
+  bed.host(net.held().front().to).crash();
+  lift("round");
+  net.release();
+  EXPECT_THAT(await(reply), HasStatus(200));
+  EXPECT_GT(probe_counts()["relay.question_failed"], failures);
+}
+
+class NoRelays : public Script {};
+
+TEST_P(NoRelays, AHostThatItsCoordinatorCannotReachIsAskedThroughAnother) {
+  write();
+  const NodeId host = bed.leader(kGroup);
+  for (NodeId gateway = kGateway; is_gateway(gateway); gateway = gateway.next()) net.cut(gateway, host);
+  for (int count = 0; count < 3; ++count) EXPECT_THAT(call({}, 800ms), HasStatus(200));
+  EXPECT_EQ(bed.leader(kGroup), host);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Relays, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, NoRelays, kScriptSeeds);
+
+}  // namespace
+}  // namespace th::sim
