@@ -71,6 +71,16 @@ NodeId Paths::relay_of(Cell& cell, Instant now) {
   return {};
 }
 
+std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t reached, Instant now) {
+  std::vector<std::pair<NodeId, std::span<const NodeId>>> stops;
+  if (members_.size() < limits_.relay_from_hosts || 3 * reached < 2 * std::ssize(members_)) return stops;
+  for (Cell& cell : cells_) {
+    const NodeId relay = relay_of(cell, now);
+    if (relay) stops.emplace_back(relay, std::span(members_).subspan(cell.begin, cell.end - cell.begin));
+  }
+  return stops;
+}
+
 Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
   // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.
   std::vector<std::uint32_t> ranks(wanted.size());

@@ -42,6 +42,9 @@ class Paths {
   void follow(const Catalog& catalog);
   Split split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now);
 
+  // If a wave that reaches this many hosts may as well visit all: each cell's relay, and its members.
+  std::vector<std::pair<NodeId, std::span<const NodeId>>> tour(std::int64_t reached, Instant now);
+
   // The node was silent, or its connection broke.
   void shun(NodeId node, Instant now);
   // The node has work queued, so others should relay if they can.

@@ -30,7 +30,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
     relay_.waves_.hold_replies(box_.hold());
     for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
-      Order part{{}, order_.time_left_us, order_.sources, order_.job};
+      Order part{{}, order_.time_left_us, order_.sources, order_.job, {}, {}, order_.witnessed};
       const std::uint32_t begin = leg_begin(order_.legs, leg);
       part.targets.partitions.reserve(order_.legs[leg].end - begin);
       for (std::uint32_t i = begin; i < order_.legs[leg].end; ++i) part.targets.append(order_.targets, i);
@@ -74,7 +74,11 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
       const Report& report = legs_[leg].report;
       report_.declined.insert(report_.declined.end(), report.declined.begin(), report.declined.end());
-      if (report.ends_call()) outcome = std::unexpected(report.partial.error());
+      if (report.ends_call()) {
+        report_.covered = report.covered;  // An error, too, counts only from a current leader.
+        outcome = std::unexpected(report.partial.error());
+        break;
+      }
       if (!report.partial || report.covered.empty()) continue;
       report_.count_in(report);
       bytes += report.partial->size();
@@ -91,7 +95,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
 
   Result<Bytes> merge() {
     const Job job = TH_TRY(decode<Job>(order_.job));
-    return merger_.emplace(job.budget).start(partials_, order_.sources, job.forecast);
+    return merger_.emplace(job.budget).start(partials_, order_.sources, {});
   }
 
   void reply(Result<Bytes> merged) {
@@ -130,13 +134,21 @@ Relay::Relay(Env& env, Waves& waves, ShardHost& host)
       waves_(waves),
       kept_(host.kept()),
       orders_(env.metrics.counter("relay_orders_total", "Orders passed on to other hosts for a coordinator")) {
-  host.on_relay_order([this](Order order, ReplyBox& box) {
-    orders_.Increment();
-    std::make_shared<Errand>(*this, box, std::move(order))->start();
-  });
+  host.set_forwarder(*this);
+  waves.on_testimony([&host](Testimony testimony) { host.box(testimony.coordinator).add(std::move(testimony)); });
   waves.on_backlog([this](Backlog backlog) {
     for (const auto& [box, orders] : open_orders_) box->pass_on(backlog);
   });
+}
+
+void Relay::forward(Order order, ReplyBox& box) {
+  orders_.Increment();
+  std::make_shared<Errand>(*this, box, std::move(order))->start();
+}
+
+void Relay::forward(const Poll& poll, ReplyBox& box) {
+  waves_.hold_replies(box.hold());
+  for (const NodeId host : poll.hosts) waves_.poll(host, {poll.coordinator, poll.id});
 }
 
 }  // namespace th

@@ -11,7 +11,7 @@ namespace th {
 //
 // A relay asks each leg once, and decides nothing: what a host declines or never answers is left out of the report, and
 // the coordinator's gate asks for it again. Each host fences after the order has reached it, as without a relay.
-class Relay {
+class Relay final : ShardHost::Forwarder {
  public:
   Relay(Env& env, Waves& waves, ShardHost& host);
 
@@ -19,6 +19,9 @@ class Relay {
 
  private:
   class Errand;
+
+  void forward(Order order, ReplyBox& box) override;
+  void forward(const Poll& poll, ReplyBox& box) override;
 
   Env& env_;
   Waves& waves_;

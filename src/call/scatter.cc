@@ -63,6 +63,7 @@ void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer
     const auto tag = static_cast<std::uint32_t>(parts_.size());
     Part& part = parts_.emplace_back(node, targets.partitions, legs);
     Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
+    order.witnessed = !order.legs.empty() && retries_ == 0;
     other_bytes_ += order.size_bytes();
     part.ask = waves_.order(node, std::move(order), *this, tag);
   }

@@ -19,6 +19,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       bus_(bus),
       router_(cluster.router()),
       paths_(env.limits, env.self, env.loop.random()),
+      witnesses_(env, [this](Report report, bool passed) { on_witnessed(std::move(report), passed); }),
       last_id_(env.loop.random() >> 1),
       wave_timer_(env.loop),
       watch_timer_(env.loop),
@@ -38,7 +39,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
 AskId Waves::order(NodeId node, Order order, Asker& asker, std::uint32_t tag) {
   Host& host = hosts_[node];
   order.id = open_ask(node, host, asker, tag);
-  host.reach = std::max(host.reach, std::ssize(order.legs));
+  host.legs = std::max(host.legs, std::ssize(order.legs));
   return host.outbox.orders.emplace_back(std::move(order)).id;
 }
 
@@ -46,6 +47,13 @@ AskId Waves::question(NodeId node, Question question, Asker& asker, std::uint32_
   Host& host = hosts_[node];
   question.id = open_ask(node, host, asker, tag);
   return host.outbox.questions.emplace_back(std::move(question)).id;
+}
+
+void Waves::poll(NodeId node, Poll poll) {
+  Host& host = hosts_[node];
+  host.outbox.polls.push_back(std::move(poll));
+  list(node, host);
+  schedule_wave();
 }
 
 void Waves::release(KeptSource source) {
@@ -68,7 +76,7 @@ std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
   if (found == asks_.end() || (from && found->second.host != from)) return std::nullopt;
   const Ask ask = found->second;
   asks_.erase(found);
-  --hosts_[ask.host].open_asks;
+  if (ask.host) --hosts_[ask.host].open_asks;
   return ask;
 }
 
@@ -86,27 +94,43 @@ void Waves::schedule_wave() {
   env_.loop.at_end_of_turn([this] { send_wave(); });
 }
 
-Duration Waves::gap_after_wave() const {
-  std::int64_t hosts = 0;
-  for (const NodeId node : outgoing_) hosts += hosts_.at(node).reach;
-  return env_.limits.wave_gap(hosts, std::ssize(outgoing_), paths_.coordinators());
+void Waves::add_poll(std::int64_t reached) {
+  const auto stops = paths_.tour(reached, env_.loop.now());
+  const PollId id = stops.empty() ? PollId() : witnesses_.open_poll();
+  for (const auto& [relay, members] : stops) poll(relay, {env_.self, id, {members.begin(), members.end()}});
+  for (const NodeId node : outgoing_) {
+    for (Order& order : hosts_[node].outbox.orders) {
+      if (order.legs.empty() || !order.witnessed) continue;
+      const auto ask = asks_.find(order.id);
+      order.witnessed = id && ask != asks_.end();
+      if (order.witnessed) ask->second.poll = id;
+    }
+  }
 }
 
 void Waves::send_wave() {
+  std::int64_t reached = 0;
+  std::int64_t relayed = 0;
+  for (const NodeId node : outgoing_) {
+    reached += std::max<std::int64_t>(hosts_[node].legs, 1);
+    relayed += hosts_[node].legs;
+  }
+  if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
-  const Duration gap = gap_after_wave();
+  const Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
   const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
   next_wave_ = env_.loop.now() + gap;
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
-    host.reach = 1;
+    host.legs = 0;
     if (!host.owes_reply()) host.heard = env_.loop.now();
     host.outbox.hold_us = hold.count();
     bus_.send(node, host.outbox);
     host.outbox.orders.clear();
     host.outbox.questions.clear();
     host.outbox.releases.clear();
+    host.outbox.polls.clear();
   }
   outgoing_.clear();
   waves_.Increment();
@@ -118,17 +142,35 @@ void Waves::on_replies(NodeId from, Replies replies) {
   for (const Backlog& backlog : replies.backlogs) {
     for (auto& listener : backlog_listeners_) listener(backlog);
   }
-  for (Report& report : replies.reports) {
-    const auto ask = close_ask(report.id, from);
-    if (!ask) TH_PROBE("late_report_dropped");
-    if (ask) ask->asker->on_report(ask->tag, std::move(report));
+  for (Testimony& testimony : replies.testimonies) {
+    testimony.coordinator == env_.self ? witnesses_.take(testimony) : testimony_listener_(std::move(testimony));
   }
+  for (Report& report : replies.reports) on_report(from, std::move(report));
+  witnesses_.review();
   for (Answer& answer : replies.answers) {
     if (const auto ask = close_ask(answer.id, from)) ask->asker->on_answer(ask->tag, std::move(answer.bytes));
   }
 }
 
+void Waves::on_report(NodeId from, Report report) {
+  const auto ask = close_ask(report.id, from);
+  if (!ask) {
+    TH_PROBE("late_report_dropped");
+  } else if (ask->poll) {
+    asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
+    witnesses_.hold(std::move(report), ask->poll);
+  } else {
+    ask->asker->on_report(ask->tag, std::move(report));
+  }
+}
+
+void Waves::on_witnessed(Report report, bool passed) {
+  const auto ask = close_ask(report.id, NodeId{});
+  if (ask) passed ? ask->asker->on_report(ask->tag, std::move(report)) : ask->asker->on_lost(ask->tag);
+}
+
 void Waves::watch() {
+  witnesses_.review();
   const Instant now = env_.loop.now();
   absl::flat_hash_set<NodeId> silent;
   std::size_t lately_asked = 0;

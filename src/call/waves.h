@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "call/paths.h"
+#include "call/witnesses.h"
 #include "cluster/cluster.h"
 #include "shard/protocol.h"
 
@@ -36,11 +37,15 @@ class Waves {
 
   Paths& paths() { return paths_; }
   void on_backlog(Fn<void(Backlog)> listener) { backlog_listeners_.push_back(std::move(listener)); }
+  // For other coordinators.
+  void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
   // These set the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
+  // An order with legs stays `witnessed` only if its wave gets a poll, and its report then waits for the witnesses.
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   void cancel(AskId id);
+  void poll(NodeId node, Poll poll);
   // Rides with a later wave.
   void release(KeptSource source);
 
@@ -52,8 +57,8 @@ class Waves {
  private:
   struct Host {
     Wave outbox;
-    bool listed = false;     // In outgoing_.
-    std::int64_t reach = 1;  // About how many hosts the outbox is for.
+    bool listed = false;    // In outgoing_.
+    std::int64_t legs = 0;  // The most of any order in the outbox.
     std::size_t open_asks = 0;
     Instant heard;  // Or when it came to owe a reply.
 
@@ -61,17 +66,20 @@ class Waves {
     bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }
   };
   struct Ask {
-    NodeId host;
+    NodeId host;  // None while its report waits for the witnesses.
     Asker* asker;
     std::uint32_t tag;
+    PollId poll;
   };
 
   AskId open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag);
   std::optional<Ask> close_ask(AskId id, NodeId from);
   void list(NodeId node, Host& host);
   void schedule_wave();
-  Duration gap_after_wave() const;
+  void add_poll(std::int64_t reached);
   void send_wave();
+  void on_report(NodeId from, Report report);
+  void on_witnessed(Report report, bool passed);
   void on_replies(NodeId from, Replies replies);
   void watch();
   bool has_new_leader(const Ask& ask);
@@ -81,6 +89,8 @@ class Waves {
   Bus& bus_;
   Router& router_;
   Paths paths_;
+  Witnesses witnesses_;
+  Fn<void(Testimony)> testimony_listener_;
   std::vector<Fn<void(Backlog)>> backlog_listeners_;
   AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   absl::flat_hash_map<AskId, Ask> asks_;

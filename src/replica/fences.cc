@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/planted.h"
+#include "replica/known_terms.h"
 
 namespace th::replica {
 
@@ -58,15 +59,16 @@ void Fences::choose_first_voters(const std::vector<GroupId>& led) {
   }
 }
 
-void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done) {
+void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
+                   Majority majority) {
   refresh_quorums();
-  const std::uint64_t round = peers_.round();
+  const std::uint64_t round = majority == Majority::witnessed ? 0 : peers_.round();
   std::vector<Fenced> outcomes;
   outcomes.reserve(groups.size());
   for (const GroupId group : groups) {
     const Standing& standing = groups_.standing(group);
     outcomes.push_back({false, standing.hint, standing.read_index});
-    if (!standing.read_index) continue;
+    if (!standing.read_index || round == 0) continue;
     const Quorum& quorum = quorums_[group.value];
     for (std::size_t slot = 0; slot < std::min(quorum.needed, quorum.count); ++slot) {
       voters_[quorum.voters[slot]].wanted_round = round;
@@ -77,6 +79,18 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
   pending_.push_back({std::move(groups), std::move(outcomes), 0, round, late_at, now + patience, std::move(done)});
   echoes_wanted_ = true;
   groups_.wake();
+}
+
+const Bytes& Fences::testify(Member self) {
+  if (std::exchange(testimony_shape_, groups_.shape()) == groups_.shape()) return testimony_;
+  KnownTerms terms{self};
+  for (const auto& [id, replica] : groups_.all()) {
+    const raft::Raft& raft = replica->raft;
+    if (kind_of(id) != GroupKind::partition || raft.state().in_doubt) continue;
+    terms.entries.push_back(
+        {partition_of(id), raft.term(), raft.leading() ? raft.members().voters : std::vector<Member>()});
+  }
+  return testimony_ = encode(terms);
 }
 
 // Returns whether the group has passed or failed.
@@ -92,7 +106,7 @@ bool Fences::decide(GroupId group, std::uint64_t round, Fenced& outcome) const {
   for (std::size_t slot = 0; slot < quorum.count; ++slot) {
     echoes += static_cast<unsigned>(voters_[quorum.voters[slot]].peer->echo.round >= round);
   }
-  outcome.passed = echoes >= quorum.needed || planted(PlantedFault::no_fence);
+  outcome.passed = echoes >= quorum.needed || round == 0 || planted(PlantedFault::no_fence);
   return outcome.passed;
 }
 

@@ -16,7 +16,8 @@ class Fences {
  public:
   Fences(Env& env, Groups& groups, Peers& peers) : env_(env), groups_(groups), peers_(peers), timer_(env.loop) {}
 
-  void start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done);
+  void start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done, Majority majority);
+  const Bytes& testify(Member self);
   // Asks for the echoes that new fences need, and ends the fences that are decided.
   void end_turn();
 
@@ -39,7 +40,7 @@ class Fences {
     std::vector<GroupId> groups;
     std::vector<Fenced> outcomes;  // From `decided` on, they hold the term and the index that must be reached.
     std::size_t decided = 0;
-    std::uint64_t round = 0;
+    std::uint64_t round = 0;  // Zero needs no echo.
     Instant late_at;
     Instant deadline;
     Fn<void(std::vector<Fenced>)> done;
@@ -59,6 +60,8 @@ class Fences {
   std::vector<Quorum> quorums_;  // By GroupId.
   std::vector<Voter> voters_;
   std::pair<std::uint64_t, std::uint64_t> quorums_version_;
+  Bytes testimony_;
+  std::uint64_t testimony_shape_ = 0;
   std::list<Pending> pending_;
   bool echoes_wanted_ = false;
   Instant next_round_at_;

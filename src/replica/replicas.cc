@@ -67,9 +67,12 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
   parts.machines.propose(*replica, std::move(command), std::move(done));
 }
 
-void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done) {
-  parts_->fences.start(std::move(groups), patience, std::move(done));
+void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
+                     Majority majority) {
+  parts_->fences.start(std::move(groups), patience, std::move(done), majority);
 }
+
+const Bytes& Replicas::testify() { return parts_->fences.testify(self()); }
 
 bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }
 

@@ -23,6 +23,9 @@ struct GroupStatus {
   LogIndex committed;
 };
 
+// Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
+enum class Majority : std::uint8_t { asked_here, witnessed };
+
 // The outcome of a fence for one group.
 struct Fenced {
   bool passed = false;
@@ -61,7 +64,10 @@ class Replicas {
   // entry of its own term, and a majority of its latest voters, asked after that, knew no higher term. Fences of one
   // turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided; groups still
   // undecided after `patience` fail.
-  void fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done);
+  void fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
+             Majority majority = Majority::asked_here);
+  // This node's KnownTerms, encoded.
+  const Bytes& testify();
 
   // Both take constant time. hint() has no leader while an election is due or running.
   bool leads(GroupId group) const;

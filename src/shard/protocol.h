@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "replica/known_terms.h"
 #include "rows/scan_spec.h"
 #include "wire/bus.h"
 
@@ -17,6 +18,8 @@ namespace th {
 using AskId = Id<struct AskTag, std::uint64_t>;
 // Names the tallies that a host kept from one execution of one order.
 using KeptId = Id<struct KeptTag, std::uint64_t>;
+// Counts the polls of one run of a coordinator. See call/witnesses.h.
+using PollId = Id<struct PollTag, std::uint64_t>;
 // One route of one service: the unit of fair sharing.
 using FlowId = Id<struct FlowTag, std::uint32_t>;
 
@@ -62,7 +65,8 @@ struct Order {
   std::uint32_t sources = 0;  // About how many hosts share the plan.
   Bytes job;                  // An encoded Job.
   Targets targets;
-  std::vector<Leg> legs;  // If there are any, the receiver is to relay the order.
+  std::vector<Leg> legs;   // If there are any, the receiver is to relay the order.
+  bool witnessed = false;  // Its coordinator counts the majority of the fence, so the host asks no voters.
 
   bool legs_fit() const;
   // About what it takes on the wire.
@@ -84,12 +88,20 @@ struct Question {
   std::optional<abi::Budget> slice_budget;
 };
 
+// Asks a host for its KnownTerms, or with `hosts`, a relay to ask those.
+struct Poll {
+  NodeId coordinator;
+  PollId id;
+  std::vector<NodeId> hosts;
+};
+
 // All that a coordinator has for one host at one moment.
 struct Wave {
   static constexpr MessageKind kKind{300, Lane::calls};
   std::vector<Order> orders;
   std::vector<Question> questions;
   std::vector<KeptId> releases;
+  std::vector<Poll> polls;
   std::int64_t hold_us = 0;  // How long a finished reply may wait for others.
 };
 
@@ -138,6 +150,12 @@ struct Answer {
   Result<Bytes> bytes;  // Code::not_found if kept tallies are gone.
 };
 
+struct Testimony {
+  NodeId coordinator;
+  PollId poll;
+  Bytes terms;  // Encoded KnownTerms, as they were after the poll had arrived.
+};
+
 // How long new work of a flow would wait on the host.
 struct Backlog {
   FlowId flow;
@@ -149,6 +167,7 @@ struct Replies {
   static constexpr MessageKind kKind{301, Lane::calls};
   std::vector<Report> reports;
   std::vector<Answer> answers;
+  std::vector<Testimony> testimonies;
   std::vector<Backlog> backlogs;  // A relay's include those of its hosts.
   bool busy = false;              // The sender has a backlog of its own.
 };

@@ -5,14 +5,19 @@
 #include "base/limits.h"
 
 namespace th {
+namespace {
+
+constexpr Duration kTestimonyHold = 2ms;  // Lets a relay pass on that of its hosts together.
+
+}  // namespace
 
 ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator)
     : env_(env), bus_(bus), scheduler_(scheduler), coordinator_(coordinator), timer_(env.loop) {}
 
 void ReplyBox::owe(std::size_t replies, Duration hold) {
+  hold_ = std::min(hold, env_.limits.heartbeat_interval);
   if (replies == 0) return;
   owed_ += replies;
-  hold_ = std::min(hold, env_.limits.heartbeat_interval);
   flush_within(env_.limits.heartbeat_interval);
 }
 
@@ -24,6 +29,11 @@ void ReplyBox::add(Report report) {
 void ReplyBox::add(Answer answer) {
   ready_.answers.push_back(std::move(answer));
   paid_one();
+}
+
+void ReplyBox::add(Testimony testimony) {
+  ready_.testimonies.push_back(std::move(testimony));
+  flush_within(owed_ > 0 ? hold_ : std::min(hold_, kTestimonyHold));
 }
 
 void ReplyBox::pass_on(Backlog backlog) {
@@ -55,6 +65,7 @@ void ReplyBox::flush() {
   bus_.send(coordinator_, ready_);
   ready_.reports.clear();
   ready_.answers.clear();
+  ready_.testimonies.clear();
   ready_.backlogs.clear();
   timer_.cancel();
   if (owed_ > 0) flush_within(env_.limits.heartbeat_interval);

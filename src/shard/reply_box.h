@@ -14,6 +14,8 @@ class ReplyBox {
   void owe(std::size_t replies, Duration hold);
   void add(Report report);
   void add(Answer answer);
+  // Rides with the replies, if any are owed.
+  void add(Testimony testimony);
   // Tells the coordinator of another host's backlog, with the next replies.
   void pass_on(Backlog backlog);
 

@@ -1,6 +1,7 @@
 #include "shard/shard_host.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -57,15 +58,29 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
     kept_.answer(std::move(question),
                  [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
   }
-  const auto relayed =
-      std::ranges::stable_partition(wave.orders, [](const Order& order) { return order.legs.empty(); });
-  for (Order& order : relayed) relay_(std::move(order), replies);
-  wave.orders.erase(relayed.begin(), relayed.end());
-  if (!wave.orders.empty()) fence(from, std::move(wave.orders));
+  for (const Poll& poll : wave.polls) {
+    if (poll.hosts.empty()) {
+      replies.add(Testimony{poll.coordinator, poll.id, replicas_.testify()});
+    } else {
+      forwarder_->forward(poll, replies);
+    }
+  }
+  std::array<std::vector<Order>, 2> by_fence;
+  for (Order& order : wave.orders) {
+    if (order.legs.empty()) {
+      by_fence[order.witnessed ? 1 : 0].push_back(std::move(order));
+    } else {
+      forwarder_->forward(std::move(order), replies);
+    }
+  }
+  for (std::vector<Order>& orders : by_fence) {
+    if (!orders.empty()) fence(from, std::move(orders));
+  }
 }
 
 void ShardHost::fence(NodeId from, std::vector<Order> orders) {
   open_orders_ += orders.size();
+  const Majority majority = orders.front().witnessed ? Majority::witnessed : Majority::asked_here;
   auto wave = std::make_shared<FencedWave>();
   std::vector<GroupId> groups;
   for (const Order& order : orders) {
@@ -88,7 +103,7 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
     }
     for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
   };
-  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced));
+  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority);
 }
 
 void ShardHost::load_program(Accepted accepted) {

@@ -23,8 +23,16 @@ class ShardHost {
 
   bool idle() const { return open_orders_ == 0; }
 
-  // Orders with legs go to `relay`, which owes the box one report for each.
-  void on_relay_order(Fn<void(Order, ReplyBox&)> relay) { relay_ = std::move(relay); }
+  // Takes what a wave holds for other hosts.
+  class Forwarder {
+   public:
+    virtual ~Forwarder() = default;
+    // Owes the box one report.
+    virtual void forward(Order order, ReplyBox& box) = 0;
+    virtual void forward(const Poll& poll, ReplyBox& box) = 0;
+  };
+  void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
+  ReplyBox& box(NodeId coordinator);
   KeptStore& kept() { return kept_; }
 
  private:
@@ -44,7 +52,6 @@ class ShardHost {
   void run(Accepted accepted, std::shared_ptr<const Program> program);
   void complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline, bool wants_receipt);
   void reply(NodeId coordinator, Report report);
-  ReplyBox& box(NodeId coordinator);
 
   Env& env_;
   Bus& bus_;
@@ -54,7 +61,7 @@ class ShardHost {
   KeptStore kept_;
   PartialCache cache_;
   std::map<NodeId, ReplyBox> boxes_;
-  Fn<void(Order, ReplyBox&)> relay_;
+  Forwarder* forwarder_ = nullptr;
   // By flow, whether the plan had keys, and whether it had a base.
   std::map<std::tuple<FlowId, bool, bool>, CostEstimate> shard_costs_;
   std::size_t open_orders_ = 0;

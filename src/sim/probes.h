@@ -60,6 +60,8 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "relay.question_failed",
     "reply_evicted",
     "retry_joined_running_call",
+    "witnesses.failed",
+    "witnesses.passed",
     "top_k.ask_for_all",
     "top_k.look_up",
     "top_k.lower_threshold",

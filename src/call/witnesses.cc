@@ -1,0 +1,92 @@
+#include "call/witnesses.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/planted.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMostWords = 12;
+
+}  // namespace
+
+Witnesses::Witnesses(Env& env, Fn<void(Report, bool)> release)
+    : env_(env), release_(std::move(release)), first_poll_(env.loop.random() >> 1) {}
+
+Witnesses::Slot& Witnesses::slot_of(PartitionId partition) {
+  if (partition.value >= slots_.size()) slots_.resize(std::size_t{partition.value} + 1);
+  return slots_[partition.value];
+}
+
+void Witnesses::take(const Testimony& testimony) {
+  if (testimony.poll <= first_poll_ || testimony.poll > last_poll_) return;
+  auto terms = decode<KnownTerms>(testimony.terms);
+  if (!terms) return;
+  for (KnownTerms::Entry& entry : terms->entries) {
+    Slot& slot = slot_of(entry.partition);
+    const bool leads = !entry.voters.empty();
+    if (leads && std::pair(entry.term, testimony.poll) > std::pair(slot.term, slot.led)) {
+      if (std::exchange(slot.term, entry.term) != entry.term) slot.confirmed = {};
+      slot.led = testimony.poll;
+      slot.voters = std::move(entry.voters);
+    }
+    note(slot, {terms->witness, entry.term, testimony.poll});
+    count(slot);
+  }
+}
+
+void Witnesses::note(Slot& slot, Word word) {
+  auto known = std::ranges::find(slot.words, word.witness, &Word::witness);
+  if (known == slot.words.end()) {
+    if (slot.words.size() < kMostWords) return slot.words.push_back(word);
+    known = std::ranges::min_element(slot.words, {}, &Word::poll);
+  }
+  if (word.poll > known->poll) *known = word;
+}
+
+void Witnesses::count(Slot& slot) {
+  for (const Word& candidate : slot.words) {
+    const PollId poll = std::min(candidate.poll, slot.led);
+    if (poll <= slot.confirmed) continue;
+    const auto agrees = [&](const Word& word) {
+      return word.poll >= poll && word.term <= slot.term && contains(slot.voters, word.witness);
+    };
+    if (2 * std::ranges::count_if(slot.words, agrees) > std::ssize(slot.voters)) slot.confirmed = poll;
+  }
+}
+
+std::optional<bool> Witnesses::judge(Held& held, Instant now) {
+  for (; held.passed < held.report.covered.size() && !planted(PlantedFault::no_fence); ++held.passed) {
+    const Covered& covered = held.report.covered[held.passed];
+    const Slot& slot = slot_of(covered.partition);
+    if (slot.term == covered.epoch && slot.confirmed >= held.poll) continue;
+    if (slot.term <= covered.epoch && now - held.since < env_.limits.fence_patience) return std::nullopt;
+    return false;
+  }
+  return true;
+}
+
+void Witnesses::review() {
+  const Instant now = env_.loop.now();
+  for (auto held = held_.begin(); held != held_.end();) {
+    const std::optional<bool> passed = judge(*held, now);
+    if (!passed) {
+      ++held;
+      continue;
+    }
+    if (*passed) {
+      TH_PROBE("witnesses.passed");
+    } else {
+      TH_PROBE("witnesses.failed");
+    }
+    Report report = std::move(held->report);
+    held = held_.erase(held);
+    release_(std::move(report), *passed);
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace th {
+
+// What one node can say for a fence that another counts: the term of each partition of which it has a replica that is
+// not in doubt.
+struct KnownTerms {
+  struct Entry {
+    PartitionId partition;
+    Term term;
+    std::vector<Member> voters;  // Its latest, if it leads in that term.
+  };
+
+  Member witness;
+  std::vector<Entry> entries;
+};
+
+}  // namespace th
