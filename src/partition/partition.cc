@@ -22,7 +22,7 @@ bool worth_sealing(const rows::Table& table, const Limits& limits) {
 }
 
 // Spares the scans that were reading the sources from having to decode their newest successor.
-Result<> warm(const rows::Merge& merge) {
+Result<> warm_successor(const rows::Merge& merge) {
   for (const rows::Segment& source : merge.sources) {
     const auto cached = source.block->cached();
     if (cached && cached->scanned()) TH_TRY(merge.blocks.back()->pin()->load_like(*cached));
@@ -136,7 +136,7 @@ std::uint32_t Partition::compact(rows::Effort effort) {
   auto plan = choose_merge(effort);
   if (!plan) return 0;
   auto merge = rows::merge_segments(*std::move(plan), home_);
-  const Result<> ready = merge ? warm(*merge) : std::unexpected(merge.error());
+  const Result<> ready = merge ? warm_successor(*merge) : std::unexpected(merge.error());
   if (!ready) {
     log::warn("compaction waits for the next write: {}", ready.error().detail);
     untidy_ = false;

@@ -88,6 +88,8 @@ class Partition final : public StateMachine {
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   void discard() override;
+  Bytes heat() const override;
+  void warm(std::string_view heat) override;
 
   // The rest is for the store's background work, on Pool::storage. None of it changes a row or an outcome.
 

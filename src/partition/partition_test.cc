@@ -322,6 +322,29 @@ TEST_F(PartitionTest, AScanRefusesKeysOfAnotherTypeAndATinyBuffer) {
   EXPECT_EQ(scanner.next(ChunkBuffer(0).bytes()).error().code, Code::bad_request);
 }
 
+TEST_F(PartitionTest, AnotherReplicasHeatLoadsWhatItsScansRead) {
+  world.limits() = {.memory_table_rows = 100, .block_rows = 100};
+  boot();
+  fill(0, 300);
+  ASSERT_TRUE(replica->checkpoint());
+  EXPECT_THAT(replica->partition().heat(), IsEmpty());
+  const ScanSpec spec{kTable, {kNote}, {{kTime, abi::Compare::ge, std::vector<std::int64_t>{150}}}};
+  const abi::Values keys = std::vector<std::int64_t>{3};
+  const auto loads = [&] { return env->metrics.counter("row_cache_loads_total", "").Value(); };
+  const double before_scan = loads();
+  ASSERT_EQ(scan(*version(), spec, events(), &keys)->size(), 15);
+  const double needed = loads() - before_scan;
+  const Bytes heat = replica->partition().heat();
+
+  boot();
+  const double before_warming = loads();
+  replica->partition().warm("not a heat");
+  replica->partition().warm(heat);
+  EXPECT_EQ(loads() - before_warming, needed);
+  EXPECT_EQ(scan(*version(), spec, events(), &keys)->size(), 15);
+  EXPECT_EQ(loads() - before_warming, needed);
+}
+
 // Each entry adds one row and replaces another, so a version's index gives its number of rows.
 TEST_F(PartitionTest, ScansSeeWholeEntriesWhileOtherThreadsWriteAndCompact) {
   world.limits() = {.row_cache_bytes = 16_KiB, .memory_table_rows = 64, .block_rows = 500};

@@ -64,6 +64,12 @@ class StateMachine {
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
   virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
 
+  // What its reads have cached, in a few bytes. Quick, and safe from any thread.
+  virtual Bytes heat() const { return {}; }
+  // Caches the like of another replica's heat(), ahead of leading. It may block, runs beside anything, and takes any
+  // bytes.
+  virtual void warm(std::string_view /*heat*/) {}
+
   // The replica has left this node for good. Frees what lies outside the folder.
   virtual void discard() {}
 };

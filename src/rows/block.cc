@@ -29,12 +29,11 @@ class Block::Source {
     return buffer_;
   }
 
-  Result<ColumnValues> read_column(const BlockSummary& summary, std::uint32_t position, ColumnType type,
-                                   OnlyRows only) {
+  Result<std::string_view> read_column(const BlockSummary& summary, std::uint32_t position) {
     const Section section = TH_TRY(parse_head(TH_TRY(read(0, summary.head_bytes)), summary))[position];
     const std::string_view bytes = TH_TRY(read(section.offset, section.size_bytes));
     if (checksum(bytes) != section.sum) return fail(Code::corrupt, "checksum", "column {} is damaged", position + 1);
-    return decode_column(bytes, summary.rows, type, only);
+    return bytes;
   }
 
   Result<Bytes> read_filter(const BlockSummary& summary, Run lines) {
@@ -110,7 +109,16 @@ auto Block::with_source(Read read) const {
 Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type, OnlyRows only) const {
   if (position >= summary_.columns)
     return ColumnValues::of(null_column(), only ? static_cast<std::uint32_t>(only->size()) : summary_.rows, type);
-  return with_source([&](Source& source) { return source.read_column(summary_, position, type, only); });
+  return with_source([&](Source& source) -> Result<ColumnValues> {
+    return decode_column(TH_TRY(source.read_column(summary_, position)), summary_.rows, type, only);
+  });
+}
+
+Result<CodedTokens> Block::read_partition_keys() const {
+  const std::uint32_t position = shape_->partition;
+  return with_source([&](Source& source) -> Result<CodedTokens> {
+    return decode_tokens(TH_TRY(source.read_column(summary_, position)), summary_.rows, shape_->type(position));
+  });
 }
 
 Result<Bytes> Block::read_filter(Run lines) const {

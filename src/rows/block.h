@@ -34,6 +34,7 @@ class Block : public std::enable_shared_from_this<Block> {
 
   // These bypass the cache. A column that was added to the table later is all null.
   Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
+  Result<CodedTokens> read_partition_keys() const;
   Result<Bytes> read_filter(Run lines) const;
   // Reads the whole file and checks it.
   Result<> verify() const;

@@ -31,6 +31,8 @@ class BlockCache {
   std::uint64_t used_bytes() const { return used_bytes_; }
   // Whether there is room for things that are only nice to have.
   bool roomy() const { return used_bytes_ < capacity_bytes_ / 2; }
+  // Whether a block can be loaded ahead of its use, with little risk of pushing out one that is in use.
+  bool has_spare_room() const { return used_bytes_ < capacity_bytes_ - capacity_bytes_ / 8; }
 
  private:
   // Moves the hand over at most this many times all blocks, while `more` holds, and evicts those that `evicts` picks.

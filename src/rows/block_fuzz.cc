@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "rows/block_format.h"
 #include "rows/column_codec.h"
+#include "rows/key_index.h"
 
 namespace th::rows {
 namespace {
@@ -19,8 +20,12 @@ void fuzz(std::string_view bytes) {
     TH_CHECK(section.offset + section.size_bytes <= summary.size_bytes);
   }
 
+  const auto keys = decode_tokens(bytes, rows, type);
+  if (keys) TH_CHECK(KeyIndex(*keys).find(keys->tokens[keys->codes[0]]).size() > 0);
+
   const auto column = decode_column(bytes, rows, type);
   if (!column) return;
+  TH_CHECK(keys && keys->tokens[keys->codes.back()] == column->tokens().back());
   Bytes again;
   encode_column(*column, type, again);
   SharedDictionary dictionary;

@@ -33,11 +33,11 @@ const Part* CachedBlock::keep(Part part, std::size_t size_bytes, std::atomic<con
 }
 
 Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOrder order) {
+  if (const ColumnView* view = loaded_column(position, order)) return view;
   Slot& slot = slots_[slot_of(position, order)];
   const Shape& shape = block_.shape();
-  ColumnValues values = TH_TRY(block_.read_column(position, shape.type(position)));
-  if (order == RowOrder::by_key) values = values.picked(TH_TRY(key_index())->rows());
-  OwnedColumn column(std::move(values), shape.dictionaries[position].get());
+  OwnedColumn column(TH_TRY(block_.read_column(position, shape.type(position))), shape.dictionaries[position].get());
+  if (order == RowOrder::by_key) column.reorder(TH_TRY(load_key_index())->rows());
   const std::size_t size_bytes = column.size_bytes();
   keep(std::move(column), size_bytes, [&](const OwnedColumn& kept) {
     if (slot.ready) return false;
@@ -48,10 +48,9 @@ Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOr
   return &slot.view;
 }
 
-Result<const KeyIndex*> CachedBlock::key_index() {
+Result<const KeyIndex*> CachedBlock::load_key_index() {
   if (const KeyIndex* index = key_index_) return index;
-  const Shape& shape = block_.shape();
-  KeyIndex index(TH_TRY(block_.read_column(shape.partition, shape.type(shape.partition))).tokens());
+  KeyIndex index(TH_TRY(block_.read_partition_keys()));
   const std::size_t size_bytes = index.size_bytes();
   return keep(std::move(index), size_bytes, key_index_);
 }
@@ -62,7 +61,7 @@ Result<const HashIndex*> CachedBlock::primary_index() {
   const std::uint32_t rows = block_.summary().rows;
   std::vector<std::uint64_t> hashes(rows);
   for (const std::uint32_t position : shape.primary_key) {
-    const ColumnView* view = TH_TRY(column(position, RowOrder::stored));
+    const ColumnView* view = TH_TRY(stored_column(position));
     std::ranges::transform(hashes, ColumnValues::of(*view, rows, shape.type(position)).tokens(), hashes.begin(),
                            mix_key);
   }

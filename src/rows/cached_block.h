@@ -23,11 +23,20 @@ class CachedBlock {
   // The members that a hit reads come first, and take this much.
   static constexpr std::size_t kHotBytes = 40;
 
+  // For scans. Those that want parts of one block load them in turn, so that none is decoded twice.
   Result<const ColumnView*> column(std::uint32_t position, RowOrder order) {
     if (const ColumnView* view = loaded_column(position, order)) return view;
+    const std::lock_guard turn(scans_turn_);
     return load_column(position, order);
   }
-  Result<const KeyIndex*> key_index();
+  Result<const KeyIndex*> key_index() {
+    if (const KeyIndex* index = key_index_) return index;
+    const std::lock_guard turn(scans_turn_);
+    return load_key_index();
+  }
+
+  // For writes, which never wait for a scan.
+  Result<const ColumnView*> stored_column(std::uint32_t position) { return load_column(position, RowOrder::stored); }
   // Finds rows by hash_key().
   Result<const HashIndex*> primary_index();
   Result<const Bytes*> key_filter();
@@ -72,6 +81,7 @@ class CachedBlock {
   }
 
   Result<const ColumnView*> load_column(std::uint32_t position, RowOrder order);
+  Result<const KeyIndex*> load_key_index();
   template <class Part, class Publish>
   void keep(Part part, std::size_t size_bytes, Publish publish);
   template <class Part>
@@ -86,6 +96,7 @@ class CachedBlock {
   std::atomic<const Bytes*> key_filter_ = nullptr;
   const Block& block_;
   std::shared_ptr<BlockCache> cache_;
+  std::mutex scans_turn_;
   std::mutex mutex_;  // Never held while loading: the apply thread must not wait for a scan of low priority.
   std::vector<std::shared_ptr<const void>> parts_;
   std::uint64_t charged_bytes_ = 0;

@@ -86,6 +86,11 @@ OwnedColumn::OwnedColumn(ColumnValues values, SharedDictionary* dictionary) {
   view_.nulls = pack(values.nulls, nulls_);
 }
 
+void OwnedColumn::reorder(std::span<const std::uint32_t> rows) {
+  view_.values = pick(view_.values, rows, values_);
+  view_.nulls = pick(view_.nulls, rows, nulls_);
+}
+
 std::size_t OwnedColumn::size_bytes() const {
   return sizeof *this + values_.size_bytes() + nulls_.size_bytes() + bounds_.size() * sizeof bounds_[0] + text_.size();
 }

@@ -51,6 +51,12 @@ struct ColumnValues {
   std::vector<std::int64_t> tokens() const;
 };
 
+// The token_of() of each row of a column.
+struct CodedTokens {
+  std::vector<std::int64_t> tokens;  // By code. They may repeat, or be unused.
+  std::vector<std::int64_t> codes;   // By row.
+};
+
 // A ColumnView with the memory behind it.
 class OwnedColumn {
  public:
@@ -59,6 +65,8 @@ class OwnedColumn {
 
   const ColumnView& view() const { return view_; }
   std::size_t size_bytes() const;
+  // Puts its rows, all of which are listed, in this order.
+  void reorder(std::span<const std::uint32_t> rows);
 
  private:
   bool share_texts(ColumnValues& values, SharedDictionary& dictionary);

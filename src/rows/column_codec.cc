@@ -130,15 +130,17 @@ void put_numbers(const Numbers& values, Bytes& out) {
   if (!dictionary.empty() && dictionary.size() < framed_bytes) out.replace(start, framed_bytes, dictionary);
 }
 
+bool get_dictionary(abi::Reader& reader, std::uint32_t rows, OnlyRows only, Numbers& distinct, Numbers& codes) {
+  const auto count = reader.get<std::uint32_t>();
+  return count <= rows && get_frames(reader, count, distinct) && get_frames(reader, rows, codes, only) &&
+         all_within(codes, {0, std::int64_t{count} - 1});
+}
+
 bool get_numbers(abi::Reader& reader, std::uint32_t rows, OnlyRows only, Numbers& values) {
   const auto encoding = reader.get<Encoding>();
   if (encoding == Encoding::frames) return get_frames(reader, rows, values, only);
-  const auto count = reader.get<std::uint32_t>();
   Numbers distinct;
-  if (encoding != Encoding::dictionary || count > rows || !get_frames(reader, count, distinct) ||
-      !get_frames(reader, rows, values, only) || !all_within(values, {0, std::int64_t{count} - 1})) {
-    return false;
-  }
+  if (encoding != Encoding::dictionary || !get_dictionary(reader, rows, only, distinct, values)) return false;
   for (std::int64_t& value : values) value = distinct[value];
   return true;
 }
@@ -211,6 +213,10 @@ bool get_column(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnTy
   return get_numbers(reader, rows, only, column.numbers) && all_within(column.numbers, allowed_numbers(type));
 }
 
+std::unexpected<Error> bad_column() {
+  return fail(Code::corrupt, "bad_column", "a column of a block cannot be decoded");
+}
+
 }  // namespace
 
 void encode_column(const ColumnValues& column, ColumnType type, Bytes& out) {
@@ -228,7 +234,27 @@ Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, C
   abi::Reader reader(bytes);
   ColumnValues column;
   if (get_column(reader, rows, only, type, column) && reader.ok() && reader.rest().empty()) return column;
-  return fail(Code::corrupt, "bad_column", "a column of a block cannot be decoded");
+  return bad_column();
+}
+
+Result<CodedTokens> decode_tokens(std::string_view bytes, std::uint32_t rows, ColumnType type) {
+  CodedTokens coded;
+  abi::Reader reader(bytes);
+  if (type != ColumnType::string && !reader.get<bool>() && reader.get<Encoding>() == Encoding::dictionary) {
+    if (get_dictionary(reader, rows, std::nullopt, coded.tokens, coded.codes) && reader.rest().empty()) return coded;
+    return bad_column();
+  }
+  ColumnValues column = TH_TRY(decode_column(bytes, rows, type));
+  if (type == ColumnType::string) {
+    for (const std::string_view text : column.texts) coded.tokens.push_back(token_of(text));
+  } else {
+    Numbering<std::int64_t> distinct;
+    distinct.clear(rows / 8);
+    for (std::int64_t& number : column.numbers) number = distinct.number_of(number);
+    coded.tokens.assign(distinct.keys().begin(), distinct.keys().end());
+  }
+  coded.codes = std::move(column.numbers);
+  return coded;
 }
 
 }  // namespace th::rows

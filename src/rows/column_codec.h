@@ -11,4 +11,7 @@ void encode_column(const ColumnValues& column, ColumnType type, Bytes& out);
 Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, ColumnType type,
                                    OnlyRows only = std::nullopt);
 
+// The same, for a column of keys without nulls. It keeps the stored dictionary, which spares hashing every row.
+Result<CodedTokens> decode_tokens(std::string_view bytes, std::uint32_t rows, ColumnType type);
+
 }  // namespace th::rows

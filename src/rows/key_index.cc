@@ -1,27 +1,34 @@
 #include "rows/key_index.h"
 
-#include "rows/numbering.h"
+#include "rows/shape.h"
 
 namespace th::rows {
 
-KeyIndex::KeyIndex(std::span<const std::int64_t> tokens) : rows_(tokens.size()) {
-  Numbering<std::int64_t> numbering;
-  numbering.clear(static_cast<std::uint32_t>(tokens.size() / 4));
-  std::vector<std::uint32_t> key_of_row(tokens.size());
-  std::ranges::transform(tokens, key_of_row.begin(), [&](std::int64_t token) { return numbering.number_of(token); });
-  const auto keys = numbering.keys();
+KeyIndex::KeyIndex(const CodedTokens& keys) : slots_(keys.tokens.size() * 3 / 2 + 1), rows_(keys.codes.size()) {
+  std::vector<std::uint32_t> rows_of(keys.tokens.size());
+  for (const std::int64_t code : keys.codes) ++rows_of[code];
 
-  std::vector<std::uint32_t> next_place(keys.size());
-  for (const std::uint32_t key : key_of_row) ++next_place[key];
-  slots_.resize(keys.size() * 3 / 2 + 1);
-  std::uint32_t place = 0;
-  for (std::size_t key = 0; key < keys.size(); ++key) {
-    const Run places{place, place + next_place[key]};
-    slots_[probe(keys[key])] = {keys[key], places};
-    next_place[key] = places.begin;
-    place = places.end;
+  // Codes with one token share a slot, whose places hold the first such code and the number of rows for now.
+  std::vector<std::uint32_t> first_code(keys.tokens.size());
+  std::vector<std::uint32_t> slot_of(keys.tokens.size());
+  for (std::uint32_t code = 0; code < keys.tokens.size(); ++code) {
+    if (rows_of[code] == 0) continue;
+    slot_of[code] = static_cast<std::uint32_t>(probe(keys.tokens[code]));
+    Slot& slot = slots_[slot_of[code]];
+    if (slot.places.end == 0) slot = {keys.tokens[code], {code, 0}};
+    slot.places.end += rows_of[code];
+    first_code[code] = slot.places.begin;
   }
-  for (std::uint32_t row = 0; row < tokens.size(); ++row) rows_[next_place[key_of_row[row]]++] = row;
+
+  std::vector<std::uint32_t>& next_place = rows_of;
+  std::uint32_t place = 0;
+  for (std::uint32_t code = 0; code < keys.tokens.size(); ++code) {
+    if (rows_of[code] == 0 || first_code[code] != code) continue;
+    Run& places = slots_[slot_of[code]].places;
+    places = {place, place + places.end};
+    next_place[code] = std::exchange(place, places.end);
+  }
+  for (std::uint32_t row = 0; row < rows_.size(); ++row) rows_[next_place[first_code[keys.codes[row]]]++] = row;
 }
 
 std::size_t KeyIndex::home_of(std::int64_t token) const { return ((mix_key(0, token) >> 32) * slots_.size()) >> 32; }

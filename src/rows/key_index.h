@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "rows/packed.h"
+#include "rows/column.h"
 
 namespace th::rows {
 
@@ -10,7 +10,7 @@ namespace th::rows {
 // keys 7, 3, 7, 3, 9 the order is rows 0, 2, 1, 3, 4, and find(3) is places 2 up to 4.
 class KeyIndex {
  public:
-  explicit KeyIndex(std::span<const std::int64_t> tokens);
+  explicit KeyIndex(const CodedTokens& keys);
 
   Run find(std::int64_t token) const { return slots_[probe(token)].places; }
   void prefetch(std::int64_t token) const { __builtin_prefetch(&slots_[home_of(token)]); }

@@ -12,6 +12,11 @@ void store_offsets(std::span<const std::int64_t> values, std::int64_t base, std:
   });
 }
 
+template <class T>
+void store_picked(const Packed& from, std::span<const std::uint32_t> rows, std::byte* out) {
+  std::ranges::transform(rows, reinterpret_cast<T*>(out), [in = from.as<T>()](std::uint32_t row) { return in[row]; });
+}
+
 }  // namespace
 
 Range Range::of(std::span<const std::int64_t> values) { return range_of(values.data(), values.size()); }
@@ -29,6 +34,17 @@ Packed pack(std::span<const std::int64_t> values, Buffer& storage) {
   if (width == 4) store_offsets<std::uint32_t>(values, base, storage.data());
   if (width == 8) store_offsets<std::uint64_t>(values, base, storage.data());
   return {storage.data(), base, width};
+}
+
+Packed pick(const Packed& from, std::span<const std::uint32_t> rows, Buffer& storage) {
+  if (from.width == 0) return from;
+  Buffer picked(rows.size() * from.width);
+  if (from.width == 1) store_picked<std::uint8_t>(from, rows, picked.data());
+  if (from.width == 2) store_picked<std::uint16_t>(from, rows, picked.data());
+  if (from.width == 4) store_picked<std::uint32_t>(from, rows, picked.data());
+  if (from.width == 8) store_picked<std::uint64_t>(from, rows, picked.data());
+  storage = std::move(picked);
+  return {storage.data(), from.base, from.width};
 }
 
 }  // namespace th::rows

@@ -94,6 +94,9 @@ struct Packed {
 // Stores the values in `storage` at the least width that holds them. At width 8 the base is 0.
 Packed pack(std::span<const std::int64_t> values, Buffer& storage);
 
+// Stores these rows of `from` in `storage`, which may be the one that holds `from`.
+Packed pick(const Packed& from, std::span<const std::uint32_t> rows, Buffer& storage);
+
 // Floats are stored as integers that sort the same way, so that one kind of filter serves both. Its own inverse.
 constexpr std::int64_t flip_float_bits(std::int64_t bits) {
   return bits < 0 ? bits ^ std::numeric_limits<std::int64_t>::max() : bits;

@@ -99,8 +99,7 @@ class Finder {
     pinned->mark_used();
     const HashIndex* index = TH_TRY(pinned->primary_index());
     KeyColumns keys;
-    for (const std::uint32_t position : shape_.primary_key)
-      keys.push_back(TH_TRY(pinned->column(position, RowOrder::stored)));
+    for (const std::uint32_t position : shape_.primary_key) keys.push_back(TH_TRY(pinned->stored_column(position)));
     for (const std::uint32_t row : candidates_) search(row, at, *index, keys, segment.dead);
     std::erase_if(sought_, [&](std::uint32_t row) { return matches_[row].stored.has_value(); });
     return {};
@@ -169,7 +168,7 @@ Result<Value> RowReader::cell(Place place, std::uint32_t position) {
     pinned_ = version_.layout->segments[place.segment].block->pin();
     pinned_segment_ = place.segment;
   }
-  return TH_TRY(pinned_->column(position, RowOrder::stored))->value_at(place.row, type);
+  return TH_TRY(pinned_->stored_column(position))->value_at(place.row, type);
 }
 
 Result<bool> RowReader::equals(Place place, std::span<const Value> row) {

@@ -9,7 +9,15 @@ namespace {
 
 // The newest blocks get a key index at once. An older one earns it, at about the point where the index would have paid.
 constexpr std::size_t kRecentSegments = 4;
-constexpr std::uint32_t kExcerptsBeforeIndex = 6;
+constexpr std::uint32_t kExcerptsBeforeIndex = 3;
+
+// Small blocks that wait to be merged do not make a large one old.
+bool is_recent(std::span<const Segment> it_and_newer) {
+  if (it_and_newer.size() <= kRecentSegments) return true;
+  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
+  std::uint64_t rows = 0;
+  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
+}
 
 }  // namespace
 
@@ -150,7 +158,7 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   const Block& block = *segment.block;
   pinned_ = block.cached();
   if (keys_ != nullptr && (!pinned_ || pinned_->loaded_key_index() == nullptr)) {
-    const bool recent = segments_due_ + kRecentSegments >= version_->layout->segments.size();
+    const bool recent = is_recent(std::span(version_->layout->segments).subspan(segments_due_));
     if (!recent && block.count_key_miss() <= kExcerptsBeforeIndex) return enter_excerpt(segment);
   }
   if (!pinned_) pinned_ = block.pin();
