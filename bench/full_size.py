@@ -140,7 +140,10 @@ def measure(node: Node) -> Iterator[tuple[str, str]]:
     yield "Every week once", read_everything(node)
     yield "Peak resident, since the restart", f"{node.peak_mib()} MiB"
     node.cli("cluster", "down")
-    yield "On disk, with log and results", f"{sum(f.stat().st_size for f in node.files()) / node.rows():.1f} bytes a row"
+    yield (
+        "On disk, with log and results",
+        f"{sum(f.stat().st_size for f in node.files()) / node.rows():.1f} bytes a row",
+    )
 
 
 def main() -> None:

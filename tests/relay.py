@@ -13,7 +13,9 @@ from harness import Cluster, Response
 
 
 @contextlib.contextmanager
-def relay(cluster: Cluster, admit: Callable[[str, str, bytes], bool], copies: list[Callable[[], Response]] | None = None) -> Iterator[str]:
+def relay(
+    cluster: Cluster, admit: Callable[[str, str, bytes], bool], copies: list[Callable[[], Response]] | None = None
+) -> Iterator[str]:
     """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error.
 
     `copies` collects a way to send each request again."""

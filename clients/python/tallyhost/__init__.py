@@ -103,7 +103,9 @@ def _is_final(answer: Answer) -> bool:
 
 def _asked_wait_s(answer: Answer) -> float:
     """After an overload, an early retry only adds to it. Other refusals are best repeated at once, at another node."""
-    overloaded = answer.headers.get("content-type") == "application/problem+json" and answer.json().get("reason") == "overloaded"
+    overloaded = (
+        answer.headers.get("content-type") == "application/problem+json" and answer.json().get("reason") == "overloaded"
+    )
     wait_s = answer.headers.get("retry-after", "")
     return int(wait_s) if overloaded and wait_s.isdecimal() else 0
 
