@@ -131,6 +131,7 @@ struct Limits {
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
   OrZero<std::uint64_t> partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
+  OrZero<std::uint64_t> forecast_bytes = 2_MiB;        // Of recent top-K leaders on a coordinator. Zero: no forecasts.
 
   // After one of `senders` has reached `hosts` with `messages`.
   Duration wave_gap(std::int64_t hosts, std::int64_t messages, std::int64_t senders) const {

@@ -26,6 +26,7 @@ struct BoundPlan {
   Bytes job;        // An encoded Job.
   Targets targets;  // Ascending.
   Bytes state;
+  Bytes forecast;  // As in the job.
 };
 
 // The manifest's route for a request; Code::not_found names the routes that there are.

@@ -14,7 +14,8 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
     : env_(env),
       admission_(env),
       guests_(env, Pool::request),
-      parts_{env, replicas, cluster, artifacts, admission_, waves, guests_},
+      forecasts_(env.limits.forecast_bytes),
+      parts_{env, replicas, cluster, artifacts, admission_, waves, guests_, forecasts_},
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
   waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog.flow, Duration(backlog.wait_us)); });

@@ -53,6 +53,7 @@ class Coordinator {
   Env& env_;
   Admission admission_;
   Scheduler guests_;
+  Forecasts forecasts_;
   CallParts parts_;
   std::uint64_t last_serial_;
   std::map<Digest, Running> running_;

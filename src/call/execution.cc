@@ -124,15 +124,35 @@ void Execution::follow(Result<Next> next) {
   }
   doing_ = nullptr;
   plan_ = std::get<BoundPlan>(*std::move(next));
-  scatter_ = std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline,
-                                       [this](Result<> full) { full ? gather() : refuse(std::move(full).error()); });
+  set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
+  scatter();
+}
+
+void Execution::scatter() {
+  scatter_ =
+      std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline,
+                                [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
 }
 
 void Execution::gather() {
   outcome_.timing.scan_us += lap();
-  gather_ = std::make_unique<Gather>(
-      env_, parts_.waves, *scatter_, scope_.budget, setup_.deadline,
-      [this](Result<Bytes> partial) { partial ? reduce(*std::move(partial)) : refuse(std::move(partial).error()); });
+  gather_ = std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, setup_.deadline,
+                                     [this](Result<Combiner::Finished> finished) {
+                                       if (!finished) return on_plan_failed(std::move(finished).error());
+                                       parts_.forecasts.remember(scope_, plan_, finished->forecast);
+                                       reduce(std::move(finished->partial));
+                                     });
+}
+
+// A forecast changes which keys the hosts tell, and that alone must not put a call over a cap.
+void Execution::on_plan_failed(Error error) {
+  const bool too_large = error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
+  if (!too_large || plan_.forecast.empty()) return refuse(std::move(error));
+  TH_PROBE("forecast_withdrawn");
+  gather_.reset();
+  scatter_.reset();
+  set_forecast(plan_, {});
+  scatter();
 }
 
 void Execution::reduce(Bytes partial) {

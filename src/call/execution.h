@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "call/admission.h"
+#include "call/forecasts.h"
 #include "call/gather.h"
 #include "call/protocol.h"
 #include "deploy/deployer.h"
@@ -19,6 +20,7 @@ struct CallParts {
   Admission& admission;
   Waves& waves;
   Scheduler& guests;  // For handlers and reducers.
+  Forecasts& forecasts;
 };
 
 // One attempt at a call, on its coordinator:
@@ -54,7 +56,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
+  void scatter();
   void gather();
+  void on_plan_failed(Error error);
   void reduce(Bytes partial);
   void publish(abi::Response response);
   void on_published(const Bytes& outcome, StoredResult proposed);

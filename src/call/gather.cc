@@ -4,7 +4,8 @@
 
 namespace th {
 
-Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Instant deadline, Done<Bytes> done)
+Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
+               Done<Combiner::Finished> done)
     : env_(env),
       waves_(waves),
       scatter_(scatter),
@@ -17,11 +18,11 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
     parts_.push_back(part);
     work_->reports.push_back(scatter.parts()[part].report);
   }
-  step([](Work& work) {
+  step([forecast = std::move(forecast)](Work& work) {
     std::vector<std::string_view> replies;
     replies.reserve(work.reports.size());
     for (const auto& report : work.reports) replies.emplace_back(*report->partial);
-    return work.combiner.start(replies);
+    return work.combiner.start(replies, forecast);
   });
 }
 
@@ -40,7 +41,7 @@ void Gather::step(Fn<Result<Combiner::Step>(Work&)> compute) {
 
 void Gather::on_step(Result<Combiner::Step> step) {
   if (!step) return done_(std::unexpected(std::move(step).error()));
-  if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(finished->partial));
+  if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(*finished));
 
   asked_.clear();
   shuffling_ = std::holds_alternative<Combiner::Shuffle>(*step);
@@ -88,7 +89,7 @@ void Gather::cancel_asks() {
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
   if (!answer) {
     const Code code = answer.error().code;
-    if (code == Code::budget || code == Code::failed) return done_(std::move(answer));
+    if (code == Code::budget || code == Code::failed) return done_(std::unexpected(std::move(answer).error()));
     return on_lost(tag);
   }
   network_bytes_ += answer->size();

@@ -12,8 +12,9 @@ namespace th {
 // again. Loop thread only.
 class Gather final : Waves::Asker {
  public:
-  // Calls `done` at most once, as the last thing that it does. Its arguments outlive it.
-  Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Instant deadline, Done<Bytes> done);
+  // Calls `done` at most once, as the last thing that it does. The references outlive it.
+  Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
+         Done<Combiner::Finished> done);
   ~Gather() override;
 
   std::uint64_t network_bytes() const { return network_bytes_; }
@@ -47,7 +48,7 @@ class Gather final : Waves::Asker {
   Scatter& scatter_;
   const abi::Budget& budget_;
   const Instant deadline_;
-  Done<Bytes> done_;
+  Done<Combiner::Finished> done_;
   std::shared_ptr<Work> work_;
   std::vector<std::uint32_t> parts_;  // For each of Work::reports, its part of the scatter.
   std::vector<Asked> asked_;

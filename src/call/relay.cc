@@ -95,7 +95,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
 
   Result<Bytes> merge() {
     const Job job = TH_TRY(decode<Job>(order_.job));
-    return merger_.emplace(job.budget).start(partials_, order_.sources, {});
+    return merger_.emplace(job.budget).start(partials_, order_.sources, job.forecast);
   }
 
   void reply(Result<Bytes> merged) {

@@ -58,12 +58,13 @@ Depth first_depth(std::uint32_t keep, std::uint64_t bytes_per_key, std::uint32_t
   return {std::min(cheap, most), most};
 }
 
-std::optional<Expected> Expected::in(std::string_view forecast, std::uint32_t position, abi::KeyKind kind) {
+std::optional<Expected> Expected::in(std::string_view forecast, std::uint32_t position,
+                                     const abi::TallyHeader& header) {
   auto decoded = abi::decode<disclosure::Forecast>(forecast);
   if (!decoded) return std::nullopt;
   const auto lead = std::ranges::find(decoded->leads, position, &Lead::tally);
-  if (lead == decoded->leads.end()) return std::nullopt;
-  auto keys = read_key_list(lead->keys, kind);
+  if (lead == decoded->leads.end() || lead->winners < header.keep) return std::nullopt;
+  auto keys = read_key_list(lead->keys, header.key_kind);
   if (!keys) return std::nullopt;
   return Expected{std::move(*lead), *std::move(keys)};
 }
@@ -93,8 +94,9 @@ void Forecaster::add(std::uint32_t position, const Evidence& evidence, const Evi
   KeySet keys = known.keys().subset(near);
   Lead lead{.tally = position,
             .bar_share = static_cast<std::uint32_t>(static_cast<double>(bar) / sum * Lead::kWhole),
-            .ages = {keys.size()}};
-  if (const auto last = Expected::in(last_, position, keys.kind())) carry_over(*last, most, keys, lead);
+            .ages = {keys.size()},
+            .winners = known.header().keep};
+  if (const auto last = Expected::in(last_, position, known.header())) carry_over(*last, most, keys, lead);
   Bytes encoded = keys.encode(first_rows(std::reduce(lead.ages.begin(), lead.ages.end())));
   made_.emplace_back(std::move(lead), std::move(encoded));
 }

@@ -27,10 +27,10 @@ struct Expected {
   static constexpr std::uint32_t kHostPercent = 60;
   static constexpr std::uint32_t kRelayPercent = 70;
 
-  // Nothing if the forecast is damaged or has no such tally.
-  static std::optional<Expected> in(std::string_view forecast, std::uint32_t position, abi::KeyKind kind);
+  // Nothing if the forecast is damaged, has no such tally, or was made for fewer winners.
+  static std::optional<Expected> in(std::string_view forecast, std::uint32_t position, const abi::TallyHeader& header);
 
-  // `winners` is a source's sum for the first `keep` keys.
+  // `winners` is a source's sum for the last call's winners.
   Int128 threshold(Int128 winners, std::uint32_t percent) const;
 
   disclosure::Lead lead;

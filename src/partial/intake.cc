@@ -20,7 +20,7 @@ Result<> Intake::take_replies(std::span<const std::string_view> replies, std::st
   sources_ = replies.size();
   for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source]));
   for (auto& [position, evidence] : spanning_) {
-    const auto expected = Expected::in(forecast, position, evidence.known().keys().kind());
+    const auto expected = Expected::in(forecast, position, evidence.known().header());
     if (expected && evidence.all_told_forecast()) evidence.note_looked_up(expected->keys);
   }
   return {};

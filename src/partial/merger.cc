@@ -132,14 +132,14 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
   const MergedTally& known = evidence.known();
   const Depth depth =
       first_depth(known.header().keep, evidence.bytes_per_key(), evidence.hosts(), sources, intake.budget());
-  const auto expected = Expected::in(forecast, position, known.keys().kind());
+  const auto expected = Expected::in(forecast, position, known.header());
   const bool follows = expected && evidence.all_told_forecast();
   Int128 threshold = kBelowAll;
   if (follows) {
     const KeySet::Matches found = known.keys().find(expected->keys);
     Int128 winners = 0;
     for (std::size_t i = 0; i < found.rows.size(); ++i) {
-      if (found.rows[i] < known.header().keep) winners += known.scores()[found.numbers[i]];
+      if (found.rows[i] < expected->lead.winners) winners += known.scores()[found.numbers[i]];
       telling.tell(found.numbers[i]);
     }
     threshold = expected->threshold(winners, Expected::kRelayPercent);

@@ -62,7 +62,7 @@ Bytes lying_forecast(std::mt19937_64& random) {
   Bytes list;
   TallyWriter(1, {&list}).tally({}, 0, keys.size(), [&](std::size_t i) { return keys[i].first; }, {});
   const auto any = [&] { return static_cast<std::uint32_t>(random() >> (32 + random() % 32)); };
-  Bytes forecast = encode(disclosure::Forecast{{{0, list, any(), {any(), any()}}, {3, list}}});
+  Bytes forecast = encode(disclosure::Forecast{{{0, list, any(), {any(), any()}, any()}, {3, list, 0, {}, 3}}});
   if (random() % 8 == 0) forecast[random() % forecast.size()] ^= 1;
   return forecast;
 }

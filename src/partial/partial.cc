@@ -47,7 +47,7 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
   const abi::Ints& scores = tally.columns[0].values;
   Int128 winners = 0;
   for (std::size_t i = 0; i < found.rows.size(); ++i) {
-    if (found.numbers[i] < tally.header.keep) winners += scores.wide(found.rows[i]).value();
+    if (found.numbers[i] < expected.lead.winners) winners += scores.wide(found.rows[i]).value();
   }
   const Int128 threshold = expected.threshold(winners, Expected::kHostPercent);
   TallyRows rows = scores.visit([&](auto score) { return rows_above(tally, threshold, score, rest); });
@@ -109,7 +109,7 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
     if (tally.header.ranking == abi::Ranking::none || tally.size() == 0) return all_rows(tally);
     if (tally.header.ranking == abi::Ranking::local) return best_rows(tally, tally.header.keep);
     const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
-    const auto expected = Expected::in(forecast, rest.tally, tally.header.key_kind);
+    const auto expected = Expected::in(forecast, rest.tally, tally.header);
     TallyRows rows = expected ? tell_expected(tally, *expected, depth, rest) : tell_best(tally, depth.most, rest);
     reply.rests.push_back(rest);
     return rows;

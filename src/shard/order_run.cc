@@ -167,13 +167,13 @@ Result<std::optional<Disclosure>> OrderRun::conclude(std::shared_ptr<const Cache
   if (setup_.reuse.base) {
     std::optional<Partial> sum = TH_TRY(setup_.reuse.base->partial.plus(std::move(all), job.budget));
     if (!sum) return std::nullopt;
-    return TH_TRY(std::move(*sum).disclose(setup_.order.sources, job.budget));
+    return TH_TRY(std::move(*sum).disclose(setup_.order.sources, job.budget, job.forecast));
   }
   if (setup_.reuse.keep) {
     made = std::make_shared<const CachedPartial>(TH_TRY(BasePartial::of(all)), job.inputs[0].table, setup_.reuse.window,
                                                  setup_.shards, details_);
   }
-  return TH_TRY(std::move(all).disclose(setup_.order.sources, job.budget));
+  return TH_TRY(std::move(all).disclose(setup_.order.sources, job.budget, job.forecast));
 }
 
 void OrderRun::finish() {

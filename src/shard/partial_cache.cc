@@ -83,6 +83,7 @@ Reuse PartialCache::plan(const Job& job, const Targets& targets, std::span<const
 
   Job common = job;
   common.wants_receipt = false;
+  common.forecast.clear();
   Reuse reuse{.window = take_window(common.inputs[0], shape, *shape.order)};
   std::vector<PartitionId> partitions;
   partitions.reserve(shards.size());

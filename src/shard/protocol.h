@@ -32,6 +32,7 @@ struct Job {
   std::vector<ScanSpec> inputs;
   abi::Budget budget;
   bool wants_receipt = false;
+  Bytes forecast;  // For Partial::disclose() and Merger::start(). It has no effect on the partial.
 };
 
 // Partitions to scan, and for each the keys to scan in it.

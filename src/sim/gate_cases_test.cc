@@ -228,7 +228,8 @@ TEST_P(GateWithSmallCalls, G8_LosingAHostBetweenTopKRoundsKeepsTheAnswerExact) {
   for (const bool returns : {true, false}) {
     const std::uint64_t evictions = probe_counts()["reply_evicted"];
     hold("round", round);
-    const Expected reply = send(stage.callers.prepare({.k = 3}));
+    // The second call ranks more keys than the first one's forecast covers, so it too needs a round.
+    const Expected reply = send(stage.callers.prepare({.k = returns ? 3U : 4U}));
     ASSERT_TRUE(run_until_held(round));
     const NodeId host = net.held().front().to;
     bed.host(host).crash();

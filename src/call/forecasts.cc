@@ -1,0 +1,70 @@
+#include "call/forecasts.h"
+
+#include <array>
+
+#include "base/codec.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint64_t kEntryBytes = 64;
+
+std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
+  return checksum(encode(std::pair(scope.version->native, std::pair(scope.flow, plan.stage))));
+}
+
+// The narrowest comes first.
+std::array<std::uint64_t, 3> topics_of(std::uint64_t stage, const BoundPlan& plan) {
+  Job job = decode<Job>(plan.job).value();
+  for (ScanSpec& input : job.inputs) {
+    for (BoundFilter& filter : input.filters) {
+      using enum abi::Compare;
+      if (filter.compare != eq && filter.compare != ne && filter.compare != in) filter.values = {};
+    }
+  }
+  const std::uint64_t rows = checksum(encode(job.inputs), checksum(encode(plan.targets.keys), stage));
+  return {checksum(job.args, rows), rows, stage};
+}
+
+}  // namespace
+
+const Bytes* Forecasts::find(std::uint64_t topic) const {
+  for (const Generation* generation : {&young_, &old_}) {
+    if (const auto found = generation->find(topic); found != generation->end()) return &found->second;
+  }
+  return nullptr;
+}
+
+Bytes Forecasts::find(const CallScope& scope, const BoundPlan& plan) const {
+  const std::uint64_t stage = stage_topic(scope, plan);
+  if (find(stage) == nullptr) return {};
+  for (const std::uint64_t topic : topics_of(stage, plan)) {
+    if (const Bytes* forecast = find(topic)) return *forecast;
+  }
+  return {};
+}
+
+void Forecasts::remember(const CallScope& scope, const BoundPlan& plan, const Bytes& forecast) {
+  if (forecast.empty()) return;
+  const auto topics = topics_of(stage_topic(scope, plan), plan);
+  const std::uint64_t most_bytes = topics.size() * (kEntryBytes + forecast.size());
+  if (most_bytes > capacity_bytes_ / 2) return;
+  if (young_bytes_ + most_bytes > capacity_bytes_ / 2) {
+    old_ = std::exchange(young_, {});
+    young_bytes_ = 0;
+  }
+  for (const std::uint64_t topic : topics) {
+    const auto [entry, added] = young_.try_emplace(topic);
+    young_bytes_ += forecast.size() - entry->second.size() + (added ? kEntryBytes : 0);
+    entry->second = Bytes(forecast);
+  }
+}
+
+void set_forecast(BoundPlan& plan, Bytes forecast) {
+  if (forecast == plan.forecast) return;
+  Job job = decode<Job>(plan.job).value();
+  job.forecast = plan.forecast = std::move(forecast);
+  plan.job = encode(job);
+}
+
+}  // namespace th

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "call/bound_plan.h"
+
+namespace th {
+
+// A coordinator's memory of which keys led in recent top-K calls: see Combiner::Finished::forecast.
+//
+// A forecast is filed under three topics: the route's stage; that with the plan's keys and filters, less the bounds of
+// its ranges; and that with the function's arguments. A plan gets the latest of the narrowest topic that has one. The
+// topics used longest ago are forgotten. Loop thread only.
+class Forecasts {
+ public:
+  explicit Forecasts(std::uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Empty if there is none.
+  Bytes find(const CallScope& scope, const BoundPlan& plan) const;
+  void remember(const CallScope& scope, const BoundPlan& plan, const Bytes& forecast);
+
+ private:
+  using Generation = absl::flat_hash_map<std::uint64_t, Bytes>;
+
+  const Bytes* find(std::uint64_t topic) const;
+
+  const std::uint64_t capacity_bytes_;
+  // When the young one has half the capacity, it takes the old one's place.
+  Generation young_;
+  Generation old_;
+  std::uint64_t young_bytes_ = 0;
+};
+
+// Puts a forecast in the plan's job, or with an empty one takes it out.
+void set_forecast(BoundPlan& plan, Bytes forecast);
+
+}  // namespace th

@@ -1,0 +1,56 @@
+#include "call/forecasts.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace th {
+namespace {
+
+class ForecastsTest : public testing::Test {
+ protected:
+  static BoundPlan plan(std::int64_t from, std::int64_t country, Bytes args = "k=20") {
+    const ScanSpec input{.filters = {{ColumnId(1), abi::Compare::ge, std::vector{from}},
+                                     {ColumnId(2), abi::Compare::eq, std::vector{country}}}};
+    return {.job = encode(Job{.args = std::move(args), .inputs = {input}})};
+  }
+
+  ServiceVersion version_;
+  CallScope scope_{.version = &version_};
+  Forecasts forecasts_{64_KiB};
+};
+
+TEST_F(ForecastsTest, APlanGetsTheLatestForecastOfThePlansMostLikeIt) {
+  EXPECT_EQ(forecasts_.find(scope_, plan(0, 1)), "");
+  forecasts_.remember(scope_, plan(0, 1), "one");
+  forecasts_.remember(scope_, plan(0, 1, "k=5"), "one, five");
+  forecasts_.remember(scope_, plan(0, 2), "two");
+  forecasts_.remember(scope_, plan(0, 2), "");
+  EXPECT_EQ(forecasts_.find(scope_, plan(99, 1)), "one");
+  EXPECT_EQ(forecasts_.find(scope_, plan(99, 1, "k=7")), "one, five");
+  EXPECT_EQ(forecasts_.find(scope_, plan(99, 3)), "two");
+  version_.native[0] = 1;
+  EXPECT_EQ(forecasts_.find(scope_, plan(0, 1)), "");
+}
+
+TEST_F(ForecastsTest, TopicsOutOfUseAreForgotten) {
+  forecasts_.remember(scope_, plan(0, -1), "unused");
+  for (std::int64_t country = 0; country < 100; ++country) {
+    ASSERT_EQ(forecasts_.find(scope_, plan(0, -2)), country == 0 ? "unused" : "used");
+    forecasts_.remember(scope_, plan(0, -2), "used");
+    forecasts_.remember(scope_, plan(0, country), Bytes(1000, 'x'));
+  }
+  forecasts_.remember(scope_, plan(0, -1), Bytes(64_KiB, 'x'));
+  EXPECT_EQ(forecasts_.find(scope_, plan(0, -1)), Bytes(1000, 'x'));
+}
+
+TEST_F(ForecastsTest, TakingAForecastOutRestoresTheJob) {
+  BoundPlan changed = plan(0, 1);
+  set_forecast(changed, "keys");
+  EXPECT_EQ(decode<Job>(changed.job).value().forecast, "keys");
+  set_forecast(changed, {});
+  EXPECT_EQ(changed.job, plan(0, 1).job);
+}
+
+}  // namespace
+}  // namespace th
