@@ -77,6 +77,9 @@ struct Limits {
   Duration replace_absent_after = 5min;
   Duration steady_after = 5s;  // How long a node is well before it takes its leaderships back.
   Duration slow_lag = 50ms;    // A node that lags by this, and far more than the others, stops leading.
+  Duration load_window = 4s;   // How often the catalog's leader collects the hosts' loads.
+  OrZero<std::uint64_t> balance_above_percent = 40;  // Measured load moves leaders only once a host is this busy.
+  std::uint64_t balance_from_rows = 1000;  // In the mean partition: before any calls, this many rows move leaders.
   Duration formation_deadline = 20s;
   Duration catalog_change_deadline = 20s;
   Duration expire_rows_interval = 10min;

@@ -188,12 +188,20 @@ void Balancer::make_leader(Led& led, std::size_t group, NodeId leader) {
   led[leader].insert(group);
 }
 
+void Balancer::prefer_leaders(const std::vector<NodeId>& leaders) {
+  const std::set<NodeId> preferred(leaders.begin(), leaders.end());
+  for (std::vector<NodeId>& members : groups_) {
+    const auto first = std::ranges::find_if(members, [&](NodeId member) { return preferred.contains(member); });
+    if (first != members.end()) std::iter_swap(members.begin(), first);
+  }
+}
+
 void Balancer::balance_leaders(const std::vector<NodeId>& leaders) {
+  prefer_leaders(leaders);
   Led led;
   for (const NodeId id : leaders) led[id];
   for (std::size_t group = 0; group < groups_.size(); ++group) {
-    const auto first = std::ranges::find_if(groups_[group], [&](NodeId member) { return led.contains(member); });
-    if (first != groups_[group].end()) make_leader(led, group, *first);
+    if (const auto first = led.find(groups_[group].front()); first != led.end()) first->second.insert(group);
   }
   std::vector<NodeId> busiest_first = leaders;
   do {

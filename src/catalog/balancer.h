@@ -16,6 +16,8 @@ class Balancer {
            std::size_t width, std::span<const std::uint64_t> size_bytes);
 
   void balance_replicas();
+  // Puts one of these nodes first in each group that has one.
+  void prefer_leaders(const std::vector<NodeId>& leaders);
   // Reorders each group, so that these nodes come first equally often and others only where they must.
   void balance_leaders(const std::vector<NodeId>& leaders);
 

@@ -1,6 +1,7 @@
 #include "catalog/placement.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/codec.h"
@@ -139,7 +140,18 @@ Nodes without(Nodes nodes, const Nodes& others) {
   return nodes;
 }
 
+Nodes leaders_among(const Nodes& data, const Nodes& coordinators) {
+  return data.size() > kLargeCluster ? without(data, coordinators) : data;
+}
+
 }  // namespace
+
+std::vector<NodeId> partition_leaders(const Catalog& catalog) {
+  Nodes coordinators;
+  for (std::uint32_t i = 0; i < kResultGroups; ++i)
+    coordinators.push_back(catalog.placement[result_group(i).value].front());
+  return leaders_among(nodes_in(catalog, NodeRole::data, {NodeState::active, NodeState::absent}), coordinators);
+}
 
 Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   Placement placement = catalog.placement;
@@ -153,7 +165,15 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   balancer.balance_replicas();
   const Groups results = Groups(placement).subspan(result_group(0).value, kResultGroups);
   const Nodes coordinators = plan_results(catalog, options, data, results, partitions);
-  balancer.balance_leaders(data.size() > kLargeCluster ? without(data, coordinators) : data);
+  const Nodes leaders = leaders_among(data, coordinators);
+  if (options.loads) {
+    balancer.prefer_leaders(leaders);
+    // While the replicas stay, only a clear gain moves a leader, and that is not judged here.
+    const bool changed = !std::ranges::equal(partitions, catalog.placement | std::views::drop(kFirstPartitionGroup));
+    if (changed) level_leaders(partitions, leaders, *options.loads, {});
+  } else {
+    balancer.balance_leaders(leaders);
+  }
 
   const Groups own = Groups(placement).first(1);
   const std::size_t width = std::max<std::size_t>(catalog.replicas, kLeastCatalogReplicas);

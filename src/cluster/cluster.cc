@@ -38,7 +38,8 @@ struct Cluster::Parts {
   cluster::Enrolment enrolment{context, options};
   cluster::Founder founder{context, enrolment};
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
-  cluster::Steward steward{context, refresher};
+  LoadMeter meter{context.env, context.replicas};
+  cluster::Steward steward{context, refresher, meter};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward};
@@ -66,6 +67,7 @@ void Cluster::change(CatalogChange change, Done<> done) { parts_->changer.change
 
 Router& Cluster::router() { return parts_->router; }
 Proposer& Cluster::proposer() { return parts_->proposer; }
+LoadMeter& Cluster::meter() { return parts_->meter; }
 
 bool Cluster::ready() const { return parts_->reporter.ready(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "catalog/changes.h"
+#include "cluster/load_meter.h"
 #include "cluster/options.h"
 #include "cluster/report.h"
 #include "cluster/router.h"
@@ -37,6 +38,7 @@ class Cluster {
 
   Router& router();
   Proposer& proposer();
+  LoadMeter& meter();
 
   // Whether this node has joined, is warm, and its replicas have caught up since it started. False once it is leaving.
   bool ready() const;

@@ -38,7 +38,12 @@ std::vector<NodeId> drained_nodes(const Catalog& catalog) {
 }  // namespace
 
 Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward)
-    : context_(context), sweeper_(sweeper), steward_(steward), liveness_(context.env.limits), timer_(context.env.loop) {
+    : context_(context),
+      sweeper_(sweeper),
+      steward_(steward),
+      liveness_(context.env.limits),
+      leader_planner_(context.env.limits),
+      timer_(context.env.loop) {
   context.catalog.on_change([this] { wake(); });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (group == kCatalogGroup) wake();
@@ -58,6 +63,7 @@ void Governor::start_round() {
     if (!fences[0].passed) return end_round();
     if (std::exchange(term_, fences[0].hint.term) != term_) {
       liveness_.start_over(steward_.bulletin() != nullptr ? steward_.bulletin()->slow : std::vector<NodeId>());
+      leader_planner_ = LeaderPlanner(context_.env.limits);
       roster_.clear();
     }
     const bool founded = context_.catalog.absorb_local() > 0;
@@ -79,29 +85,49 @@ bool Governor::plan_due() {
 }
 
 void Governor::sweep() {
-  const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), plan_due()};
+  const bool wants_samples = plan_due() || context_.env.loop.now() >= sample_at_;
+  const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), wants_samples};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
-                 [this, before = context_.catalog.shared(), with_sizes = bulletin.wants_sizes](
-                     const Sweeper::Beats& beats) { swept(*before, beats, with_sizes); });
+                 [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
+                   swept(*before, beats, wants_samples);
+                 });
 }
 
-void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_sizes) {
+void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
-  if (plan_due() && with_sizes) plan(beats);
+  if (with_samples) weigh(beats);
+  if (with_samples && plan_due()) plan();
   const Govern govern = decide(before, beats);
   if (govern.empty()) return end_round();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
 }
 
-void Governor::plan(const std::vector<Beat>& beats) {
-  PlanOptions options{context_.env.limits.coordinators, std::vector<std::uint64_t>(context_.catalog->partitions)};
+void Governor::weigh(const std::vector<Beat>& beats) {
+  const Instant now = context_.env.loop.now();
+  sample_at_ = now + context_.env.limits.load_window - context_.env.limits.sweep_interval / 2;
+  Samples samples;
   for (const Beat& beat : beats) {
-    for (const auto& [partition, size_bytes] : beat.size_bytes) {
-      if (partition.value < options.size_bytes.size()) options.size_bytes[partition.value] = size_bytes;
-    }
+    if (beat.sample && context_.catalog->names(beat.member)) samples[beat.member.node] = *beat.sample;
   }
+  std::optional<LeaderReview> review =
+      leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow(), now);
+  if (!review || planning_ || plan_due() || target_ != context_.catalog->placement) return;
+  planning_ = true;
+  offload(
+      context_.env, Pool::storage, [review = *std::move(review)] { return review.run(); },
+      [this, serial = plan_serial_](const Moves& moves) {
+        planning_ = false;
+        if (serial != plan_serial_ || moves.empty()) return;
+        for (const auto& [group, members] : moves) target_[group.value] = members;
+        leader_planner_.moved(moves, context_.env.loop.now());
+        wake();
+      });
+}
+
+void Governor::plan() {
+  PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
   planning_ = true;
   target_.clear();
   plan_at_ = context_.env.loop.now() + kReplanInterval;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/commands.h"
+#include "cluster/leader_planner.h"
 #include "cluster/liveness.h"
 #include "cluster/steward.h"
 #include "cluster/sweeper.h"
@@ -17,8 +18,9 @@ class Governor {
   void wake();
   void start_round();
   void sweep();
-  void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_sizes);
-  void plan(const std::vector<Beat>& beats);
+  void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples);
+  void weigh(const std::vector<Beat>& beats);
+  void plan();
   Govern decide(const Catalog& before, const std::vector<Beat>& beats) const;
   void commit(const CatalogCommand& command);
   void end_round();
@@ -28,6 +30,8 @@ class Governor {
   Sweeper& sweeper_;
   const Steward& steward_;
   Liveness liveness_;
+  LeaderPlanner leader_planner_;
+  Instant sample_at_;
   Term term_;
   bool in_round_ = false;
   bool woken_ = false;

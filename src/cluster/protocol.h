@@ -72,7 +72,7 @@ struct Bulletin {
   LeaderHint leader;
   std::vector<NodeId> slow;
   std::optional<std::int64_t> wall_us;  // The median of the nodes' clocks, a sweep ago.
-  bool wants_sizes = false;
+  bool wants_samples = false;
 };
 
 struct News {
@@ -81,15 +81,32 @@ struct News {
   std::vector<Member> lost;  // Declared, though perhaps not yet in the catalog.
 };
 
+struct PartitionSample {
+  std::uint64_t runs = 0;  // Of functions, as are the next two.
+  std::uint64_t rows = 0;
+  std::uint64_t run_us = 0;
+  std::uint64_t stored_rows = 0;
+  std::uint64_t stored_bytes = 0;
+};
+
+// What a node has done since it was last asked.
+struct HostSample {
+  std::int64_t span_us = 0;
+  std::uint32_t cores = 0;
+  std::int64_t loop_us = 0;  // For which the loop was busy.
+  std::int64_t scan_us = 0;  // For which the scan workers had work, summed over them.
+  std::map<PartitionId, PartitionSample> led;
+};
+
 // One node's answer to a sweep.
 struct Beat {
   Member member;
   std::uint64_t version = 0;
   std::int64_t wall_us = 0;
-  std::int64_t lag_us = 0;                          // Of its loop and its log.
-  std::vector<GroupId> settled;                     // Moving groups that it leads, and that have arrived.
-  std::map<PartitionId, std::uint64_t> size_bytes;  // Of the partitions that it leads, if wanted.
-  std::int64_t trip_us = 0;                         // Its share of the round trip, filled in by the asker.
+  std::int64_t lag_us = 0;           // Of its loop and its log.
+  std::vector<GroupId> settled;      // Moving groups that it leads, and that have arrived.
+  std::optional<HostSample> sample;  // If wanted.
+  std::int64_t trip_us = 0;          // Its share of the round trip, filled in by the asker.
 };
 
 struct Swept {

@@ -6,7 +6,6 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/metrics.h"
-#include "partition/partition.h"
 
 namespace th::cluster {
 namespace {
@@ -37,8 +36,8 @@ void publish(const Catalog& catalog, Metrics& metrics) {
 
 }  // namespace
 
-Steward::Steward(Context context, Refresher& refresher)
-    : context_(context), mover_(context, refresher), reclaimer_(context), timer_(context.env.loop) {
+Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
+    : context_(context), meter_(meter), mover_(context, refresher), reclaimer_(context), timer_(context.env.loop) {
   context.catalog.on_change([this] {
     update_lost();
     publish(*context_.catalog, context_.env.metrics);
@@ -60,13 +59,7 @@ Beat Steward::hear(const News& news) {
   bulletin_at_ = loop.now();
   beat.settled = mover_.settled();
   check_strays();
-  if (!bulletin_->wants_sizes) return beat;
-  for (const GroupId group : context_.replicas.groups()) {
-    if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
-    if (const auto partition = std::dynamic_pointer_cast<Partition>(context_.replicas.machine(group))) {
-      beat.size_bytes[partition_of(group)] = partition->version()->stored_bytes();
-    }
-  }
+  if (bulletin_->wants_samples) beat.sample = meter_.take();
   return beat;
 }
 

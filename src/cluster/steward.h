@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/load_meter.h"
 #include "cluster/mover.h"
 #include "cluster/reclaimer.h"
 
@@ -9,7 +10,7 @@ namespace th::cluster {
 // Mover and Reclaimer. Loop thread only.
 class Steward {
  public:
-  Steward(Context context, Refresher& refresher);
+  Steward(Context context, Refresher& refresher, LoadMeter& meter);
 
   Beat hear(const News& news);
   // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
@@ -31,6 +32,7 @@ class Steward {
   void await_handover(std::size_t fewest, Instant deadline, Task done);
 
   Context context_;
+  LoadMeter& meter_;
   Mover mover_;
   Reclaimer reclaimer_;
   std::optional<Bulletin> bulletin_;

@@ -56,7 +56,7 @@ struct Node::Parts {
   WriteAger write_ager{env, replicas};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
-  ShardHost shard_host{env, bus, replicas, artifacts};
+  ShardHost shard_host{env, bus, replicas, artifacts, cluster.meter()};
   Waves waves{env, bus, cluster};
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};

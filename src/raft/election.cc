@@ -99,7 +99,9 @@ void Raft::on(Member from, const VoteGranted& /*grant*/) {
 }
 
 void Raft::on(Member /*from*/, const TakeOver& /*request*/) {
-  if (!leading() && members().has_voter(self_) && may_vote_for(log_.last())) seek_votes();
+  if (leading() || !members().has_voter(self_) || !may_vote_for(log_.last())) return;
+  seek_votes();
+  handed_term_ = state_.term;
 }
 
 void Raft::take_office() {

@@ -56,6 +56,8 @@ class Raft {
 
   Member self() const { return self_; }
   Role role() const { return role_; }
+  // Whether this replica stood in the present term because the leader asked it to.
+  bool was_handed_over() const { return handed_term_ == state_.term; }
   bool leading() const { return role_ == Role::leader; }
   Term term() const { return state_.term; }
   const HardState& state() const { return state_; }
@@ -183,6 +185,7 @@ class Raft {
   Log log_;
   LogIndex commit_;
   Role role_ = Role::follower;
+  Term handed_term_;
   Member leader_;
   Member last_leader_;
   std::uint64_t shape_ = 1;

@@ -30,7 +30,8 @@ Steward::Steward(Env& env, Groups& groups, Peers& peers)
       groups_(groups),
       peers_(peers),
       timer_(env.loop),
-      elections_(env.metrics.counter("elections_total", "Elections that this node won, hand-overs included.")) {}
+      elections_(env.metrics.counter("elections_total", "Elections that this node won for want of a leader.")),
+      hand_overs_(env.metrics.counter("hand_overs_total", "Leaderships that a living leader handed to this node.")) {}
 
 void Steward::set_condition(bool willing, bool stuck) {
   willing_ = willing;
@@ -72,7 +73,7 @@ void Steward::review(Replica& replica) {
   const bool had_leader = std::exchange(replica.had_leader, raft.leader().node && !raft.state().in_doubt);
   if (raft.leading() && std::exchange(replica.led_term, raft.term()) != raft.term()) {
     log::debug("group {} is led here in term {}", replica.id, raft.term());
-    elections_.Increment();
+    (raft.was_handed_over() ? hand_overs_ : elections_).Increment();
     replica.leading_since = env_.loop.now();
     replica.wanted_voters.clear();
   }

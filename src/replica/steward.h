@@ -48,6 +48,7 @@ class Steward {
   Timer timer_;
   Instant timer_at_;
   prometheus::Counter& elections_;
+  prometheus::Counter& hand_overs_;
 };
 
 }  // namespace th::replica

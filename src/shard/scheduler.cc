@@ -23,7 +23,9 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     }
     Flow& flow = flows_[id];
     flow.served = std::max(flow.served, served_floor_);
-    if (flow.queue.empty()) flow.queued_since = env_.loop.now();
+    const Instant now = env_.loop.now();
+    count_busy(now);
+    if (flow.queue.empty()) flow.queued_since = now;
     flow.queue.insert(place == Place::front ? flow.queue.begin() : flow.queue.end(), {std::move(task), expected});
     flow.queued += expected;
     ++queued_;
@@ -72,12 +74,25 @@ void Scheduler::work() {
     const Duration took = env_.loop.now() - start;
 
     lock.lock();
+    count_busy(start + took);
     flow->served += took - queued.expected;
     flow->long_tasks = took > 2 * env_.limits.scan_slice;
     --flow->running;
     --running_;
   }
   --workers_;
+}
+
+void Scheduler::count_busy(Instant now) {
+  if (now <= counted_at_) return;
+  const auto occupied = static_cast<std::int64_t>(std::min<std::size_t>(width_, running_ + queued_));
+  busy_ += occupied * (now - std::exchange(counted_at_, now));
+}
+
+Duration Scheduler::busy() {
+  const std::lock_guard lock(mutex_);
+  count_busy(env_.loop.now());
+  return busy_;
 }
 
 unsigned Scheduler::idle_workers() const {

@@ -25,6 +25,8 @@ class Scheduler {
   // For each flow whose new work would wait noticeably, how long.
   std::vector<Backlog> backlogs() const;
   Duration backlog(FlowId id) const;
+  // For how long there has been work, running or waiting for a core, summed over the pool's width.
+  Duration busy();
 
  private:
   struct Queued {
@@ -40,6 +42,7 @@ class Scheduler {
     bool long_tasks = false;
   };
 
+  void count_busy(Instant now);
   bool hire();
   void work();
   Flow* next_flow();
@@ -54,6 +57,8 @@ class Scheduler {
   std::size_t queued_ = 0;
   unsigned workers_ = 0;
   unsigned running_ = 0;
+  Duration busy_{};
+  Instant counted_at_;
 };
 
 }  // namespace th

@@ -29,11 +29,12 @@ struct ShardHost::FencedWave {
   std::vector<Entry> entries;
 };
 
-ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts)
+ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, LoadMeter& meter)
     : env_(env),
       bus_(bus),
       replicas_(replicas),
       artifacts_(artifacts),
+      meter_(meter),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
       cache_(env),
@@ -41,6 +42,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
+  meter.watch([this] { return scheduler_.busy(); });
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 
@@ -169,7 +171,11 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline,
                          bool wants_receipt) {
-  for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
+  for (std::size_t shard = 0; shard < outcome.details.size(); ++shard) {
+    const CoveredDetail& detail = outcome.details[shard];
+    report.rows += detail.rows;
+    meter_.record(report.covered[shard].partition, detail.rows, detail.run_us);
+  }
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);

@@ -19,7 +19,7 @@ namespace th {
 // The fence starts after the wave arrived, and so after each of its calls was accepted. Loop thread only.
 class ShardHost {
  public:
-  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts);
+  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, LoadMeter& meter);
 
   bool idle() const { return open_orders_ == 0; }
 
@@ -57,6 +57,7 @@ class ShardHost {
   Bus& bus_;
   Replicas& replicas_;
   Artifacts& artifacts_;
+  LoadMeter& meter_;
   Scheduler scheduler_;
   KeptStore kept_;
   PartialCache cache_;

@@ -43,6 +43,8 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "catalog.repeated_change",
     "cluster.damaged_copy",
     "cluster.formation_resumed",
+    "cluster.leaders_moved_by_load",
+    "cluster.leaders_moved_by_rows",
     "proposer.lost_message",
     "proposer.resent",
     "call_forwarded_again",

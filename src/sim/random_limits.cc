@@ -39,6 +39,9 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(absent_after, 0.4, 2s, 3s);
   TH_SHRINK(replace_absent_after, 0.3, 3s, 5s);
   TH_SHRINK(steady_after, 0.5, 500ms, 1s);
+  TH_SHRINK(load_window, 0.7, 500ms, 1s);
+  TH_SHRINK(balance_above_percent, 0.5, 0);
+  TH_SHRINK(balance_from_rows, 0.7, 1);
   TH_SHRINK(moves_per_node, 0.3, 2, 16);
   TH_SHRINK(proposal_window_bytes, 0.2, 256);
   TH_SHRINK(write_deadline, 0.5, 1s, 3s);

@@ -1,0 +1,194 @@
+#include "catalog/leader_balancer.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+namespace th {
+namespace {
+
+constexpr unsigned kLongestChain = 32;
+constexpr double kLeastStep = 0.01;  // Whoever takes over stays this far below the load that was relieved.
+constexpr std::size_t kStepsPerPartition = 4;
+constexpr int kMostPasses = 8;
+constexpr int kBisections = 40;
+
+class Leveler {
+ public:
+  Leveler(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads)
+      : partitions_(partitions), weights_(loads.weights), candidates_(partitions.size()), leader_(partitions.size()) {
+    std::map<NodeId, Host*> by_id;
+    hosts_.reserve(leaders.size());
+    for (const NodeId id : leaders) by_id[id] = &hosts_.emplace_back(id, loads.of(id));
+    for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
+      if (!by_id.contains(partitions[partition].front())) continue;
+      for (const NodeId member : partitions[partition]) {
+        if (const auto host = by_id.find(member); host != by_id.end()) candidates_[partition].push_back(host->second);
+      }
+      assign(partition, *candidates_[partition].front());
+    }
+  }
+
+  Leveled run(Leveling leveling) {
+    if (hosts_.empty()) return {};
+    Leveled leveled{.fair = fair_load(), .most_before = most()};
+    const double goal = std::max(leveling.over_fair * leveled.fair, leveling.of_busiest * heaviest_alone());
+    // Relieving the others may make room for a host that was stuck.
+    for (int passes = 0; passes < kMostPasses; ++passes) {
+      const double before = most();
+      make_pass(goal, leveling.of_busiest);
+      if (most() >= before) break;
+    }
+    for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
+      std::vector<NodeId>& members = partitions_[partition];
+      if (leader_[partition]) std::iter_swap(members.begin(), std::ranges::find(members, leader_[partition]->id));
+    }
+    leveled.most_after = most();
+    return leveled;
+  }
+
+ private:
+  struct Host {
+    NodeId id;
+    HostCost cost;
+    std::set<std::pair<double, std::size_t>> led;  // Weight and partition.
+    double weight = 0;
+    bool stuck = false;
+    std::uint64_t seen_in = 0;  // A search.
+
+    double load() const { return led.empty() ? 0 : load_with(0); }
+    double load_with(double more) const { return load_of(weight + more); }
+    double load_of(double total) const { return cost.base + cost.slowness * total; }
+  };
+
+  double most() const { return std::ranges::max_element(hosts_, {}, &Host::load)->load(); }
+
+  double fair_load() const {
+    double total = 0;
+    for (const Host& host : hosts_) total += host.weight;
+    double low = 0;
+    double high = most();
+    for (int i = 0; i < kBisections; ++i) {
+      const double middle = (low + high) / 2;
+      double room = 0;
+      for (const Host& host : hosts_) room += std::max(0.0, middle - host.cost.base) / host.cost.slowness;
+      (room < total ? low : high) = middle;
+    }
+    return high;
+  }
+
+  // No choice of leaders gets below this.
+  double heaviest_alone() const {
+    double heaviest = 0;
+    for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
+      if (candidates_[partition].empty()) continue;
+      const auto alone = [&](const Host* host) { return host->load_of(weights_[partition]); };
+      heaviest = std::max(heaviest, alone(std::ranges::min(candidates_[partition], {}, alone)));
+    }
+    return heaviest;
+  }
+
+  void assign(std::size_t partition, Host& to) {
+    const double weight = weights_[partition];
+    if (Host* from = std::exchange(leader_[partition], &to)) {
+      from->led.erase({weight, partition});
+      from->weight -= weight;
+    }
+    to.led.emplace(weight, partition);
+    to.weight += weight;
+  }
+
+  void hand_over(std::size_t partition, Host& to) {
+    trail_.emplace_back(partition, leader_[partition]);
+    assign(partition, to);
+  }
+
+  void undo_to(std::size_t length) {
+    for (; trail_.size() > length; trail_.pop_back()) assign(trail_.back().first, *trail_.back().second);
+  }
+
+  void make_pass(double goal, double of_busiest) {
+    goal_ = goal;
+    for (Host& host : hosts_) host.stuck = false;
+    for (std::size_t step = 0; step < kStepsPerPartition * partitions_.size(); ++step) {
+      Host& busiest = *std::ranges::max_element(hosts_, {}, [](const Host& one) { return one.stuck ? 0 : one.load(); });
+      if (busiest.stuck || busiest.load() <= goal_) return;
+      if (relieve(busiest)) continue;
+      busiest.stuck = true;
+      goal_ = std::max(goal_, of_busiest * busiest.load());
+    }
+  }
+
+  // Prefers to leave the takers at the goal, and then the shortest chain.
+  bool relieve(Host& host) {
+    const double highest = host.load() * (1 - kLeastStep);
+    const double lowest = std::min(goal_, highest);
+    for (const double limit : {lowest, (lowest + highest) / 2, highest}) {
+      for (unsigned links = 1; links <= kLongestChain; links *= 2) {
+        trail_.clear();
+        host.seen_in = ++search_;
+        if (shed_one(host, limit, links)) return true;
+      }
+    }
+    return false;
+  }
+
+  // Takes a partition off the host, and leaves every host that gains one within `limit`.
+  bool shed_one(Host& host, double limit, unsigned links) {  // NOLINT(misc-no-recursion): `links` bounds it.
+    if (shed_directly(host, limit)) return true;
+    if (links == 1) return false;
+    for (const auto& [weight, partition] : std::vector(host.led.begin(), host.led.end())) {
+      for (Host* taker : candidates_[partition]) {
+        if (weight == 0 || taker->seen_in == search_ || taker->load_of(weight) > limit) continue;
+        taker->seen_in = search_;
+        const std::size_t before = trail_.size();
+        hand_over(partition, *taker);
+        while (taker->load() > limit && shed_one(*taker, limit, links - 1)) {
+        }
+        if (taker->load() <= limit) return true;
+        undo_to(before);
+      }
+    }
+    return false;
+  }
+
+  // Sheds as much of the excess as one hand-over can, to where it weighs least.
+  bool shed_directly(Host& host, double limit) {
+    const double excess = (host.load() - limit) / host.cost.slowness;
+    std::optional<std::pair<double, double>> best_cost;
+    std::pair<std::size_t, Host*> best;
+    for (const auto& [weight, partition] : host.led) {
+      for (Host* taker : candidates_[partition]) {
+        const std::pair cost(-std::min(weight, excess), taker->load_with(weight));
+        if (weight == 0 || taker == &host || cost.second > limit || (best_cost && cost >= *best_cost)) continue;
+        best_cost = cost;
+        best = {partition, taker};
+      }
+    }
+    if (best_cost) hand_over(best.first, *best.second);
+    return best_cost.has_value();
+  }
+
+  std::span<std::vector<NodeId>> partitions_;
+  const std::vector<double>& weights_;
+  std::vector<Host> hosts_;
+  std::vector<std::vector<Host*>> candidates_;  // By partition, as is the next.
+  std::vector<Host*> leader_;
+  std::vector<std::pair<std::size_t, Host*>> trail_;  // The present search's hand-overs, with who gave.
+  std::uint64_t search_ = 0;
+  double goal_ = 0;
+};
+
+}  // namespace
+
+HostCost Loads::of(NodeId host) const {
+  const auto found = hosts.find(host);
+  return found == hosts.end() ? typical : found->second;
+}
+
+Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
+                      Leveling leveling) {
+  return Leveler(partitions, leaders, loads).run(leveling);
+}
+
+}  // namespace th

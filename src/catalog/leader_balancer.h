@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace th {
+
+// A host that leads partitions of a total weight w has the load `base + slowness * w`, and none if it leads nothing.
+struct HostCost {
+  double base = 0;
+  double slowness = 1;
+};
+
+struct Loads {
+  std::vector<double> weights;  // By PartitionId.
+  std::map<NodeId, HostCost> hosts;
+  HostCost typical;  // For hosts that are not listed.
+
+  HostCost of(NodeId host) const;
+};
+
+// How far to level. Hosts within either bound are left alone, since every hand-over costs a cold cache.
+struct Leveling {
+  double over_fair = 1.02;  // Times the load that all would have if partitions could be split at will.
+  double of_busiest = 0.5;  // Times the load of a host that cannot be relieved.
+};
+
+struct Leveled {
+  double fair = 0;
+  double most_before = 0;
+  double most_after = 0;
+};
+
+// Lowers the greatest load by changing which member of each partition comes first, and so leads. Only `leaders` take
+// or give up anything. A host that takes a partition may pass others on in turn: if A leads {11, 1} and the 1 can go
+// only to B, which is full, B hands one of its own to C.
+Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
+                      Leveling leveling);
+
+}  // namespace th

@@ -1,0 +1,128 @@
+#include "cluster/leader_planner.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/log.h"
+#include "catalog/placement.h"
+
+namespace th::cluster {
+namespace {
+
+// Measurements are noisy, so they must show more than counts of rows.
+struct Caution {
+  Leveling leveling;
+  double least_over_fair;
+  double least_gain;
+};
+constexpr Caution kGuessed{{.over_fair = 1.02, .of_busiest = 0.5}, 1.06, 0.03};
+constexpr Caution kMeasured{{.over_fair = 1.03, .of_busiest = 0.8}, 1.15, 0.08};
+
+constexpr unsigned kLeastWindows = 3;
+constexpr unsigned kWindowsBetweenMoves = LoadModel::kWindowsKept / 2 + 1;  // Then they outvote the earlier ones.
+constexpr unsigned kWindowsToWaitForReturn = 8;                             // Of a preferred leader.
+constexpr double kLearnFrom = 1.0 / 8;                                      // Of the load that is worth balancing.
+constexpr double kExtraGain = 0.06;
+constexpr unsigned kMostRecentMoves = 3;
+constexpr int kFirstRestWindows = 2;
+constexpr int kRestGrowth = 4;
+constexpr Duration kLongestRest = 30min;
+
+}  // namespace
+
+Moves LeaderReview::run() const {
+  Placement partitions(catalog->placement.begin() + kFirstPartitionGroup, catalog->placement.end());
+  for (const auto& [partition, leader] : held) partitions[partition.value] = {leader};
+  std::vector<NodeId> leaders = partition_leaders(*catalog);
+  std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
+  const Caution& caution = measured ? kMeasured : kGuessed;
+  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
+  const bool in_need = before >= least_load && before >= caution.least_over_fair * fair;
+  if (!in_need || after >= (1 - caution.least_gain - extra_gain) * before) return {};
+  Moves moves;
+  for (PartitionId id; id.value < partitions.size(); id = id.next()) {
+    const std::vector<NodeId>& members = partitions[id.value];
+    if (!held.contains(id) && members != catalog->placement[group_of(id).value]) moves[group_of(id)] = members;
+  }
+  log::info("{} other leaders would take the busiest host from {:.2f} to {:.2f} times a fair share of {}", moves.size(),
+            before / fair, after / fair, measured ? fmt::format("{:.0f}% busy", 100 * fair) : "the rows");
+  return moves;
+}
+
+// Returns whether any leader has changed.
+bool LeaderPlanner::note_sizes(const Catalog& catalog, const Samples& samples) {
+  const bool first = stored_rows_.empty();
+  stored_rows_.resize(catalog.partitions);
+  stored_bytes_.resize(catalog.partitions);
+  std::vector<NodeId> leaders(catalog.partitions);
+  for (const auto& [node, host] : samples) {
+    for (const auto& [id, led] : host.led) {
+      if (id.value >= leaders.size()) continue;
+      leaders[id.value] = node;
+      stored_bytes_[id.value] = led.stored_bytes;
+      // The leaders that a predecessor chose stand until there is news.
+      if (std::exchange(stored_rows_[id.value], led.stored_rows) != led.stored_rows && !first) rows_changed_ = true;
+    }
+  }
+  return std::exchange(leaders_, leaders) != leaders;
+}
+
+std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const Catalog>& catalog,
+                                                   const Samples& samples, const std::vector<NodeId>& slow,
+                                                   Instant now) {
+  // A window with a change of leaders has only part of their work, and that on cold caches.
+  calm_windows_ = note_sizes(*catalog, samples) || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
+  if (calm_windows_ == 0) return std::nullopt;
+  const double least_load = static_cast<double>(limits_->balance_above_percent) / 100;
+  const bool learnt = model_.observe(samples, catalog->partitions, kLearnFrom * least_load);
+  windows_learnt_ += learnt ? 1 : 0;
+  if (measured() ? !learnt || windows_learnt_ < next_review_at_ : learnt || !rows_changed_) return std::nullopt;
+  std::optional<Loads> known = loads();
+  if (!known) return std::nullopt;
+
+  if (now > moved_at_ + kLongestRest) recent_moves_ = 0;
+  LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, kExtraGain * recent_moves_};
+  for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
+    if (leaders_[id.value] == catalog->placement[group_of(id).value].front()) continue;
+    if (calm_windows_ < kWindowsToWaitForReturn) return std::nullopt;
+    review.held[id] = leaders_[id.value];
+  }
+  std::erase_if(rests_, [&](const auto& rest) { return rest.second.until + kLongestRest < now; });
+  for (const auto& [id, rest] : rests_) {
+    if (now < rest.until) review.held[id] = leaders_[id.value];
+  }
+  for (const auto& [node, host] : samples) {
+    if (!contains(slow, node)) review.able.push_back(node);
+  }
+  rows_changed_ = false;
+  return review;
+}
+
+void LeaderPlanner::moved(const Moves& moves, Instant now) {
+  if (!measured()) {
+    TH_PROBE("cluster.leaders_moved_by_rows");
+    return;
+  }
+  TH_PROBE("cluster.leaders_moved_by_load");
+  recent_moves_ = std::min(recent_moves_ + 1, kMostRecentMoves);
+  moved_at_ = now;
+  next_review_at_ = windows_learnt_ + kWindowsBetweenMoves;
+  for (const auto& [group, members] : moves) {
+    Rest& rest = rests_[partition_of(group)];
+    rest.length = std::min(std::max(kRestGrowth * rest.length, kFirstRestWindows * limits_->load_window), kLongestRest);
+    rest.until = now + rest.length;
+  }
+}
+
+bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }
+
+std::optional<Loads> LeaderPlanner::loads() const {
+  if (measured()) return model_.loads();
+  const std::uint64_t rows = std::reduce(stored_rows_.begin(), stored_rows_.end());
+  if (rows == 0 || rows < limits_->balance_from_rows * stored_rows_.size()) return std::nullopt;
+  return guess_loads(stored_rows_);
+}
+
+}  // namespace th::cluster

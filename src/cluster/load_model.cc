@@ -1,0 +1,157 @@
+#include "cluster/load_model.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace th::cluster {
+namespace {
+
+// A host that leads nothing shows nothing. After this many windows it counts as typical, and so gets another chance.
+constexpr std::uint64_t kWindowsRemembered = 150;
+// Runs account for at least this share of all work, and so do rows.
+constexpr double kLeastShare = 0.1;
+constexpr std::size_t kLeastToCompare = 3;
+// In a guess, the cost of an empty partition as a share of the mean one's rows.
+constexpr double kGuessedRunCost = 0.25;
+
+double real(auto count) { return static_cast<double>(count); }
+
+double median(const auto& numbers) {
+  std::vector<double> values(numbers.begin(), numbers.end());
+  if (values.empty()) return 0;
+  const auto middle = values.begin() + static_cast<std::ptrdiff_t>((values.size() - 1) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+void remember(std::deque<double>& recent, double value) {
+  recent.push_back(value);
+  if (recent.size() > LoadModel::kWindowsKept) recent.pop_front();
+}
+
+// A run that is too short for the clock still counts.
+double time_of(const PartitionSample& sample) { return real(sample.run_us + sample.runs); }
+
+double span_of(const HostSample& host) { return real(std::max<std::int64_t>(host.span_us, 1)); }
+
+double share_of(const HostSample& host, std::int64_t busy_us) {
+  return real(busy_us) / span_of(host) / std::max(host.cores, 1U);
+}
+
+// A partition's share of the cluster's work, from its runs and rows.
+class Tariff {
+ public:
+  explicit Tariff(const Samples& samples) {
+    each(samples, [&](const PartitionSample& led, double span) {
+      runs_ += real(led.runs) / span;
+      rows_ += real(led.rows) / span;
+      time_ += time_of(led) / span;
+    });
+    if (rows_ == 0) return;
+    // The least-squares fit of: share of time = share of runs + by_rows_ * (share of rows - share of runs).
+    double covariance = 0;
+    double variance = 0;
+    each(samples, [&](const PartitionSample& led, double span) {
+      const double runs = real(led.runs) / span / runs_;
+      const double more_rows = real(led.rows) / span / rows_ - runs;
+      covariance += more_rows * (time_of(led) / span / time_ - runs);
+      variance += more_rows * more_rows;
+    });
+    by_rows_ = std::clamp(variance > 0 ? covariance / variance : 0, kLeastShare, 1 - kLeastShare);
+  }
+
+  double work_of(const PartitionSample& led, const HostSample& host) const {
+    if (led.runs == 0) return 0;
+    const double by_rows = led.rows > 0 ? by_rows_ * real(led.rows) / rows_ : 0;
+    return ((1 - by_rows_) * real(led.runs) / runs_ + by_rows) / span_of(host);
+  }
+
+ private:
+  static void each(const Samples& samples, auto visit) {
+    for (const auto& [node, host] : samples) {
+      for (const auto& [id, led] : host.led) visit(led, span_of(host));
+    }
+  }
+
+  double runs_ = 0;  // A microsecond, as are the next two.
+  double rows_ = 0;
+  double time_ = 0;
+  double by_rows_ = 0;
+};
+
+}  // namespace
+
+// Returns the host's work.
+double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, double>& counted) {
+  std::vector<double> paces;
+  for (const auto& [id, work] : counted) {
+    if (work > 0) paces.push_back(time_of(host.led.at(id)) / work);
+  }
+  const double usual_pace = median(paces);
+  double total = 0;
+  for (const auto& [id, work] : counted) {
+    Partition& partition = partitions_[id.value];
+    if (work > 0 && paces.size() >= kLeastToCompare) {
+      remember(partition.dearness, time_of(host.led.at(id)) / work / usual_pace);
+    }
+    const double weight = work * (partition.dearness.empty() ? 1 : median(partition.dearness));
+    remember(partition.weight, weight);
+    total += weight;
+  }
+  return total;
+}
+
+bool LoadModel::observe(const Samples& samples, std::size_t partitions, double least_busy) {
+  const auto works = [&](const HostSample& host) {
+    return host.scan_us > 0 && share_of(host, host.scan_us) >= least_busy;
+  };
+  if (std::ranges::none_of(samples | std::views::values, works)) return false;
+
+  partitions_.resize(partitions);
+  const Tariff tariff(samples);
+  std::map<NodeId, HostCost> costs;
+  std::vector<double> bases;
+  std::vector<double> slownesses;
+  for (const auto& [node, host] : samples) {
+    std::map<PartitionId, double> counted;
+    for (const auto& [id, led] : host.led) {
+      if (id.value < partitions) counted[id] = tariff.work_of(led, host);
+    }
+    const double work = weigh(host, counted);
+    if (work == 0 || host.scan_us <= 0) continue;
+    costs[node] = {bases.emplace_back(share_of(host, host.loop_us)),
+                   slownesses.emplace_back(share_of(host, host.scan_us) / work)};
+  }
+  if (costs.empty()) return false;
+
+  ++window_;
+  typical_ = {median(bases), median(slownesses)};
+  for (const auto& [node, cost] : costs) {
+    Host& host = hosts_[node];
+    remember(host.slowness, cost.slowness / typical_.slowness);
+    remember(host.extra_base, (cost.base - typical_.base) / typical_.slowness);
+    host.window = window_;
+  }
+  std::erase_if(hosts_, [&](const auto& host) { return host.second.window + kWindowsRemembered < window_; });
+  return true;
+}
+
+Loads LoadModel::loads() const {
+  Loads loads{.typical = typical_};
+  for (const Partition& partition : partitions_) loads.weights.push_back(median(partition.weight));
+  for (const auto& [node, host] : hosts_) {
+    loads.hosts[node] = {std::max(0.0, typical_.base + median(host.extra_base) * typical_.slowness),
+                         median(host.slowness) * typical_.slowness};
+  }
+  return loads;
+}
+
+Loads guess_loads(const std::vector<std::uint64_t>& stored_rows) {
+  const double mean = real(std::reduce(stored_rows.begin(), stored_rows.end())) / real(stored_rows.size());
+  Loads loads;
+  for (const std::uint64_t rows : stored_rows) loads.weights.push_back(real(rows) + kGuessedRunCost * mean);
+  return loads;
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "catalog/leader_balancer.h"
+#include "cluster/protocol.h"
+
+namespace th::cluster {
+
+using Samples = std::map<NodeId, HostSample>;
+
+// Tells heavy partitions from slow hosts. Time alone cannot, as it is their product. But runs and rows are the same on
+// any machine, so they say how much work a partition is, and a host's time for its work says how slow it is. A
+// partition that takes longer for its runs and rows than the others on its host is dear, and weighs more wherever it
+// goes. Each estimate is a median over the last few windows, so that a stall or a burst moves nothing. It does no IO.
+class LoadModel {
+ public:
+  static constexpr std::size_t kWindowsKept = 7;
+
+  // Takes one window. False if it had too little work to learn from: no host's scans reached `least_busy`.
+  bool observe(const Samples& samples, std::size_t partitions, double least_busy);
+  // In shares of a host's time, at the latest window's rate of calls.
+  Loads loads() const;
+
+ private:
+  using Recent = std::deque<double>;
+  // Relative to the window's typical host, so that they hold at any rate.
+  struct Host {
+    Recent slowness;
+    Recent extra_base;
+    std::uint64_t window = 0;  // The last in which it did any work.
+  };
+  struct Partition {
+    Recent dearness;
+    Recent weight;  // About its share of the cluster's work.
+  };
+
+  double weigh(const HostSample& host, const std::map<PartitionId, double>& counted);
+
+  std::vector<Partition> partitions_;  // By PartitionId.
+  std::map<NodeId, Host> hosts_;
+  HostCost typical_;
+  std::uint64_t window_ = 0;
+};
+
+// A guess from the rows stored, for want of calls.
+Loads guess_loads(const std::vector<std::uint64_t>& stored_rows);
+
+}  // namespace th::cluster
