@@ -119,9 +119,13 @@ def overload(cluster: Cluster) -> str:
     report = cluster.drive("run", "--rate", schedule, "--retry-refusals", "--threads", 4, "--timeline")
     storm = report["timeline"][CALM_S : CALM_S + STORM_S]
     held, attempts = (statistics.mean(second[key] for second in storm) for key in ("on_time", "attempts"))
-    refusal = report["overall"]["refusal_latency"]
+    refusal, misses = report["overall"]["refusal_latency"], report["overall"]["misses"]
+    shares = ", ".join(f"{name} {tally['on_time_share']:.0%}" for name, tally in report["classes"].items())
+    admitted_late = sum(count for cause, count in misses.items() if "overloaded" not in cause)
     return (
         f"{held:.0f} calls/s on time ({held / goodput:.0%} of the goodput) of {attempts:.0f} attempts/s, "
+        f"{storm[0]['on_time'] / goodput:.0%} in the first second, on time by class {shares}, "
+        f"{admitted_late} admitted and missed, "
         f"first refusal p50 {refusal['p50_ms']:.1f}, p99 {refusal['p99_ms']:.1f} ms, "
         f"from its end {recovery(report, CALM_S, CALM_S + STORM_S)}"
     )

@@ -67,7 +67,7 @@ Result<> make_token(ApiParts& parts, Exchange& exchange) {
   const Digest hash = sha256(token);
   parts.cluster.change(
       AddToken{exchange.parameters[0], {hash, parts.env.loop.wall_us()}},
-      [token, hash, respond = std::move(exchange.respond)](Result<> added) mutable {
+      [token, hash, respond = std::move(exchange.respond)](Result<Unheard> added) mutable {
         respond(added ? json_response({{"id", token_id(hash)}, {"token", token}}) : problem(added.error()));
       });
   return {};

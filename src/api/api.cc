@@ -9,6 +9,7 @@ namespace th {
 namespace {
 
 constexpr Duration kRefreshTimeout = 500ms;
+constexpr Duration kRefreshTimeoutForChanges = 5s;
 
 struct Match {
   const Endpoint* endpoint = nullptr;
@@ -67,6 +68,12 @@ Result<> check_open(const Endpoint& endpoint, const Catalog& catalog) {
 // The token or right may be newer than this node's copy of the catalog.
 bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_token" || refusal.code == Code::forbidden; }
 
+// What such a request does would outlast a revocation that this node has missed. It needs the catalog's leader anyway.
+bool needs_fresh_rights(const Endpoint& endpoint) {
+  return endpoint.method != "GET" && (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
+                                      endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node);
+}
+
 HttpResponse turn_away(ApiParts& parts, const HttpRequest& request, const Error& error) {
   const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
   return failed_call ? refuse_unstarted_call(parts, error) : problem(error);
@@ -113,9 +120,9 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
   dispatch(std::move(request), std::move(respond), false);
 }
 
-void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond) {
+void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout) {
   parts_->shared.cluster.refresh(
-      kRefreshTimeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
+      timeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
         fresh ? dispatch(std::move(request), std::move(respond), true)
               : respond(turn_away(parts_->shared, request, fresh.error()));
       });
@@ -132,10 +139,13 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
     if (!catalog_is_fresh && may_be_stale(caller.error()))
-      return retry_when_fresh(std::move(request), std::move(respond));
+      return retry_when_fresh(std::move(request), std::move(respond), kRefreshTimeout);
     if (caller.error().code == Code::forbidden)
       log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
     return respond(turn_away(parts, request, caller.error()));
+  }
+  if (!catalog_is_fresh && needs_fresh_rights(endpoint)) {
+    return retry_when_fresh(std::move(request), std::move(respond), kRefreshTimeoutForChanges);
   }
 
   Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),
@@ -147,7 +157,7 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
   if (handled) return;
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
   if (audit_line) audit_line->clear();  // The second try writes its own.
-  retry_when_fresh(std::move(exchange.request), std::move(exchange.respond));
+  retry_when_fresh(std::move(exchange.request), std::move(exchange.respond), kRefreshTimeout);
 }
 
 }  // namespace th

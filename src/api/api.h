@@ -26,7 +26,7 @@ class Api final : public HttpHandler {
 
  private:
   void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh);
-  void retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond);
+  void retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout);
 
   struct Parts;
   std::unique_ptr<Parts> parts_;

@@ -1,5 +1,7 @@
 #include "api/endpoints.h"
 
+#include "api/json.h"
+
 namespace th {
 
 std::span<const Endpoint> endpoints() {
@@ -57,7 +59,11 @@ std::span<const Endpoint> endpoints() {
 }
 
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change) {
-  parts.cluster.change(std::move(change), exchange.acknowledge());
+  parts.cluster.change(std::move(change), exchange.answer<Unheard>([](const Unheard& unheard) {
+    Json body = Json::object();
+    for (const NodeId node : unheard) body["unheard"].push_back(node.value);
+    return json_response(body);
+  }));
   return {};
 }
 

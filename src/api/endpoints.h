@@ -42,7 +42,7 @@ struct Endpoint {
 
 std::span<const Endpoint> endpoints();
 
-// Makes the change and acknowledges it.
+// Makes the change and acknowledges it, naming any nodes that have not heard.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
 // For a call that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);

@@ -119,8 +119,8 @@ struct Limits {
   std::uint64_t plan_keys = 100'000;
   std::uint64_t plans_per_call = 8;
   std::uint64_t running_calls = 8192;        // On one coordinator, waiting retries included.
-  std::uint64_t backlog_percent = 35;        // Of a call's deadline: a longer backlog refuses it at the door.
-  std::uint64_t burst_backlog_percent = 60;  // The same, in the first second of a backlog.
+  std::uint64_t backlog_percent = 35;        // Of a call's deadline: in a surge, a longer backlog refuses it.
+  std::uint64_t burst_backlog_percent = 75;  // The same at the usual rate of calls, while they are on time.
   Duration wave_gap_per_host = 300us;   // Under load, waves are this far apart for each host that the last one reached,
   Duration wave_spacing = 7ms;          // up to this much for each coordinator
   Duration longest_wave_gap = 40ms;     // and this much in all, which spares the hosts,

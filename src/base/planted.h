@@ -13,6 +13,7 @@ enum class PlantedFault : std::uint8_t {
   missing_slot,
   vote_from_old_disk,
   second_result,
+  no_floor,
 };
 
 #ifdef TH_PLANTED

@@ -1,97 +1,143 @@
 #include "call/admission.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/limits.h"
+#include "base/metrics.h"
 
 namespace th {
 namespace {
 
 constexpr Duration kSpan = 250ms;
-constexpr Duration kBurst = 1s;
 constexpr Duration kRefusing = 400ms;  // How long after a refusal a flow counts as overloaded.
+constexpr Duration kLessonLife = 2s;
+constexpr double kSurgeFactor = 2;
+constexpr double kPlannedPercent = 90;   // Of a deadline.
+constexpr double kTellingPercent = 10;   // Calls behind a shorter wait say little about those behind a long one.
+constexpr double kHeavyShedding = 0.25;  // From this share of refusals on, only the drawn limit counts.
+constexpr double kFewCalls = 16;         // Added to the calls offered, so that one refusal is no large share.
+constexpr std::size_t kRememberedFlows = 4096;
+
+double percent_of(Duration part, Duration whole) {
+  return 100.0 * static_cast<double>(part.count()) / static_cast<double>(std::max<std::int64_t>(whole.count(), 1));
+}
 
 }  // namespace
 
-Admission::Reports& Admission::reports_of(FlowId flow) {
-  Reports& reports = reports_[flow];
-  const Instant now = env_.loop.now();
-  const Duration age = now - reports.span_start;
-  if (age >= 2 * kSpan) return reports = {now};
-  if (age >= kSpan) reports = {reports.span_start + kSpan, {}, reports.busy_until};
-  return reports;
+void Admission::Reports::age(Instant now) {
+  if (now - span_start_ < kSpan) return;
+  const bool next_span = now - span_start_ < 2 * kSpan;
+  earlier_busy_until_ = next_span ? busy_until_ : Instant{};
+  span_start_ = next_span ? span_start_ + kSpan : now;
+  busy_until_ = {};
 }
 
-void Admission::note_backlog(FlowId flow, Duration wait) {
-  Instant& until = reports_of(flow).busy_until;
-  until = std::max(until, env_.loop.now() + wait);
+void Admission::Reports::note(Instant now, Duration wait) {
+  age(now);
+  busy_until_ = std::max(busy_until_, now + wait);
+}
+
+Duration Admission::Reports::wait(Instant now) {
+  age(now);
+  return std::max({busy_until_, earlier_busy_until_, now}) - now;
+}
+
+void Admission::Fading::add(Instant now) {
+  count_ = count(now) + 1;
+  at_ = now;
+}
+
+double Admission::Fading::count(Instant now) const { return count_ * std::exp(-percent_of(now - at_, life_) / 100); }
+
+double Admission::Fading::rate_s(Instant now) const {
+  return count(now) / std::chrono::duration<double>(life_).count();
+}
+
+Admission::Admission(Env& env) : env_(env) {
+  for (std::size_t cause = 0; const char* name : {"running_calls", "backlog", "loop", "early_retry"}) {
+    refusals_[cause++] =
+        &env.metrics.counter("coordinator_refusals_total", "Calls refused as overloaded, by cause", {{"cause", name}});
+  }
+}
+
+void Admission::count(Cause cause) const { refusals_[std::to_underlying(cause)]->Increment(); }
+
+void Admission::note_backlog(const Backlog& backlog) {
+  Flow& flow = flows_[backlog.flow];
+  flow.lasting.note(env_.loop.now(), Duration(backlog.wait_us));
+  flow.queued.note(env_.loop.now(), Duration(std::max(backlog.wait_us, backlog.queued_us)));
 }
 
 Result<> Admission::check_room(std::size_t running_calls) const {
   if (running_calls < env_.limits.running_calls) return {};
+  count(Cause::running_calls);
   return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
 }
 
 bool Admission::must_give_way(const Applicant& call) const {
   const Instant now = env_.loop.now();
-  const auto strain = strains_.find(call.flow);
-  return strain != strains_.end() && now < strain->second.refusing_until && early_retries_.is_early(call.identity, now);
+  const auto flow = flows_.find(call.flow);
+  return flow != flows_.end() && now < flow->second.refusing_until && early_retries_.is_early(call.identity, now);
 }
 
-Duration Admission::hold(const Applicant& call) const {
-  // Those who wait must leave room for new calls.
-  if (2 * call.running_calls >= env_.limits.running_calls || !must_give_way(call)) return {};
-  return std::min(call.time_left, EarlyRetries::kRetryAfter) / 2;
-}
-
-Result<> Admission::admit(const Applicant& call) {
+Result<Admission::Pass> Admission::admit(const Applicant& call) {
   const Instant now = env_.loop.now();
   if (must_give_way(call)) {
-    early_retries_.note_refusal(call.identity, now);
-    return fail(Code::unavailable, "overloaded", "this route is overloaded, and the retry came before Retry-After");
+    count(Cause::early_retry);
+    return std::unexpected(EarlyRetries::refusal());
   }
-  Result<> admitted = check_load(call);
-  if (!admitted) {
-    early_retries_.note_refusal(call.identity, now);
-    strains_[call.flow].refusing_until = now + kRefusing;
+  if (flows_.size() > kRememberedFlows) flows_.clear();
+  Flow& flow = flows_[call.flow];
+  offered_.add(now);
+  flow.offered.add(now);
+  Result<Duration> wait = check_load(flow, call);
+  if (wait) {
+    admitted_.add(now);
+    return Pass{call.flow, now, call.time_left, *wait};
   }
-  return admitted;
+  early_retries_.note_refusal(call.identity, now);
+  flow.refused.add(now);
+  flow.refusing_until = now + kRefusing;
+  return std::unexpected(std::move(wait).error());
 }
 
-Result<> Admission::check_load(const Applicant& call) {
+Result<Duration> Admission::check_load(Flow& flow, const Applicant& call) {
   TH_TRY(check_room(call.running_calls));
-  TH_TRY(check_backlog(call.flow, call.time_left));
-  if (throttle_.admit(env_.loop.now(), env_.loop.rested())) return {};
+  const Instant now = env_.loop.now();
+  const bool surge = offered_.rate_s(now) > kSurgeFactor * admitted_.rate_s(now);
+  const Duration wait = (surge ? flow.queued : flow.lasting).wait(now);
+  if (wait > Duration{} && percent_of(wait, call.time_left) > allowed_percent(flow, surge)) {
+    count(Cause::backlog);
+    return fail(Code::unavailable, "overloaded",
+                "this route has {} ms of work queued, too much for a deadline of {} ms", wait / 1ms,
+                call.time_left / 1ms);
+  }
+  if (throttle_.admit(now, env_.loop.rested())) return wait;
+  count(Cause::loop);
   return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
 }
 
-// With one threshold, an overloaded flow would take all calls and then none, and overshoot while reports travel. So
-// once it refuses, each call draws a lower one, and the share that is admitted falls smoothly as the backlog grows.
-std::uint64_t Admission::allowed_percent(Strain& strain, bool strained) {
+double Admission::allowed_percent(const Flow& flow, bool surge) {
   const Instant now = env_.loop.now();
-  const std::uint64_t usual = env_.limits.backlog_percent;
-  const bool refusing = now < strain.refusing_until;
-  if (strained && !refusing && now >= strain.lasts_until) strain.burst_until = now + kBurst;
-  if (strained || refusing) strain.lasts_until = now + kBurst;
-  if (refusing) return usual / 5 + env_.loop.random() % (usual / 2 + 1);
-  return now < strain.burst_until ? std::max(usual, env_.limits.burst_backlog_percent) : usual;
+  const auto low = static_cast<double>(env_.limits.backlog_percent);
+  const double high = std::max(low, static_cast<double>(env_.limits.burst_backlog_percent));
+  const double other = now - flow.other_at < kLessonLife ? flow.other_percent : 0;
+  const double limit = surge ? low : std::clamp(kPlannedPercent - other, low, high);
+  if (now >= flow.refusing_until) return limit;
+  const double shed = flow.refused.count(now) / (flow.offered.count(now) + kFewCalls);
+  const double drawn = low * static_cast<double>(20 + env_.loop.random() % 51) / 100;
+  return std::lerp(limit, drawn, std::min(shed / kHeavyShedding, 1.0));
 }
 
-Result<> Admission::check_backlog(FlowId flow, Duration time_left) {
-  if (!reports_.contains(flow)) return {};
-  const Reports& reports = reports_of(flow);
+// Rises quickly and falls slowly, and so follows the slower calls.
+void Admission::note_end(const Pass& pass) {
+  if (percent_of(pass.wait, pass.time_left) < kTellingPercent) return;
   const Instant now = env_.loop.now();
-  const Duration wait = std::max(reports.busy_until, reports.earlier_busy_until) - now;
-  if (wait <= Duration{}) {
-    reports_.erase(flow);
-    return {};
-  }
-  const auto within = [&](std::uint64_t percent) {
-    return wait * 100 <= time_left * static_cast<std::int64_t>(percent);
-  };
-  if (within(allowed_percent(strains_[flow], !within(env_.limits.backlog_percent)))) return {};
-  return fail(Code::unavailable, "overloaded", "this route has {} ms of work queued, too much for a deadline of {} ms",
-              wait / 1ms, time_left / 1ms);
+  Flow& flow = flows_[pass.flow];
+  if (now - std::exchange(flow.other_at, now) >= kLessonLife) flow.other_percent = 0;
+  const double gap = percent_of(now - pass.at - pass.wait, pass.time_left) - flow.other_percent;
+  flow.other_percent += gap / (gap > 0 ? 8 : 128);
 }
 
 }  // namespace th

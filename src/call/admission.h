@@ -1,10 +1,15 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "call/early_retries.h"
 #include "call/throttle.h"
 #include "shard/protocol.h"
+
+namespace prometheus {
+class Counter;
+}
 
 namespace th {
 
@@ -12,11 +17,14 @@ namespace th {
 //
 // Hosts estimate the cost of the work that they have queued, and report how long each flow would wait. A wide call
 // waits for the slowest host, so the longest report counts, less the time since it came. A real queue is reported again
-// and again, so a report is forgotten after a moment: one that a pause has inflated must not shut an idle node. The
-// queue after a failover drains by itself, so a backlog may be longer during its first second.
+// and again, so a report is forgotten after a moment: one that a pause has inflated must not shut an idle node.
 //
-// A quick refusal invites a quick retry, and a loop of those would take the cores from the admitted calls. So while a
-// flow turns new calls away, one that comes back early is kept waiting, and then refused unless that has ended.
+// How long a wait is too long depends on where it comes from:
+// - At the usual rate of calls, as after a failover, it drains by itself. A call may wait for all the time that recent
+//   calls of its flow did not need for other things.
+// - In a surge it grows while reports travel, so the limit is lower.
+// - While the flow is refusing calls, each draws a limit that is the lower the more were refused. With one limit for
+//   all, the flow would take every call and then none.
 class Admission {
  public:
   struct Applicant {
@@ -25,40 +33,76 @@ class Admission {
     std::size_t running_calls = 0;
     std::uint64_t identity = 0;  // The same for every retry of a call.
   };
+  // What was known when a call was admitted.
+  struct Pass {
+    FlowId flow;
+    Instant at;
+    Duration time_left;
+    Duration wait;
+  };
 
-  explicit Admission(Env& env) : env_(env) {}
+  explicit Admission(Env& env);
 
-  void note_backlog(FlowId flow, Duration wait);
+  void note_backlog(const Backlog& backlog);
   // For a retry that only waits for a running call.
   Result<> check_room(std::size_t running_calls) const;
-  // How long to wait before admit(). Zero for all but early retries.
-  Duration hold(const Applicant& call) const;
-  Result<> admit(const Applicant& call);
+  // Whether it is an early retry while the flow turns new calls away.
+  bool must_give_way(const Applicant& call) const;
+  Result<Pass> admit(const Applicant& call);
+  void note_end(const Pass& pass);
 
  private:
-  // The longest reports of this span of time and of the one before.
-  struct Reports {
-    Instant span_start;
-    Instant busy_until;
-    Instant earlier_busy_until;
-  };
-  struct Strain {
-    Instant burst_until;  // A longer backlog is allowed until then.
-    Instant lasts_until;  // After this, a backlog is a new burst.
-    Instant refusing_until;
+  enum class Cause : std::uint8_t { running_calls, backlog, loop, early_retry };
+
+  // When the queue ends, by the longest reports of this span of time and of the one before.
+  class Reports {
+   public:
+    void note(Instant now, Duration wait);
+    Duration wait(Instant now);
+
+   private:
+    void age(Instant now);
+
+    Instant span_start_;
+    Instant busy_until_;
+    Instant earlier_busy_until_;
   };
 
-  Reports& reports_of(FlowId flow);
-  bool must_give_way(const Applicant& call) const;
-  Result<> check_load(const Applicant& call);
-  std::uint64_t allowed_percent(Strain& strain, bool strained);
-  Result<> check_backlog(FlowId flow, Duration time_left);
+  // A count of events, each of which fades with time.
+  class Fading {
+   public:
+    explicit Fading(Duration life) : life_(life) {}
+    void add(Instant now);
+    double count(Instant now) const;
+    double rate_s(Instant now) const;
+
+   private:
+    Duration life_;
+    Instant at_;
+    double count_ = 0;
+  };
+
+  struct Flow {
+    Reports lasting;  // Backlog::wait_us
+    Reports queued;   // Backlog::queued_us
+    Fading offered{std::chrono::milliseconds(250)};
+    Fading refused{std::chrono::milliseconds(250)};
+    Instant refusing_until;
+    double other_percent = 0;  // Of its deadline, what a slow call needs beyond the reported wait.
+    Instant other_at;
+  };
+
+  Result<Duration> check_load(Flow& flow, const Applicant& call);
+  double allowed_percent(const Flow& flow, bool surge);
+  void count(Cause cause) const;
 
   Env& env_;
   Throttle throttle_;
   EarlyRetries early_retries_;
-  std::map<FlowId, Reports> reports_;
-  std::map<FlowId, Strain> strains_;
+  Fading offered_{std::chrono::milliseconds(100)};
+  Fading admitted_{std::chrono::seconds(2)};
+  std::map<FlowId, Flow> flows_;
+  std::array<prometheus::Counter*, 4> refusals_{};  // By cause.
 };
 
 }  // namespace th

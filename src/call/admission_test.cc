@@ -7,93 +7,123 @@
 namespace th {
 namespace {
 
-TEST(Admission, RefusesOnlyTheBackloggedFlowAndOnlyUntilItHasDrained) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  admission.note_backlog(FlowId(1), 600ms);
-  admission.note_backlog(FlowId(1), 10ms);  // Another host's shorter queue changes nothing.
+constexpr FlowId kFlow(1);
 
-  EXPECT_EQ(admission.admit({FlowId(1), 800ms, 0, 1}).error().reason, "overloaded");
-  EXPECT_TRUE(admission.admit({FlowId(1), 10s, 0, 2}));
+class AdmissionTest : public testing::Test {
+ protected:
+  void report(Duration wait, Duration queued = {}) { admission.note_backlog({kFlow, wait.count(), queued.count()}); }
+  Result<Admission::Pass> admit(Duration time_left = 800ms) { return admission.admit({kFlow, time_left, 0, ++calls}); }
+
+  // Offers calls evenly while hosts keep reporting these waits. Returns how many were admitted.
+  int offer(int count, Duration spacing, Duration wait = {}, Duration queued = {}) {
+    int admitted = 0;
+    for (int call = 0; call < count; ++call) {
+      report(wait, queued);
+      admitted += admit() ? 1 : 0;
+      world.run_for(spacing);
+    }
+    return admitted;
+  }
+  void run_at_usual_rate() { ASSERT_EQ(offer(1000, 5ms), 1000); }
+
+  fake::World world;
+  Admission admission{world.boot(NodeId(1))};
+  std::uint64_t calls = 100;
+};
+
+TEST_F(AdmissionTest, RefusesOnlyTheBackloggedFlowAndOnlyUntilItHasDrained) {
+  report(600ms);
+  report(10ms);  // Another host's shorter queue changes nothing.
+
+  EXPECT_EQ(admit().error().reason, "overloaded");
+  EXPECT_TRUE(admit(10s));
   EXPECT_TRUE(admission.admit({FlowId(2), 800ms, 0, 3}));
   world.run_for(500ms);
-  EXPECT_TRUE(admission.admit({FlowId(1), 800ms, 0, 4}));
+  EXPECT_TRUE(admit());
 }
 
-TEST(Admission, AReportCountsOnlyWhileItIsRepeated) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  for (int report = 0; report < 20; ++report) {
-    admission.note_backlog(FlowId(1), 16s);
+TEST_F(AdmissionTest, AReportCountsOnlyWhileItIsRepeated) {
+  for (int turn = 0; turn < 20; ++turn) {
+    report(16s);
     world.run_for(200ms);
-    EXPECT_FALSE(admission.admit({FlowId(1), 800ms, 0, 5}));
+    EXPECT_FALSE(admit());
   }
   world.run_for(300ms);
-  EXPECT_TRUE(admission.admit({FlowId(1), 800ms, 0, 6}));
+  EXPECT_TRUE(admit());
 }
 
-TEST(Admission, AllowsALongerBacklogOnlyInItsFirstSecond) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  for (int burst = 0; burst < 2; ++burst) {
-    for (std::uint64_t tenth = 0; tenth < 20; ++tenth) {
-      admission.note_backlog(FlowId(1), 400ms);
-      EXPECT_EQ(admission.admit({FlowId(1), 800ms, 0, tenth}).has_value(), tenth < 10) << tenth;
-      world.run_for(101ms);
-    }
-    world.run_for(2s);
-  }
+TEST_F(AdmissionTest, AtTheUsualRateALongBacklogRefusesNothingWhileCallsAreOnTime) {
+  run_at_usual_rate();
+  EXPECT_EQ(offer(1000, 5ms, 500ms, 2s), 1000);
 }
 
-TEST(Admission, OnceRefusingItAdmitsAShareThatFallsWithTheBacklog) {
-  const auto admitted_of_100 = [](Duration backlog) {
-    fake::World world;
-    Admission admission(world.boot(NodeId(1)));
-    admission.note_backlog(FlowId(1), backlog);
-    EXPECT_FALSE(admission.admit({FlowId(1), 1ms, 0, 0}));
-    int admitted = 0;
-    for (std::uint64_t call = 1; call <= 100; ++call) admitted += admission.admit({FlowId(1), 800ms, 0, call}) ? 1 : 0;
-    return admitted;
+TEST_F(AdmissionTest, CallsThatNeedMuchTimeBesideTheWaitShortenIt) {
+  run_at_usual_rate();
+  report(400ms);
+  std::vector<Admission::Pass> passes;
+  for (int call = 0; call < 10; ++call) passes.push_back(admit().value());
+  offer(160, 5ms);
+  for (const Admission::Pass& pass : passes) admission.note_end(pass);
+  report(500ms);
+  EXPECT_FALSE(admit());
+  offer(500, 5ms);
+  report(500ms);
+  EXPECT_TRUE(admit());
+}
+
+TEST_F(AdmissionTest, InASurgeAQueueCountsInFullAtOnce) {
+  run_at_usual_rate();
+  EXPECT_EQ(offer(100, 1ms, 20ms, 200ms), 100);
+  EXPECT_EQ(offer(100, 1ms, 20ms, 400ms), 0);
+}
+
+TEST_F(AdmissionTest, OneRefusalDoesNotBringOthers) {
+  run_at_usual_rate();
+  report(300ms);
+  EXPECT_FALSE(admit(1ms));
+  EXPECT_EQ(offer(100, 5ms, 300ms), 100);
+}
+
+TEST_F(AdmissionTest, WhileRefusingManyItAdmitsAShareThatFallsWithTheBacklog) {
+  const auto admitted_of_100 = [this](Duration backlog) {
+    world.run_for(10s);
+    report(backlog);
+    for (int call = 0; call < 100; ++call) EXPECT_FALSE(admit(1ms));
+    return offer(100, 0ms, backlog);
   };
   EXPECT_EQ(admitted_of_100(50ms), 100);
   EXPECT_NEAR(admitted_of_100(125ms), 50, 20);
   EXPECT_EQ(admitted_of_100(250ms), 0);
 }
 
-TEST(Admission, AnEarlyRetryWaitsAndGivesWayToNewCalls) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  const Admission::Applicant retried{FlowId(1), 800ms, 0, 7};
-  admission.note_backlog(FlowId(1), 500ms);
-  EXPECT_EQ(admission.hold(retried), 0ms);
+TEST_F(AdmissionTest, AnEarlyRetryGivesWayToNewCalls) {
+  const Admission::Applicant retried{kFlow, 800ms, 0, 7};
+  report(500ms);
+  EXPECT_FALSE(admission.must_give_way(retried));
   EXPECT_FALSE(admission.admit(retried));
 
   world.run_for(100ms);
-  EXPECT_EQ(admission.hold(retried), 400ms);
+  EXPECT_TRUE(admission.must_give_way(retried));
   EXPECT_FALSE(admission.admit(retried));
-  EXPECT_TRUE(admission.admit({FlowId(1), 10s, 0, 8}));
+  EXPECT_TRUE(admit(10s));
 
   world.run_for(400ms);
-  EXPECT_EQ(admission.hold(retried), 0ms);
+  EXPECT_FALSE(admission.must_give_way(retried));
   EXPECT_TRUE(admission.admit(retried));
 }
 
-TEST(Admission, ARetryThatWaitedAsAskedCountsAsNew) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  admission.note_backlog(FlowId(1), 10s);
-  EXPECT_FALSE(admission.admit({FlowId(1), 800ms, 0, 7}));
+TEST_F(AdmissionTest, ARetryThatWaitedAsAskedCountsAsNew) {
+  report(10s);
+  EXPECT_FALSE(admission.admit({kFlow, 800ms, 0, 7}));
   world.run_for(1s);
-  admission.note_backlog(FlowId(1), 10s);
-  EXPECT_FALSE(admission.admit({FlowId(1), 800ms, 0, 8}));
-  EXPECT_EQ(admission.hold({FlowId(1), 800ms, 0, 7}), 0ms);
+  report(10s);
+  EXPECT_FALSE(admit());
+  EXPECT_FALSE(admission.must_give_way({kFlow, 800ms, 0, 7}));
 }
 
-TEST(Admission, BoundsTheRunningCalls) {
-  fake::World world;
-  Admission admission(world.boot(NodeId(1)));
-  EXPECT_TRUE(admission.admit({FlowId(1), 800ms, world.limits().running_calls - 1, 7}));
-  EXPECT_FALSE(admission.admit({FlowId(1), 800ms, world.limits().running_calls, 8}));
+TEST_F(AdmissionTest, BoundsTheRunningCalls) {
+  EXPECT_TRUE(admission.admit({kFlow, 800ms, world.limits().running_calls - 1, 7}));
+  EXPECT_FALSE(admission.admit({kFlow, 800ms, world.limits().running_calls, 8}));
 }
 
 }  // namespace

@@ -14,6 +14,12 @@ struct CallRequest {
   std::optional<std::string> idempotency_key;
   std::int64_t deadline_us = 0;  // From now.
   bool wants_receipt = false;
+
+  // A hash that is the same in every retry of the call.
+  std::uint64_t identity() const {
+    return checksum(idempotency_key ? *idempotency_key : request.body,
+                    checksum(request.query, checksum(request.path, principal.value)));
+  }
 };
 
 // Where a call's time went on its coordinator.
@@ -35,7 +41,8 @@ struct CallOutcome {
   Result<StoredResult> result;  // Without its receipt.
   bool replayed = false;
   CallTiming timing;
-  std::string route;  // "METHOD /pattern" of the manifest, if one matched.
+  std::string route;      // "METHOD /pattern" of the manifest, if one matched.
+  bool gave_way = false;  // Refused as an early retry.
 };
 
 }  // namespace th

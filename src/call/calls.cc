@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
+constexpr Duration kOverloadLasts = 200ms;  // After the last refusal seen here.
+constexpr std::size_t kRememberedOverloads = 4096;
+
+std::uint64_t target_of(const CallRequest& call) { return checksum(call.request.path, checksum(call.service)); }
 
 CallKey key_of(const CallRequest& call) {
   struct Scope {
@@ -35,9 +39,8 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster)
     : env_(env), bus_(bus), router_(cluster.router()), watch_timer_(env.loop) {}
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
-  const auto key = request.idempotency_key ? std::optional(key_of(request)) : std::nullopt;
   const Duration time_left(request.deadline_us);
-  enter({.group = group_for(key), .wish = StartCall{std::move(request), key}}, time_left, std::move(done));
+  enter({.wish = StartCall{std::move(request)}}, time_left, std::move(done));
 }
 
 void Calls::read(const CallId& id, Done<StoredResult> done) {
@@ -60,8 +63,40 @@ void Calls::enter(ToCoordinator message, Duration time_left, Fn<void(CallOutcome
   const Number number = ++last_number_;
   Pending& pending = pending_[number] = {std::move(message), env_.loop.now() + time_left, std::move(done)};
   pending.timer = env_.loop.start_timer(time_left, [this, number] { give_up(number); });
-  forward(number, pending);
   if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+  const auto* const start = std::get_if<StartCall>(&pending.message.wish);
+  if (start == nullptr) return forward(number, pending);
+  const bool early =
+      overload_of(start->request) != nullptr && early_retries_.is_early(start->request.identity(), env_.loop.now());
+  if (!early || !hold(pending)) release(number, pending);
+}
+
+const Calls::Overload* Calls::overload_of(const CallRequest& call) const {
+  const auto found = overloads_.find(target_of(call));
+  return found != overloads_.end() && env_.loop.now() < found->second.until ? &found->second : nullptr;
+}
+
+void Calls::note_overload(const CallRequest& call, const CallOutcome& outcome) {
+  if (overloads_.size() >= kRememberedOverloads) overloads_.clear();
+  overloads_[target_of(call)] = {env_.loop.now() + kOverloadLasts, outcome.route};
+  if (!outcome.gave_way) early_retries_.note_refusal(call.identity(), env_.loop.now());
+}
+
+// Those who wait must leave room for new calls.
+bool Calls::hold(Pending& pending) {
+  if (2 * pending_.size() > env_.limits.running_calls) return false;
+  TH_PROBE("early_retry_held");
+  pending.held_until = env_.loop.now() + EarlyRetries::kRetryAfter;
+  return true;
+}
+
+void Calls::release(Number number, Pending& pending) {
+  auto& start = std::get<StartCall>(pending.message.wish);
+  if (start.request.idempotency_key && !start.key) start.key = key_of(start.request);
+  pending.message.group = group_for(start.key);
+  pending.held_until.reset();
+  pending.tries = 0;
+  forward(number, pending);
 }
 
 void Calls::forward(Number number, Pending& pending) {
@@ -76,9 +111,15 @@ void Calls::forward(Number number, Pending& pending) {
 }
 
 void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
-  if (reply && std::holds_alternative<CallOutcome>(*reply))
-    return finish(number, std::get<CallOutcome>(*std::move(reply)));
   Pending& pending = pending_.at(number);
+  if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
+    const auto* const start = std::get_if<StartCall>(&pending.message.wish);
+    if (start != nullptr && !outcome->result && outcome->result.error().reason == "overloaded") {
+      note_overload(start->request, *outcome);
+      if (outcome->gave_way && hold(pending)) return;
+    }
+    return finish(number, std::move(*outcome));
+  }
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
   const bool new_guess = router_.leader(group) != std::exchange(pending.asked, NodeId{});
@@ -90,6 +131,11 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
 void Calls::watch() {
   const Instant now = env_.loop.now();
   for (auto& [number, pending] : pending_) {
+    if (pending.held_until) {
+      const CallRequest& call = std::get<StartCall>(pending.message.wish).request;
+      if (now >= *pending.held_until || overload_of(call) == nullptr) release(number, pending);
+      continue;
+    }
     if (pending.asked && now - pending.asked_at < env_.limits.doubt_host_after) continue;
     if (pending.asked == router_.leader(pending.message.group)) {
       router_.doubt(pending.message.group);
@@ -106,7 +152,11 @@ void Calls::give_up(Number number) {
   const GroupId group = pending.message.group;
   // No leader has term zero, so this id names no other call and never gets a result.
   CallOutcome outcome{.id = {group, Term{}, env_.loop.random()}};
-  if (pending.tries > 1 || !pending.asked) {
+  if (pending.held_until) {
+    const Overload* const overload = overload_of(std::get<StartCall>(pending.message.wish).request);
+    if (overload != nullptr) outcome.route = overload->route;
+    outcome.result = std::unexpected(EarlyRetries::refusal());
+  } else if (pending.tries > 1 || !pending.asked) {
     outcome.result = fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group);
   } else {
     outcome.result = fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked);

@@ -2,12 +2,17 @@
 
 #include <map>
 
+#include "call/early_retries.h"
 #include "call/protocol.h"
 #include "cluster/cluster.h"
 
 namespace th {
 
 // Where calls enter, on any node: takes each to its coordinator, across failovers. Loop thread only.
+//
+// A quick refusal invites a quick retry, and a loop of those would take the cores from the admitted calls. So while a
+// route turns new calls away, one that comes back before its Retry-After is held here, at no cost to its coordinator.
+// If this node gave the first refusal, the body is not even hashed.
 class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster);
@@ -29,11 +34,20 @@ class Calls {
     Instant asked_at;
     Bus::Ticket ticket = 0;
     unsigned tries = 0;
+    std::optional<Instant> held_until;
+  };
+  struct Overload {
+    Instant until;
+    std::string route;
   };
   using Number = std::uint64_t;
 
   GroupId group_for(const std::optional<CallKey>& key);
   void enter(ToCoordinator message, Duration time_left, Fn<void(CallOutcome)> done);
+  const Overload* overload_of(const CallRequest& call) const;
+  void note_overload(const CallRequest& call, const CallOutcome& outcome);
+  bool hold(Pending& pending);
+  void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
   void on_reply(Number number, Result<ToCoordinator::Reply> reply);
   void watch();
@@ -45,6 +59,8 @@ class Calls {
   Router& router_;
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
+  EarlyRetries early_retries_;
+  absl::flat_hash_map<std::uint64_t, Overload> overloads_;  // By a hash of service and path.
   Timer watch_timer_;
 };
 

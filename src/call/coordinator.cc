@@ -18,11 +18,14 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       parts_{env, replicas, cluster, artifacts, admission_, waves, guests_, forecasts_},
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
-  waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog.flow, Duration(backlog.wait_us)); });
+  waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog); });
   bus.serve<ToCoordinator>([this](NodeId, ToCoordinator message, Respond respond) {
     if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
     accept({message.group, env_.loop.now() + Duration(message.time_left_us),
             std::get<StartCall>(std::move(message.wish)), std::move(respond)});
+  });
+  replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
+    if (kind_of(group) == GroupKind::results) env_.loop.post([this, group] { open_term(group); });
   });
 }
 
@@ -32,18 +35,35 @@ void Coordinator::accept(Arrival arrival) {
     if (running != running_.end()) return join(running->second, std::move(arrival));
   }
   const LeaderHint hint = parts_.replicas.hint(arrival.group);
-  if (!parts_.replicas.leads(arrival.group)) return arrival.respond(hint);
-  execute(std::move(arrival), hint.term);
+  const auto machine = parts_.replicas.leads(arrival.group) ? parts_.replicas.machine(arrival.group) : nullptr;
+  if (!machine) return arrival.respond(hint);
+  open_term(arrival.group);
+  const Term open = terms_[arrival.group].open;
+  execute(std::move(arrival), hint.term,
+          {static_cast<const ResultStore&>(*machine).catalog_floor(), open == hint.term ? open : Term{}});
 }
 
-void Coordinator::execute(Arrival arrival, Term term) {
+// A new leader knows the group's floor only after a fence. Calls do not wait for it.
+void Coordinator::open_term(GroupId group) {
+  Terms& terms = terms_[group];
+  if (!parts_.replicas.leads(group) || terms.open == parts_.replicas.hint(group).term) return;
+  if (std::exchange(terms.fencing, true)) return;
+  parts_.replicas.fence({group}, env_.limits.fence_patience, [&terms](const std::vector<Fenced>& fence) {
+    terms.fencing = false;
+    if (fence[0].passed) terms.open = fence[0].hint.term;
+  });
+}
+
+void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const CallId id{arrival.group, Term(term.value + parts_.cluster.catalog()->restored_term.value), ++last_serial_};
   const std::optional<CallKey> key = arrival.call.key;
   const auto execution = std::make_shared<Execution>(
-      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, running_calls_},
-      [this, key, respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
+      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, running_calls_, floor},
+      [this, key, group = arrival.group, respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
         count_calls(-1);
         if (key) release_key(key->key, outcome);
+        if (!outcome.result && outcome.result.error().reason == kSuperseded)
+          return respond(parts_.replicas.hint(group));
         respond(std::move(outcome));
       });
   if (key) running_.emplace(key->key, Running{id, key->fingerprint, execution});

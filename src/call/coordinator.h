@@ -39,9 +39,14 @@ class Coordinator {
     std::shared_ptr<Execution> execution;
     std::vector<std::shared_ptr<Joined>> joined;
   };
+  struct Terms {
+    Term open;  // The latest in which this node, as leader, had applied all entries of earlier leaders.
+    bool fencing = false;
+  };
 
   void accept(Arrival arrival);
-  void execute(Arrival arrival, Term term);
+  void open_term(GroupId group);
+  void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void refuse_rival(const CallId& running, Arrival arrival);
@@ -56,6 +61,7 @@ class Coordinator {
   Forecasts forecasts_;
   CallParts parts_;
   std::uint64_t last_serial_;
+  std::map<GroupId, Terms> terms_;
   std::map<Digest, Running> running_;
   std::size_t running_calls_ = 0;
   prometheus::Gauge& running_gauge_;

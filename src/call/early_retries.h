@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/result.h"
 #include "base/types.h"
 
 namespace th {
@@ -11,6 +12,10 @@ namespace th {
 class EarlyRetries {
  public:
   static constexpr Duration kRetryAfter = std::chrono::seconds(1);
+
+  static Error refusal() {
+    return {Code::unavailable, "overloaded", "this route is overloaded, and the retry came before Retry-After"};
+  }
 
   void note_refusal(std::uint64_t call, Instant now) {
     if (now - recent_since_ >= kRetryAfter || recent_.size() >= kMostRemembered) {

@@ -20,7 +20,11 @@ Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
 
 void Execution::start() {
   deadline_timer_ = env_.loop.start_timer(allowance().time_left, guarded([this] { on_deadline(); }));
-  resolve(false);
+  if (parts_.cluster.catalog()->version >= setup_.floor.catalog_version) return resolve(false);
+  TH_PROBE("coordinator_below_floor");
+  parts_.cluster.catch_up(setup_.floor.catalog_version, allowance().time_left, guarded([this](Result<> caught_up) {
+                            caught_up ? resolve(false) : refuse(std::move(caught_up).error());
+                          }));
 }
 
 void Execution::resolve(bool catalog_is_fresh) {
@@ -58,22 +62,11 @@ void Execution::admit(std::shared_ptr<const Program> program) {
   scope_.budget = grant_budget(route.budget, env_.limits);
   scope_.wants_receipt = call.wants_receipt;
 
-  const Duration hold = parts_.admission.hold(applicant());
-  if (hold == Duration{}) return pass_door();
-  doing_ = "waiting to be admitted";
-  env_.loop.start_timer(hold, guarded([this] { pass_door(); }));
-}
-
-Admission::Applicant Execution::applicant() const {
-  const CallRequest& call = setup_.call.request;
-  const std::string& same_in_retries = call.idempotency_key ? *call.idempotency_key : call.request.body;
-  return {scope_.flow, allowance().time_left, setup_.running_calls,
-          checksum(same_in_retries, checksum(call.request.query, checksum(call.request.path, call.principal.value)))};
-}
-
-void Execution::pass_door() {
-  const Result<> admitted = parts_.admission.admit(applicant());
-  if (!admitted) return refuse(admitted.error());
+  const Admission::Applicant applicant{scope_.flow, allowance().time_left, setup_.running_calls, call.identity()};
+  outcome_.gave_way = parts_.admission.must_give_way(applicant);
+  Result<Admission::Pass> pass = parts_.admission.admit(applicant);
+  if (!pass) return refuse(std::move(pass).error());
+  pass_ = *pass;
   run_handler();
 }
 
@@ -99,7 +92,7 @@ void Execution::run_handler() {
   };
   run_guest(Scheduler::Place::back, std::move(work), [this](Handled handled) {
     outcome_.timing.handle_us = lap();
-    parts_.admission.note_backlog(scope_.flow, handled.queued);
+    parts_.admission.note_backlog({scope_.flow, handled.queued.count()});
     if (settle_from_store(std::move(handled.stored))) return;
     owns_key_ = true;
     follow(std::move(handled.next));
@@ -193,24 +186,28 @@ void Execution::publish(abi::Response response) {
     std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
     result.receipt = std::move(receipt_);
   }
-  const auto command = std::make_shared<ResultCommand>(Publish{setup_.call.key, std::move(result)});
-  auto applied = [this, command](const Bytes& outcome) {
-    on_published(outcome, std::move(std::get<Publish>(*command).result));
-  };
-  // If this node has stopped leading the group, the work is still good: its new leader takes the result.
-  auto elsewhere = guarded([this, applied](std::vector<Result<Bytes>> outcomes) {
-    if (outcomes[0]) return applied(*outcomes[0]);
+  Publish publication{setup_.call.key, std::move(result)};
+  if (parts_.replicas.hint(setup_.id.group).term != setup_.floor.known_in)
+    publication.catalog_version = scope_.catalog->version;
+  ResultCommand command(std::move(publication));
+  Bytes entry = encode(command);
+  parts_.replicas.propose(setup_.id.group, std::move(entry),
+                          guarded([this, own = std::get<Publish>(std::move(command))](Result<Bytes> outcome) mutable {
+                            outcome ? on_published(*outcome, std::move(own.result)) : hand_over(std::move(own));
+                          }));
+}
+
+// If this node has stopped leading the group, the work is still good: its new leader takes the result.
+void Execution::hand_over(Publish publication) {
+  TH_PROBE("published_through_new_leader");
+  publication.catalog_version = scope_.catalog->version;
+  Bytes entry = encode(ResultCommand(publication));
+  auto then = guarded([this, result = std::move(publication.result)](std::vector<Result<Bytes>> outcomes) mutable {
+    if (outcomes[0]) return on_published(*outcomes[0], std::move(result));
     finish(fail(Code::unavailable, outcomes[0].error().reason, "the result could not be stored: {}",
                 outcomes[0].error().detail));
   });
-  parts_.replicas.propose(
-      setup_.id.group, encode(*command),
-      guarded([this, command, applied, elsewhere = std::move(elsewhere)](Result<Bytes> outcome) mutable {
-        if (outcome) return applied(*outcome);
-        TH_PROBE("published_through_new_leader");
-        parts_.cluster.proposer().submit({{setup_.id.group, encode(*command)}}, allowance().time_left,
-                                         std::move(elsewhere));
-      }));
+  parts_.cluster.proposer().submit({{setup_.id.group, std::move(entry)}}, allowance().time_left, std::move(then));
 }
 
 void Execution::on_published(const Bytes& outcome, StoredResult proposed) {
@@ -224,7 +221,8 @@ bool Execution::settle_from_store(PublishOutcome stored) {
   if (stored && !*stored) return false;
   if (stored) {
     finish(**std::move(stored));
-  } else if (stored.error().code == Code::key_reused || stored.error().code == Code::expired) {
+  } else if (stored.error().code == Code::key_reused || stored.error().code == Code::expired ||
+             stored.error().reason == kSuperseded) {
     finish(std::unexpected(std::move(stored).error()));
   } else {
     finish(fail(Code::unavailable, "result_store", "{}", stored.error().detail));
@@ -232,13 +230,18 @@ bool Execution::settle_from_store(PublishOutcome stored) {
   return true;
 }
 
-// A refusal that tells the caller not to retry must not hide a result that the unfenced look-up missed.
+// A refusal that tells the caller not to retry must not hide a result that the unfenced look-up missed, nor come
+// from a service that was replaced.
 void Execution::refuse(Error error) {
-  if (error.retryable() || !setup_.call.key) return finish(std::unexpected(std::move(error)));
+  if (error.retryable()) return finish(std::unexpected(std::move(error)));
   doing_ = "checking for an earlier result";
   auto look_up = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
     const auto results = fenced[0].passed ? store() : nullptr;
     if (!results) return finish(fail(Code::unavailable, "no_leader", "the call's result group changed its leader"));
+    if (fenced[0].hint.term != setup_.floor.known_in && scope_.catalog->version < results->catalog_floor()) {
+      return finish(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
+    }
+    if (!setup_.call.key) return finish(std::unexpected(error));
     offload(
         env_, Pool::request, [results, key = *setup_.call.key] { return results->find(key); },
         guarded([this, error](PublishOutcome stored) {
@@ -259,6 +262,7 @@ void Execution::on_deadline() {
 void Execution::finish(Result<StoredResult> result) {
   const auto self = shared_from_this();
   env_.loop.cancel_timer(deadline_timer_);
+  if (pass_) parts_.admission.note_end(*pass_);
   if (result) {
     outcome_.replayed = result->id != setup_.id;
     outcome_.id = result->id;

@@ -27,14 +27,23 @@ struct CallParts {
 //
 //   resolve the route -> admit -> look the key up -> handler -> (scatter -> gather -> reducer)* -> publish
 //
+// A leader that keeps its term knows every floor raised before it accepted the call, so a later one does not disturb
+// the call. One that is new or deposed cannot tell, and the call ends as kSuperseded if the floor is above its catalog.
+//
 // It keeps itself alive until its deadline at the latest. Loop thread only.
 class Execution : public std::enable_shared_from_this<Execution> {
  public:
+  // The result group's RaiseFloor when the call was accepted.
+  struct Floor {
+    std::uint64_t catalog_version = 0;
+    Term known_in;  // This node's term as leader, or none if it may not have applied the latest floor yet.
+  };
   struct Setup {
     CallId id;
     StartCall call;
     Instant deadline;
     std::size_t running_calls = 0;  // Beside this one.
+    Floor floor;
   };
 
   Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done);
@@ -50,8 +59,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   void resolve(bool catalog_is_fresh);
   void admit(std::shared_ptr<const Program> program);
-  Admission::Applicant applicant() const;
-  void pass_door();
   void run_handler();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
@@ -61,6 +68,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void on_plan_failed(Error error);
   void reduce(Bytes partial);
   void publish(abi::Response response);
+  void hand_over(Publish publication);
   void on_published(const Bytes& outcome, StoredResult proposed);
   // Ends the call if the result store had something to say.
   bool settle_from_store(PublishOutcome stored);
@@ -93,6 +101,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Fn<void(CallOutcome)> done_;  // Null once the call has ended.
   CallScope scope_;
   CallOutcome outcome_;
+  std::optional<Admission::Pass> pass_;
   bool owns_key_ = false;
   const char* doing_ = "loading the service";
   Instant lap_start_;

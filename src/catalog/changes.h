@@ -75,4 +75,7 @@ using CatalogChange =
     std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
                  RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore>;
 
+// The nodes that may not know of an acknowledged change yet.
+using Unheard = std::vector<NodeId>;
+
 }  // namespace th

@@ -13,6 +13,14 @@ struct AccessOptions {
   std::string path() const { return "/v1/principals/" + url_escape(name); }
 };
 
+Result<> warn_of_unheard(const Json& answer) {
+  if (!answer.contains("unheard")) return {};
+  fmt::print(stderr,
+             "The nodes {} could not be reached. They use the earlier rights until they hear from the cluster.\n",
+             answer.at("unheard").dump());
+  return {};
+}
+
 Result<> list_principals(const AccessOptions& options) {
   std::vector<std::vector<std::string>> rows{{"PRINCIPAL", "ADMIN", "CALL", "WRITE", "READ", "DEPLOY", "TOKENS"}};
   const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}));
@@ -28,15 +36,15 @@ Result<> list_principals(const AccessOptions& options) {
 Result<> put_principal(const AccessOptions& options) {
   Json rights = options.rights;
   rights["admin"] = options.admin;
-  TH_TRY(send_request(options.client, {"PUT", options.path(), {}, rights.dump()}));
+  const Json answer = TH_TRY(request_json(options.client, {"PUT", options.path(), {}, rights.dump()}));
   fmt::print("{} now has exactly these rights.\n", options.name);
-  return {};
+  return warn_of_unheard(answer);
 }
 
 Result<> remove_principal(const AccessOptions& options) {
-  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
+  const Json answer = TH_TRY(request_json(options.client, {"DELETE", options.path()}));
   fmt::print("Removed {} and its tokens.\n", options.name);
-  return {};
+  return warn_of_unheard(answer);
 }
 
 Result<> list_tokens(const AccessOptions& options) {
@@ -58,9 +66,10 @@ Result<> create_token(const AccessOptions& options) {
 }
 
 Result<> revoke_token(const AccessOptions& options) {
-  TH_TRY(send_request(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(options.token_id)}));
+  const Json answer =
+      TH_TRY(request_json(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(options.token_id)}));
   fmt::print("Revoked {}.\n", options.token_id);
-  return {};
+  return warn_of_unheard(answer);
 }
 
 }  // namespace

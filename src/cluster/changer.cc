@@ -1,16 +1,24 @@
 #include "cluster/changer.h"
 
 #include "base/limits.h"
+#include "base/planted.h"
+#include "results/commands.h"
 
 namespace th::cluster {
 namespace {
 
 constexpr Duration kPollGap = 20ms;
+constexpr Duration kLeastFloorTime = 1s;
 
 const std::string* table_of(const CatalogChange& change) {
   if (const auto* define = std::get_if<DefineTable>(&change)) return &define->name;
   if (const auto* remove = std::get_if<RemoveTable>(&change)) return &remove->name;
   return nullptr;
+}
+
+bool affects_calls(const CatalogChange& change) {
+  return table_of(change) != nullptr || std::holds_alternative<ActivateService>(change) ||
+         std::holds_alternative<RemoveService>(change);
 }
 
 }  // namespace
@@ -25,7 +33,7 @@ void submit_command(Proposer& proposer, const CatalogCommand& command, Duration 
 Changer::Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper)
     : context_(context), proposer_(proposer), refresher_(refresher), sweeper_(sweeper) {}
 
-void Changer::change(CatalogChange change, Done<> done) {
+void Changer::change(CatalogChange change, Done<Unheard> done) {
   const Instant deadline = context_.env.loop.now() + context_.env.limits.catalog_change_deadline;
   auto job = std::make_unique<Job>(std::move(change), deadline, std::move(done));
   const auto* declared = std::get_if<DeclareLost>(&job->change);
@@ -50,8 +58,13 @@ void Changer::commit(JobPtr job) {
   const RequestChange request{context_.env.loop.random(), context_.catalog->version, job->change};
   const Duration timeout = time_left(*job);
   submit_command(proposer_, request, timeout, [this, job = std::move(job)](Result<> outcome) mutable {
-    if (outcome) return await_effect(std::move(job));
-    if (outcome.error().reason != "forming" || time_left(*job) == 0ms) return job->done(std::move(outcome));
+    job->outcome = outcome;
+    // "Not found" may answer the repeat of a removal that was cut short, and so is as good as an acknowledgement.
+    if (outcome || (outcome.error().code == Code::not_found && affects_calls(job->change))) {
+      return await_effect(std::move(job));
+    }
+    if (outcome.error().reason != "forming" || time_left(*job) == 0ms)
+      return job->done(std::unexpected(outcome.error()));
     context_.env.loop.start_timer(kPollGap, [this, job = std::move(job)]() mutable { commit(std::move(job)); });
   });
 }
@@ -69,10 +82,33 @@ void Changer::await_effect(JobPtr job) {
       context_.env.loop.start_timer(kPollGap, [this, job = std::move(job)]() mutable { await_effect(std::move(job)); });
       return;
     }
-    if (!refreshed) return job->done(std::move(refreshed));
+    if (!refreshed) return job->done(std::unexpected(refreshed.error()));
     // A node that the catalog's leader has given up on may still serve the others.
-    sweeper_.spread(context_.catalog->current_nodes(), [job = std::move(job)] { job->done({}); });
+    sweeper_.spread(context_.catalog->current_nodes(),
+                    [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
+                      if (!affects_calls(job->change)) return job->done(std::move(unheard));
+                      raise_floors(std::move(job), version, std::move(unheard));
+                    });
   });
+}
+
+void Changer::raise_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
+  const Bytes command = encode(ResultCommand(RaiseFloor{planted(PlantedFault::no_floor) ? 0 : version}));
+  std::vector<Proposal> proposals;
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal)
+    proposals.push_back({result_group(ordinal), command});
+  const Duration timeout = std::max(time_left(*job), kLeastFloorTime);
+  proposer_.submit(
+      std::move(proposals), timeout, [job = std::move(job), unheard = std::move(unheard)](const auto& outcomes) {
+        if (const auto missed = std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; })) {
+          return job->done(
+              fail(Code::unavailable, "not_everywhere",
+                   "the change is recorded, but {} of {} result groups did not confirm it, so some calls may "
+                   "not see it yet; send it again",
+                   missed, outcomes.size()));
+        }
+        job->outcome ? job->done(unheard) : job->done(std::unexpected(job->outcome.error()));
+      });
 }
 
 }  // namespace th::cluster

@@ -6,24 +6,27 @@
 
 namespace th::cluster {
 
-// Cluster::change(), on the node that was asked: commit, wait for a table's job, then sweep. Loop thread only.
+// Cluster::change(), on the node that was asked: commit, wait for a table's job, sweep, then raise the result groups'
+// floors. The sweep comes first, so that a coordinator seldom meets a floor above its own catalog. Loop thread only.
 class Changer {
  public:
   Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper);
 
-  void change(CatalogChange change, Done<> done);
+  void change(CatalogChange change, Done<Unheard> done);
 
  private:
   struct Job {
     CatalogChange change;
     Instant deadline;
-    Done<> done;
+    Done<Unheard> done;
+    Result<> outcome;
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void spread_loss(JobPtr job);
   void commit(JobPtr job);
   void await_effect(JobPtr job);
+  void raise_floors(JobPtr job, std::uint64_t version, Unheard unheard);
   Duration time_left(const Job& job) const { return std::max(job.deadline - context_.env.loop.now(), Duration(0)); }
 
   Context context_;

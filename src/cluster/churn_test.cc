@@ -53,7 +53,7 @@ class Churn {
         if (nodes_ < kMostNodes) bed_.boot(++nodes_);
         break;
       case 1:
-        if (host.up()) bed_.cluster(id).change(DrainNode{NodeId(1 + pick(nodes_))}, [](const Result<>&) {});
+        if (host.up()) bed_.cluster(id).change(DrainNode{NodeId(1 + pick(nodes_))}, [](const Result<Unheard>&) {});
         break;
       case 2:
         return host.crash();

@@ -1,6 +1,7 @@
 #include "cluster/cluster.h"
 
 #include "catalog/machine.h"
+#include "cluster/catch_up.h"
 #include "cluster/changer.h"
 #include "cluster/founder.h"
 #include "cluster/governor.h"
@@ -35,6 +36,7 @@ struct Cluster::Parts {
   Proposer proposer{context, router};
   cluster::ProposalHost proposal_host{context};
   cluster::Refresher refresher{context, router};
+  cluster::CatchUp catch_up{context};
   cluster::Enrolment enrolment{context, options};
   cluster::Founder founder{context, enrolment};
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
@@ -63,7 +65,12 @@ void Cluster::form(const Formation& formation, Done<> done) { parts_->founder.fo
 const std::shared_ptr<const Catalog>& Cluster::catalog() const { return parts_->catalog.shared(); }
 void Cluster::on_catalog(Task listener) { parts_->catalog.on_change(std::move(listener)); }
 void Cluster::refresh(Duration timeout, Done<> done) { parts_->refresher.refresh(timeout, std::move(done)); }
-void Cluster::change(CatalogChange change, Done<> done) { parts_->changer.change(std::move(change), std::move(done)); }
+void Cluster::catch_up(std::uint64_t version, Duration timeout, Done<> done) {
+  parts_->catch_up.reach(version, timeout, std::move(done));
+}
+void Cluster::change(CatalogChange change, Done<Unheard> done) {
+  parts_->changer.change(std::move(change), std::move(done));
+}
 
 Router& Cluster::router() { return parts_->router; }
 Proposer& Cluster::proposer() { return parts_->proposer; }

@@ -32,9 +32,12 @@ class Cluster {
   // Brings the copy up to all that was committed before now, for a name or token that it lacks. Concurrent refreshes
   // share their work. Fails with a retryable error after `timeout`.
   void refresh(Duration timeout, Done<> done);
-  // Succeeds once the change is committed, has reached the reachable nodes, this one included, and for a table is in
-  // every partition's log. It applies at most once.
-  void change(CatalogChange change, Done<> done);
+  // Brings the copy up to a version that exists, from any node that has it.
+  void catch_up(std::uint64_t version, Duration timeout, Done<> done);
+  // Succeeds once the change is committed and has reached the reachable nodes, this one included, and names the others.
+  // A change of a table is then in every partition's log. After one of a table or a service, no new call can use an
+  // earlier catalog. It applies at most once.
+  void change(CatalogChange change, Done<Unheard> done);
 
   Router& router();
   Proposer& proposer();

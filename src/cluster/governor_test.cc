@@ -113,7 +113,7 @@ TEST(Governing, MovesGoOnThoughTheCatalogChangesDuringEverySweep) {
   bed.host(5).power_loss();
   ASSERT_TRUE(bed.change(1, DrainNode{NodeId(5)}));
   EXPECT_TRUE(bed.eventually([&] {
-    bed.cluster(1).change(ActivateService{"s"}, [](const Result<>&) {});
+    bed.cluster(1).change(ActivateService{"s"}, [](const Result<Unheard>&) {});
     return state_of(bed, 5) == NodeState::removed;
   }));
 }

@@ -13,6 +13,13 @@ constexpr std::size_t kSecondRelays = 2;
 constexpr Duration kLeafTimeout = 500ms;
 constexpr Duration kRelayTimeout = 1200ms;
 
+std::vector<NodeId> still_behind(std::vector<NodeId> nodes, const Sweeper::Beats& beats, std::uint64_t version) {
+  for (const Beat& beat : beats) {
+    if (beat.version >= version) std::erase(nodes, beat.member.node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 // The visits that one node makes for one sweep.
@@ -73,17 +80,19 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
   round->close_one();
 }
 
-void Sweeper::spread(const std::vector<NodeId>& nodes, Task done) {
-  sweep({}, nodes, [this, missing = nodes, done = std::move(done)](const Beats& beats) mutable {
-    std::vector<NodeId> relays;
+void Sweeper::spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done) {
+  const std::uint64_t version = context_.catalog->version;
+  sweep({}, nodes, [this, nodes, version, done = std::move(done)](const Beats& beats) mutable {
+    const std::vector<NodeId> missing = still_behind(nodes, beats, version);
+    if (missing.empty()) return done({});
+    const auto round = std::make_shared<Round>(News{.version = version});
+    round->done = [missing, version, done = std::move(done)](const Beats& more, std::int64_t /*quickest_us*/) mutable {
+      done(still_behind(missing, more, version));
+    };
+    std::size_t relays = 0;
     for (const Beat& beat : beats) {
-      std::erase(missing, beat.member.node);
-      if (beat.member.node != context_.env.self && relays.size() < kSecondRelays) relays.push_back(beat.member.node);
+      if (beat.member.node != context_.env.self && relays++ < kSecondRelays) visit(round, beat.member.node, missing);
     }
-    if (missing.empty()) return done();
-    const auto round = std::make_shared<Round>(News{.version = context_.catalog->version});
-    round->done = [done = std::move(done)](const Beats& /*beats*/, std::int64_t /*quickest_us*/) mutable { done(); };
-    for (const NodeId relay : relays) visit(round, relay, missing);
     round->close_one();
   });
 }
@@ -124,7 +133,7 @@ void Sweeper::serve(NodeId from, Sweep sweep, Done<Swept> reply) {
 }
 
 void Sweeper::catch_up(NodeId from, std::uint64_t version, Task done) {
-  if (context_.catalog->version >= version) return done();
+  if (context_.catalog->version >= version) return context_.catalog.when_stored(std::move(done));
   const auto finish = [](Task task) { return [task = std::move(task)](const auto& /*outcome*/) mutable { task(); }; };
   if (!context_.catalog.formed()) return enrolment_.announce_to(from, finish(std::move(done)));
   context_.catalog.fetch(from, false, kRelayTimeout, finish(std::move(done)));

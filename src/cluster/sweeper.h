@@ -17,7 +17,8 @@ class Sweeper {
   // Fills in the news's version. Ends within two seconds.
   void sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)> done);
   // Brings the nodes up to this one's catalog. Those that it cannot reach are tried through two that it can.
-  void spread(const std::vector<NodeId>& nodes, Task done);
+  // Gives those that did not confirm it.
+  void spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done);
 
  private:
   struct Round;

@@ -209,10 +209,13 @@ void Deployer::activate(const JobPtr& job) {
   if (job->restored) {
     job->restored->version.artifact = job->version.artifact;
     job->restored->version.native = job->version.native;
-    return cluster_.change(*job->restored, step(job, [this](const JobPtr& kept) { finish(kept, kept->version); }));
+    return cluster_.change(*job->restored, step<Unheard>(job, [this](const JobPtr& kept, const Unheard& /*unheard*/) {
+      finish(kept, kept->version);
+    }));
   }
   job->version.deployed_us = env_.loop.wall_us();
-  cluster_.change(ActivateService{job->service, job->version}, step(job, [this](const JobPtr& live) {
+  cluster_.change(ActivateService{job->service, job->version},
+                  step<Unheard>(job, [this](const JobPtr& live, const Unheard& /*unheard*/) {
                     finish(live, as_listed(*cluster_.catalog(), live->service, live->version));
                   }));
 }

@@ -70,8 +70,8 @@ class DeployTest : public testing::Test {
   DeployNode& node(NodeId id) { return *nodes.at(id); }
   const Catalog& catalog() { return *node(entry).cluster->catalog(); }
 
-  Result<> change(CatalogChange request) {
-    return world.await<Result<>>([&](auto done) { node(entry).cluster->change(std::move(request), done); });
+  Result<Unheard> change(CatalogChange request) {
+    return world.await<Result<Unheard>>([&](auto done) { node(entry).cluster->change(std::move(request), done); });
   }
   Result<ServiceVersion> deploy(const Bytes& wasm, std::vector<std::string> grants = {"*"}) {
     return world.await<Result<ServiceVersion>>(

@@ -52,10 +52,13 @@ struct CallKey {
 struct Publish {
   std::optional<CallKey> key;
   StoredResult result;
+  // From a coordinator that may have missed a RaiseFloor: the catalog that it used.
+  std::optional<std::uint64_t> catalog_version;
 };
 
 // Its outcome is an encoded PublishOutcome: nothing if this result was stored, else the one that was there, or
-// Code::key_reused or Code::expired. A call that outlasted the retention of results gets Code::unavailable.
+// Code::key_reused or Code::expired. A call that outlasted the retention of results gets Code::unavailable, and so
+// does one from below the floor, with the reason kSuperseded.
 using PublishOutcome = Result<std::optional<StoredResult>>;
 
 // Ages every result by time that a leader measured on its monotonic clock, and expires those past their retention.
@@ -65,6 +68,15 @@ struct AgeResults {
   std::int64_t tombstone_retention_us = 0;
 };
 
-using ResultCommand = std::variant<Publish, AgeResults, RestoreStep>;
+// Calls accepted from now on must use this version of the catalog, or a later one. It is in every result group before a
+// change of services or tables is acknowledged.
+struct RaiseFloor {
+  std::uint64_t catalog_version = 0;
+};
+
+// The call may have used a replaced service, and must start again at the group's leader.
+inline constexpr const char* kSuperseded = "superseded";
+
+using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor>;
 
 }  // namespace th

@@ -22,6 +22,7 @@ struct Progress {
   CallOrder newest;
   std::uint64_t keys_written = 0;  // Less those swept. It only paces the sweep.
   std::uint64_t restored_steps = 0;
+  std::uint64_t catalog_floor = 0;
 };
 
 // Checkpoint::meta.

@@ -61,6 +61,10 @@ class ResultStore::Batch {
       return apply_step<results::RestoredRecords>(*step, progress.restored_steps,
                                                   std::bind_front(&Batch::restore, this));
     }
+    if (const auto* const floor = std::get_if<RaiseFloor>(&decoded)) {
+      progress.catalog_floor = std::max(progress.catalog_floor, floor->catalog_version);
+      return Bytes();
+    }
     ageing = std::get<AgeResults>(decoded);
     retention.age(*ageing, progress.newest);
     retention_changed_ = true;
@@ -105,9 +109,13 @@ class ResultStore::Batch {
     }
     if (call <= progress.newest) {
       if (auto stored = TH_TRY(get<StoredResult>(keys.result(call)))) return PublishOutcome(std::move(stored));
-      retention_changed_ |= retention.results.exclude(call);
+    }
+    if (command.catalog_version && *command.catalog_version < progress.catalog_floor) {
+      TH_PROBE("results: a publication from below the floor");
+      return PublishOutcome(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
     }
 
+    if (call <= progress.newest) retention_changed_ |= retention.results.exclude(call);
     progress.newest = std::max(progress.newest, call);
     put(keys.result(call), encode(command.result));
     if (command.key) {
@@ -177,10 +185,13 @@ void ResultStore::show_state() {
         .written = static_cast<bool>(progress_.index),
         .needs_ageing = sweep_.done < progress_.newest,
         .expired = retention_.results.passed,
-        .forgotten = retention_.tombstones.passed});
+        .forgotten = retention_.tombstones.passed,
+        .catalog_floor = progress_.catalog_floor});
 }
 
 bool ResultStore::needs_ageing() const { return view().needs_ageing; }
+
+std::uint64_t ResultStore::catalog_floor() const { return view().catalog_floor; }
 
 // Asked after a read, this shows that what the read missed was not there.
 Result<> ResultStore::check_present(bool written) const {

@@ -28,6 +28,8 @@ class ResultStore final : public StateMachine {
 
   // Whether AgeResults has anything left to do. Safe from any thread.
   bool needs_ageing() const;
+  // The highest RaiseFloor applied. Safe from any thread.
+  std::uint64_t catalog_floor() const;
 
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
@@ -44,6 +46,7 @@ class ResultStore final : public StateMachine {
     bool needs_ageing = false;
     CallOrder expired;
     CallOrder forgotten;
+    std::uint64_t catalog_floor = 0;
   };
 
   // Removes forgotten keys, a part of the range at a time. It is local, and no outcome depends on it.

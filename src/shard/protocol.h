@@ -160,7 +160,8 @@ struct Testimony {
 // How long new work of a flow would wait on the host.
 struct Backlog {
   FlowId flow;
-  std::int64_t wait_us = 0;
+  std::int64_t wait_us = 0;    // No more than the queue has lasted.
+  std::int64_t queued_us = 0;  // By the expected costs alone.
 };
 
 // A host sends one at least every Limits::heartbeat_interval while it owes a reply, so silence means failure.

@@ -40,6 +40,7 @@ void ReplyBox::pass_on(Backlog backlog) {
   const auto known = std::ranges::find(ready_.backlogs, backlog.flow, &Backlog::flow);
   if (known == ready_.backlogs.end()) return ready_.backlogs.push_back(backlog);
   known->wait_us = std::max(known->wait_us, backlog.wait_us);
+  known->queued_us = std::max(known->queued_us, backlog.queued_us);
 }
 
 void ReplyBox::paid_one() {

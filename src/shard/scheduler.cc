@@ -100,12 +100,16 @@ unsigned Scheduler::idle_workers() const {
   return width_ - static_cast<unsigned>(std::min<std::size_t>(width_, running_ + queued_));
 }
 
-// While this flow's queue drains, each other flow gets as much time, or all that it needs. A queue counts for no
-// more than it has lasted, since the burst after a failover drains by itself and needs no refusals.
-Duration Scheduler::wait_of(const Flow& flow) const {
+// While this flow's queue drains, each other flow gets as much time, or all that it needs.
+Duration Scheduler::work_ahead(const Flow& flow) const {
   Duration total{};
   for (const auto& [id, other] : flows_) total += std::min(other.queued, flow.queued);
-  return std::min(total / std::max(width_, running_), env_.loop.now() - flow.queued_since);
+  return total / std::max(width_, running_);
+}
+
+// A queue counts for no more than it has lasted, since the burst after a failover drains by itself.
+Duration Scheduler::wait_of(const Flow& flow) const {
+  return std::min(work_ahead(flow), env_.loop.now() - flow.queued_since);
 }
 
 std::vector<Backlog> Scheduler::backlogs() const {
@@ -113,7 +117,8 @@ std::vector<Backlog> Scheduler::backlogs() const {
   std::vector<Backlog> all;
   for (const auto& [id, flow] : flows_) {
     if (flow.queue.empty()) continue;
-    if (const Duration wait = wait_of(flow); wait >= kNoticeableWait) all.push_back({id, wait.count()});
+    if (const Duration wait = wait_of(flow); wait >= kNoticeableWait)
+      all.push_back({id, wait.count(), work_ahead(flow).count()});
   }
   return all;
 }

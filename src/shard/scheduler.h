@@ -46,6 +46,7 @@ class Scheduler {
   bool hire();
   void work();
   Flow* next_flow();
+  Duration work_ahead(const Flow& flow) const;
   Duration wait_of(const Flow& flow) const;
 
   Env& env_;

@@ -28,6 +28,7 @@ void Callers::send(CallNumber number, NodeId via, Duration deadline, Fn<void(con
   Call& call = calls_[number];
   if (!call.asked) {
     call.asked = ledger_.now();
+    call.deploys_before = deploys_.now();
     call.asked_at = bed_.world().elapsed();
   }
   HttpRequest request = request_for(number, call.question, deadline);
@@ -57,6 +58,7 @@ void Callers::judge(CallNumber number, const Reply& reply) {
   if (!reply) return;
   if (reply->status == 200) {
     if (!publications_.on_result(number, *reply)) return void(++counts_["call.same_result_again"]);
+    deploys_.check(number, calls_[number].deploys_before, header_of(*reply, "tallyhost-artifact"));
     const std::optional<Answer> answer = parse_answer(reply->body);
     if (!answer) return bed_.verdict().violate("interface", "call {}: {}", number, describe(reply));
     return ledger_.check(calls_[number].question, calls_[number].asked.value_or(0), *answer);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sim/deploys.h"
 #include "sim/ledger.h"
 #include "sim/publications.h"
 #include "sim/sweep.h"
@@ -14,8 +15,8 @@ class Callers {
  public:
   using CallNumber = Publications::CallNumber;
 
-  Callers(Testbed& bed, Ledger& ledger, Counts& counts)
-      : bed_(bed), ledger_(ledger), counts_(counts), publications_(bed.verdict()) {}
+  Callers(Testbed& bed, Ledger& ledger, Deploys& deploys, Counts& counts)
+      : bed_(bed), ledger_(ledger), deploys_(deploys), counts_(counts), publications_(bed.verdict()) {}
 
   // A call that has not been sent yet. One without a key may be sent only once.
   CallNumber prepare(Question question, bool keyed = true);
@@ -41,6 +42,7 @@ class Callers {
     bool wants_receipt = false;
     std::optional<Ledger::Moment> asked;
     Duration asked_at{0};
+    Deploys::Moment deploys_before = 0;
   };
 
   HttpRequest request_for(CallNumber number, const Question& question, Duration deadline) const;
@@ -50,6 +52,7 @@ class Callers {
 
   Testbed& bed_;
   Ledger& ledger_;
+  Deploys& deploys_;
   Counts& counts_;
   Publications publications_;
   std::deque<Call> calls_;

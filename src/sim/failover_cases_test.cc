@@ -65,7 +65,7 @@ TEST_P(Repair, LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority) {
 TEST_P(Repair, AClusterBootsWithoutANodeThatWasDrained) {
   const NodeId node = bed.voters(result_group(0))[1];
   const NodeId via(kShape.nodes);
-  ASSERT_TRUE(world.await<Result<>>([&](auto done) { bed.node(via)->cluster().change(DrainNode{node}, done); }));
+  ASSERT_TRUE(world.await<Result<Unheard>>([&](auto done) { bed.node(via)->cluster().change(DrainNode{node}, done); }));
   ASSERT_TRUE(
       world.run_until([&] { return bed.node(via)->cluster().catalog()->find(node)->state == NodeState::removed; }));
   bed.retire(node);
@@ -138,7 +138,7 @@ TEST_P(Move, ANewLeaderWithAnOldCatalogDoesNotUndoAMove) {
   const Member gone = member(leaving);
   const auto listed = [&] { return bed.node(behind)->replicas().status(group).value().members.has(gone); };
   Cluster& cluster = bed.node(informed[0])->cluster();
-  ASSERT_TRUE(world.await<Result<>>([&](auto done) { cluster.change(DrainNode{leaving}, done); }));
+  ASSERT_TRUE(world.await<Result<Unheard>>([&](auto done) { cluster.change(DrainNode{leaving}, done); }));
   ASSERT_TRUE(world.run_until([&] { return cluster.catalog()->moving.contains(group); }));
   drop("news", [behind](const fake::Packet& it) { return is<cluster::FetchCatalog>(it) && it.from == behind; });
   ASSERT_TRUE(world.run_until([&] { return !listed(); }));

@@ -49,7 +49,8 @@ void declare_options(CLI::App& app, Options& options) {
                                                    {"slot_filled_twice", PlantedFault::slot_filled_twice},
                                                    {"missing_slot", PlantedFault::missing_slot},
                                                    {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
-                                                   {"second_result", PlantedFault::second_result}};
+                                                   {"second_result", PlantedFault::second_result},
+                                                   {"no_floor", PlantedFault::no_floor}};
   app.add_option_function<std::string>(
          "--plant", [faults](const std::string& name) { planted_fault = faults.at(name); }, "Switch a bug on")
       ->check(CLI::IsMember(faults));

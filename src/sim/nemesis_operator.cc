@@ -72,7 +72,7 @@ void Nemesis::insist(NodeId node, CatalogChange change) {
       return bed_.retire(node);
     }
     if (draining ? info->state != NodeState::draining : !lost) {
-      running->cluster().change(change, [node](const Result<>& changed) {
+      running->cluster().change(change, [node](const Result<Unheard>& changed) {
         if (!changed) log::info("removing node {}: {}", node, changed.error().detail);
       });
     }
@@ -96,7 +96,7 @@ void Nemesis::declare_former_disks_lost() {
     if (!awaited.contains(node) || bed_.node(node) == nullptr || bed_.host(node).paused()) continue;
     log::info("declaring the former disks of node {} lost", node);
     ++counts_["operator.former_disks_declared"];
-    bed_.node(node)->cluster().change(DeclareLost{node}, [](const Result<>& changed) {
+    bed_.node(node)->cluster().change(DeclareLost{node}, [](const Result<Unheard>& changed) {
       if (!changed) log::info("  refused: {}", changed.error().detail);
     });
   }
@@ -112,7 +112,7 @@ void Nemesis::declare_retired_nodes_lost() {
   for (const auto& [id, info] : cluster.catalog()->nodes) {
     if (info.state != NodeState::absent || leaving_.contains(id) || std::ranges::count(bed_.nodes(), id) > 0) continue;
     log::info("declaring node {} lost, which was switched off", id);
-    return cluster.change(DeclareLost{id}, [](const Result<>& /*looked at again later*/) {});
+    return cluster.change(DeclareLost{id}, [](const Result<Unheard>& /*looked at again later*/) {});
   }
 }
 

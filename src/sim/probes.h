@@ -48,6 +48,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "proposer.lost_message",
     "proposer.resent",
     "call_forwarded_again",
+    "coordinator_below_floor",
     "kept_tallies_gone",
     "late_report_dropped",
     "order_met_cold_artifact",
@@ -70,6 +71,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "top_k.shuffle",
     "results: replay over a store that is ahead",
     "results: a second publication under a key",
+    "results: a publication from below the floor",
     "results: expired",
 });
 

@@ -89,6 +89,7 @@ class RandomRun {
     every(random_.one_of<Duration>({150ms, 300ms}), &RandomRun::call);
     every(500ms, &RandomRun::revisit);
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
+    if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
     nemesis_.start();
     world_.run_until([this] { return !clean(); }, kFaultyTime);
     suffering_ = false;
@@ -178,22 +179,28 @@ class RandomRun {
     if (count > 0) stage_.callers.revisit(count - 1 - random_.below(std::min(count, random_.one_of({8UL, count}))));
   }
 
-  HttpRequest any_change() {
-    if (random_.chance(0.5)) return deploy(guests()[random_.below(guests().size())].wasm);
-    if (random_.chance(0.3)) return add_column();
-    return random_.chance(0.6) ? create_table("scratch") : drop_table("scratch");
+  void redeploy() {
+    const Guest& guest = guests()[random_.below(guests().size())];
+    stage_.redeploy(guest, random_.pick(bed_.nodes()), judge_change("a deploy"));
   }
 
   void change_catalog() {
-    HttpRequest request = any_change();
-    const std::string what = fmt::format("{} {}", request.method, request.target);
+    if (random_.chance(0.5)) return redeploy();
+    HttpRequest request = random_.chance(0.3)   ? add_column()
+                          : random_.chance(0.6) ? create_table("scratch")
+                                                : drop_table("scratch");
+    auto judge = judge_change(fmt::format("{} {}", request.method, request.target));
+    bed_.send(random_.pick(bed_.nodes()), std::move(request), 30s, std::move(judge));
+  }
+
+  Fn<void(const Reply&)> judge_change(const std::string& what) {
     log::info("{}", what);
-    bed_.send(random_.pick(bed_.nodes()), std::move(request), 30s, [this, what](const Reply& reply) {
+    return [this, what](const Reply& reply) {
       log::info("{}: {}", what, describe(reply));
       if (is_retryable(reply) || (reply->status == 404 && what.starts_with("DELETE"))) return;
       if (reply->status / 100 != 2) bed_.verdict().violate("interface", "{}: {}", what, describe(reply));
       ++stage_.counts["catalog.changed"];
-    });
+    };
   }
 
   Stage stage_;

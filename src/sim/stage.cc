@@ -47,14 +47,16 @@ const std::vector<Guest>& guests() {
 Stage::Stage(std::uint64_t seed, Shape shape) : bed(seed, shape) {
   bed.world().set_compiler([](std::string_view wasm) -> Result<Bytes> {
     for (const Guest& guest : guests()) {
-      if (guest.wasm == wasm) return guest.native;
+      if (wasm.starts_with(guest.wasm)) return guest.native;
     }
     return fail(Code::bad_request, "invalid_module", "the simulator compiles only its own guests");
   });
 }
 
 bool Stage::set_up() {
-  if (!bed.form() || !insist(create_table()) || !insist(deploy(guests().front().wasm))) return false;
+  const Bytes& wasm = guests().front().wasm;
+  if (!bed.form() || !insist(create_table()) || !insist(deploy(wasm))) return false;
+  deploys.on_acknowledged(deploys.on_sent(to_hex(sha256(wasm))));
   std::vector<std::int64_t> accounts(kAccounts);
   std::iota(accounts.begin(), accounts.end(), 0);
   writers.insert(accounts);
@@ -71,6 +73,15 @@ bool Stage::insist(const HttpRequest& request) {
     bed.verdict().violate("progress", "{} {}: {}", request.method, request.target, describe(reply));
   }
   return bed.verdict().clean();
+}
+
+void Stage::redeploy(const Guest& guest, NodeId via, Fn<void(const Reply&)> done) {
+  Bytes wasm = guest.wasm + std::to_string(deploys.now());
+  const std::size_t number = deploys.on_sent(to_hex(sha256(wasm)));
+  bed.send(via, deploy(std::move(wasm)), 30s, [this, number, done = std::move(done)](const Reply& reply) mutable {
+    if (reply && reply->status == 200) deploys.on_acknowledged(number);
+    done(reply);
+  });
 }
 
 bool Stage::finish_writes(Duration patience) {

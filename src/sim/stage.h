@@ -26,13 +26,16 @@ struct Stage {
   bool set_up();
   // Repeats the request until it gets a 2xx. Anything but a retryable error, or too many of those, is a violation.
   bool insist(const HttpRequest& request);
+  // Deploys the guest as an artifact that no earlier deploy had, and tells the checker.
+  void redeploy(const Guest& guest, NodeId via, Fn<void(const Reply&)> done);
   bool finish_writes(Duration patience = 30s);
 
   Counts counts;
   Testbed bed;
   Ledger ledger{bed.verdict()};
   Writers writers{bed, ledger, counts};
-  Callers callers{bed, ledger, counts};
+  Deploys deploys{bed.verdict()};
+  Callers callers{bed, ledger, deploys, counts};
 };
 
 }  // namespace th::sim

@@ -95,7 +95,8 @@ class TestBed {
   }
 
   Result<> change(std::uint32_t at, const CatalogChange& asked) {
-    return world.await<Result<>>([&](auto done) { cluster(at).change(asked, done); });
+    const auto changed = world.await<Result<Unheard>>([&](auto done) { cluster(at).change(asked, done); });
+    return changed ? Result<>() : std::unexpected(changed.error());
   }
   std::vector<Result<Bytes>> submit(std::uint32_t at, std::vector<Proposal> proposals, Duration timeout = 5s) {
     return world.await<std::vector<Result<Bytes>>>(
