@@ -2,4 +2,4 @@ th_module(partial DEPS th_base absl::hash)
 th_fuzzer(partial th_partial)
 
 add_executable(top_k_bench EXCLUDE_FROM_ALL top_k_bench.cc)
-target_link_libraries(top_k_bench PRIVATE th_partial)
+target_link_libraries(top_k_bench PRIVATE th_partial absl::strings)

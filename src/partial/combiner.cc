@@ -54,22 +54,21 @@ Result<Combiner::Step> Combiner::State::advance() {
     if (ranked.next != TopK::Next::round) continue;
     ranked.next = ranked.proof.plan(std::min(kRoundBytes, intake.bytes_left() / 4 / spanning.size()));
   }
-  if (any(TopK::Next::round)) return asked = ask_round();
+  const auto matter = [](const auto& each) { return each.second.rest().keys != 0; };
+  if (any(TopK::Next::round) || std::ranges::any_of(intake.gaps(), matter)) return asked = ask_round();
   if (any(TopK::Next::shuffle)) return asked = ask_slices();
   return finish();
 }
 
 Combiner::Round Combiner::State::ask_round() {
-  Round round;
-  for (std::uint32_t source = 0; source < intake.sources(); ++source) {
-    std::vector<disclosure::Ask> asks;
-    for (const auto& [position, ranked] : spanning) {
-      const auto ask = ranked.next == TopK::Next::round ? ranked.proof.ask(source) : std::nullopt;
-      if (ask) asks.emplace_back(*ask).tally = position;
+  std::vector<std::vector<disclosure::Ask>> by_source(intake.sources());
+  for (const auto& [position, ranked] : spanning) {
+    for (std::size_t source = 0; ranked.next == TopK::Next::round && source < by_source.size(); ++source) {
+      if (const auto ask = ranked.proof.ask(source)) by_source[source].emplace_back(*ask).tally = position;
     }
-    if (!asks.empty()) round.questions.push_back({source, encode(disclosure::Question(std::move(asks)))});
   }
-  return round;
+  for (const auto& [position, gaps] : intake.gaps()) gaps.ask(position, gaps.bar(), by_source);
+  return round_of(std::move(by_source));
 }
 
 // What was told so far is forgotten: each slice gives the exact leaders among its own keys.

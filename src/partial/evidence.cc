@@ -9,7 +9,8 @@ Result<> Evidence::learn(std::size_t source, const abi::TallyView& told, const d
   TallyRows rows = TH_TRY(known_.locate(told));
   if (from.hosts == 0) {
     from.hosts = std::max(rest.hosts, 1U);
-    from.told_forecast = rest.told_forecast;
+    told_forecast_ &= rest.told_forecast || rest.keys == 0;
+    unsure_.insert(unsure_.end(), rest.unsure.begin(), rest.unsure.end());
   }
   if (!rest.as_before) {
     from.hints = TH_TRY(read_hints(rest.hints));
@@ -55,6 +56,16 @@ void Evidence::drop_repeats(Source& from, TallyRows& rows) {
 
 void Evidence::note_looked_up(const abi::TallyView& names) {
   for (const std::uint32_t row : known_.keys().find(names).numbers) looked_up_[row] = true;
+}
+
+void Evidence::note_forecast(const abi::TallyView& names) {
+  std::ranges::sort(unsure_);
+  unsure_.erase(std::ranges::unique(unsure_).begin(), unsure_.end());
+  if (!told_forecast_) return;
+  const KeySet::Matches found = known_.keys().find(names);
+  for (std::size_t i = 0; i < found.rows.size(); ++i) {
+    if (!std::ranges::binary_search(unsure_, found.rows[i])) looked_up_[found.numbers[i]] = true;
+  }
 }
 
 Evidence::Bounds Evidence::bound() const {
@@ -106,10 +117,6 @@ std::uint32_t Evidence::hosts() const {
   std::uint32_t total = 0;
   for (const Source& source : sources_) total += source.hosts;
   return total;
-}
-
-bool Evidence::all_told_forecast() const {
-  return std::ranges::all_of(sources_, [](const Source& each) { return each.held_keys == 0 || each.told_forecast; });
 }
 
 std::uint64_t Evidence::total_keys() const {

@@ -26,7 +26,6 @@ class Evidence {
     std::uint64_t held_keys = 0;
     Int128 next = 0;
     std::uint32_t hosts = 0;
-    bool told_forecast = false;
   };
   struct Bounds {
     // By key. For an exact key both are its total.
@@ -46,6 +45,8 @@ class Evidence {
   Result<> learn(std::size_t source, const abi::TallyView& told, const disclosure::Rest& rest);
   // Every open source has told these keys, or does not have them.
   void note_looked_up(const abi::TallyView& names);
+  // Call after the first replies, with the keys of the forecast that the sources were given.
+  void note_forecast(const abi::TallyView& names);
   Bounds bound() const;
 
   // Asks a source for its part of `most_keys` keys above `threshold` a host, if it has anything left to tell.
@@ -55,7 +56,9 @@ class Evidence {
   const MergedTally& known() const { return known_; }
   std::span<const Source> sources() const { return sources_; }
   std::uint32_t hosts() const;
-  bool all_told_forecast() const;
+  // As in a Rest, for all the sources together.
+  bool told_forecast() const { return told_forecast_; }
+  const TallyRows& unsure() const { return unsure_; }
   // Of all the sources' tallies, told or not.
   std::uint64_t total_keys() const;
   std::uint64_t bytes_per_key() const { return bytes_per_key_; }
@@ -68,6 +71,8 @@ class Evidence {
   MergedTally& known_;
   std::vector<Source> sources_;
   std::vector<bool> looked_up_;  // By key.
+  bool told_forecast_ = true;
+  TallyRows unsure_;
   std::uint64_t bytes_per_key_ = 1;
 };
 

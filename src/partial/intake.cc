@@ -9,6 +9,15 @@ namespace th {
 
 using disclosure::bad_answer;
 
+Combiner::Round round_of(std::vector<std::vector<disclosure::Ask>> by_source) {
+  Combiner::Round round;
+  for (std::uint32_t source = 0; source < by_source.size(); ++source) {
+    if (by_source[source].empty()) continue;
+    round.questions.push_back({source, encode(disclosure::Question(std::move(by_source[source])))});
+  }
+  return round;
+}
+
 Result<> Intake::charge(std::uint64_t bytes) {
   spent_bytes_ += bytes;
   if (spent_bytes_ <= budget_.call_bytes) return {};
@@ -21,7 +30,7 @@ Result<> Intake::take_replies(std::span<const std::string_view> replies, std::st
   for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source]));
   for (auto& [position, evidence] : spanning_) {
     const auto expected = Expected::in(forecast, position, evidence.known().header());
-    if (expected && evidence.all_told_forecast()) evidence.note_looked_up(expected->keys);
+    if (expected) evidence.note_forecast(expected->keys);
   }
   return {};
 }
@@ -40,9 +49,14 @@ Result<> Intake::take_reply(std::size_t source, std::string_view bytes) {
       TH_TRY(known.add(tallies[i]));
       continue;
     }
-    if (tallies[i].header.ranking != abi::Ranking::spanning) return bad_answer();
+    if (tallies[i].header.ranking == abi::Ranking::none) return bad_answer();
     TH_TRY(known.expect(tallies[i]));
-    TH_TRY(spanning_.try_emplace(i, known, sources_).first->second.learn(source, tallies[i], *rest));
+    if (tallies[i].header.ranking == abi::Ranking::local) {
+      TH_TRY(known.add(tallies[i]));
+      gaps_.try_emplace(i, known, sources_).first->second.note(source, rest->next.value());
+    } else {
+      TH_TRY(spanning_.try_emplace(i, known, sources_).first->second.learn(source, tallies[i], *rest));
+    }
   }
   return merged_.check(budget_);
 }
@@ -60,7 +74,9 @@ Result<> Intake::take_answer(const Combiner::Round::Question& question, std::str
   if (tallies.size() != asks.size() || reply.rests.size() != asks.size()) return bad_answer();
   TH_TRY(Footprint::of(tallies).check(budget_));
   for (std::size_t i = 0; i < asks.size(); ++i) {
-    TH_TRY(spanning_.at(asks[i].tally).learn(question.reply, tallies[i], reply.rests[i]));
+    const auto gaps = gaps_.find(asks[i].tally);
+    TH_TRY(gaps != gaps_.end() ? gaps->second.learn(question.reply, asks[i], tallies[i], reply.rests[i])
+                               : spanning_.at(asks[i].tally).learn(question.reply, tallies[i], reply.rests[i]));
   }
   return merged_.check(budget_);
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "partial/evidence.h"
+#include "partial/gaps.h"
 #include "partial/partial.h"
 
 namespace th {
@@ -25,6 +26,7 @@ class Intake {
   MergedTallies& merged() { return merged_; }
   // By position of the tally.
   std::map<std::uint32_t, Evidence>& spanning() { return spanning_; }
+  std::map<std::uint32_t, Gaps>& gaps() { return gaps_; }
 
  private:
   Result<> take_reply(std::size_t source, std::string_view bytes);
@@ -35,6 +37,9 @@ class Intake {
   std::size_t sources_ = 0;
   MergedTallies merged_;
   std::map<std::uint32_t, Evidence> spanning_;
+  std::map<std::uint32_t, Gaps> gaps_;
 };
+
+Combiner::Round round_of(std::vector<std::vector<disclosure::Ask>> by_source);
 
 }  // namespace th

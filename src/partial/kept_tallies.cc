@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "partial/merged.h"
@@ -21,7 +22,7 @@ std::uint32_t slice_of(const abi::TallyView& tally, std::size_t row, std::uint32
 
 // The rows that `ask` calls for, and in `rest` what then remains.
 template <class Score>
-TallyRows select_asked(const abi::TallyView& tally, const disclosure::Ask& ask, const KeySet& named, Score score,
+TallyRows select_asked(const abi::TallyView& tally, const disclosure::Ask& ask, const TallyRows& named, Score score,
                        disclosure::Rest& rest) {
   const Int128 told_above = ask.told_above.value();
   Int128 threshold = std::min(ask.threshold.value(), told_above);
@@ -43,35 +44,64 @@ TallyRows select_asked(const abi::TallyView& tally, const disclosure::Ask& ask, 
   for (std::uint32_t row = 0; row < tally.size(); ++row) {
     const Int128 value = score(row);
     if (value > told_above) continue;
-    if (value > threshold || named.contains(tally, row)) rows.push_back(row);
+    if (value > threshold) rows.push_back(row);
     if (value <= threshold && (rest.keys++ == 0 || value > next)) next = value;
   }
+  std::ranges::copy_if(named, std::back_inserter(rows), [&](std::uint32_t row) { return score(row) <= threshold; });
   rest.next = abi::Wide::of(next);
   return rows;
 }
 
-Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const std::vector<disclosure::Ask>& asks) {
+Result<KeySet> names_in(const disclosure::Ask& ask, const abi::TallyView& tally) {
+  const auto list = read_key_list(ask.named, tally.header.key_kind);
+  if (!list) return bad_question();
+  KeySet names(tally.header.key_kind);
+  names.insert(*list);
+  return names;
+}
+
+Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgement& abridgement,
+                        const std::vector<disclosure::Ask>& asks) {
   disclosure::Reply reply;
   Bytes told;
   TallyWriter out(asks.size(), {&told});
   for (const disclosure::Ask& ask : asks) {
-    if (ask.tally >= tallies.size() || tallies[ask.tally].header.ranking != abi::Ranking::spanning) {
-      return bad_question();
-    }
+    if (ask.tally >= tallies.size() || tallies[ask.tally].header.ranking == abi::Ranking::none) return bad_question();
     const abi::TallyView& tally = tallies[ask.tally];
-    const auto listed = read_key_list(ask.named, tally.header.key_kind);
-    if (!listed) return bad_question();
-    KeySet named(tally.header.key_kind);
-    named.insert(*listed);
     disclosure::Rest& rest = reply.rests.emplace_back(ask.tally, 0, abi::Wide{}, bytes_per_key(tally));
+    if (tally.header.ranking == abi::Ranking::local) {
+      write_rows(out, tally, best_rows(tally, tally.header.keep));
+      continue;
+    }
+    const TallyRows named = TH_TRY(names_in(ask, tally)).find(tally).rows;
     const auto select = [&](auto score) { return select_asked(tally, ask, named, score, rest); };
     write_rows(out, tally, tally.columns[0].values.visit(select));
+    if (const auto* unlisted = abridgement.of(ask.tally)) rest.add(unlisted->keys, unlisted->ceiling);
   }
   reply.partial = told;
   return encode(reply);
 }
 
-Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const disclosure::Slice& slice) {
+bool needs_whole(std::span<const abi::TallyView> tallies, const Abridgement& abridgement,
+                 const std::vector<disclosure::Ask>& asks) {
+  return std::ranges::any_of(asks, [&](const disclosure::Ask& ask) {
+    const auto* unlisted = abridgement.of(ask.tally);
+    if (unlisted == nullptr || ask.tally >= tallies.size()) return false;
+    const abi::TallyView& tally = tallies[ask.tally];
+    if (tally.header.ranking == abi::Ranking::local || ask.threshold.value() < unlisted->ceiling) return true;
+    const Result<KeySet> names = names_in(ask, tally);
+    return names && names->find(tally).rows.size() < names->size();
+  });
+}
+
+bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement& abridgement,
+                 const disclosure::Slice& slice) {
+  return std::ranges::any_of(slice.tallies,
+                             [&](std::uint32_t position) { return abridgement.of(position) != nullptr; });
+}
+
+Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgement& /*abridgement*/,
+                        const disclosure::Slice& slice) {
   Bytes told;
   TallyWriter out(slice.tallies.size(), {&told});
   for (const std::uint32_t position : slice.tallies) {
@@ -91,14 +121,26 @@ Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const disclosur
 }  // namespace
 
 Result<Bytes> KeptTallies::answer(std::string_view question) const {
-  return std::visit([this](const auto& asked) { return answer_to(tallies_->views(), asked); },
-                    TH_TRY(decode<disclosure::Question>(question)));
+  const auto answer = [this](const auto& asked) -> Result<Bytes> {
+    if (!needs_whole(tallies_->views(), abridgement_, asked)) return answer_to(tallies_->views(), abridgement_, asked);
+    TH_PROBE("top_k.needs_whole");
+    std::call_once(made_whole_, [this] {
+      Result<Partial> partial = abridgement_.whole();
+      whole_ = partial ? partial->freeze() : std::unexpected(std::move(partial).error());
+    });
+    if (!whole_) return std::unexpected(whole_.error());
+    return answer_to((*whole_)->views(), {}, asked);
+  };
+  return std::visit(answer, TH_TRY(decode<disclosure::Question>(question)));
 }
 
 std::uint64_t KeptTallies::size_bytes() const {
   std::uint64_t total = tallies_->bytes().capacity();
-  for (const abi::TallyView& tally : tallies_->views())
+  std::uint32_t position = 0;
+  for (const abi::TallyView& tally : tallies_->views()) {
     total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
+    if (const auto* unlisted = abridgement_.of(position++)) total += unlisted->keys * bytes_per_key(tally);
+  }
   return total;
 }
 

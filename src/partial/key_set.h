@@ -25,9 +25,6 @@ class KeySet {
   TallyRows insert(const abi::TallyView& tally);
   // The tally's rows whose keys are here. Quick when they are few.
   Matches find(const abi::TallyView& tally) const;
-  bool contains(const abi::TallyView& tally, std::size_t row) const {
-    return (integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row))).has_value();
-  }
 
   bool less(std::uint32_t a, std::uint32_t b) const {
     return integer_ ? integers_.key(a) < integers_.key(b) : strings_.key(a) < strings_.key(b);

@@ -33,8 +33,8 @@ class MergedTally {
   void count_into(Footprint& total) const;
 
   TallyRows all_rows() const { return first_rows(keys_.size()); }
-  // The `count` of these rows that rank first, in no order.
-  TallyRows best(TallyRows rows, std::size_t count) const;
+  // The best `keep` rows, or all if it is not ranked. In no order.
+  TallyRows leaders() const { return ranking_ == abi::Ranking::none ? all_rows() : best(all_rows(), keep_); }
   // Those of these rows that a reducer needs, in order of key.
   TallyRows final_rows(TallyRows rows) const;
 
@@ -55,6 +55,7 @@ class MergedTally {
   };
 
   bool absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows);
+  TallyRows best(TallyRows rows, std::size_t count) const;
   template <class Row>
   void write_columns(TallyWriter& out, std::size_t count, Row row) const;
 

@@ -124,6 +124,7 @@ struct Merger::State {
 
   Intake intake;
   std::map<std::uint32_t, FirstReply> first;  // By position of the tally.
+  bool holds_back = false;
 };
 
 disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& telling, std::uint32_t sources,
@@ -133,7 +134,7 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
   const Depth depth =
       first_depth(known.header().keep, evidence.bytes_per_key(), evidence.hosts(), sources, intake.budget());
   const auto expected = Expected::in(forecast, position, known.header());
-  const bool follows = expected && evidence.all_told_forecast();
+  const bool follows = expected && evidence.told_forecast();
   Int128 threshold = kBelowAll;
   if (follows) {
     const KeySet::Matches found = known.keys().find(expected->keys);
@@ -147,6 +148,7 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
   disclosure::Rest rest = telling.tell_above(threshold, depth);
   rest.tally = position;
   rest.told_forecast = follows;
+  if (follows) rest.unsure = evidence.unsure();
   first[position] = {telling.rows(), depth.most};
   return rest;
 }
@@ -162,6 +164,10 @@ Result<abi::TallyView> Merger::State::names_in(const Ask& ask) {
 Result<Combiner::Round> Merger::State::split(const std::vector<Ask>& asks) {
   std::vector<std::vector<Ask>> by_source(intake.sources());
   for (const Ask& ask : asks) {
+    if (const auto gaps = intake.gaps().find(ask.tally); gaps != intake.gaps().end()) {
+      gaps->second.ask(ask.tally, ask.threshold.value(), by_source);
+      continue;
+    }
     const abi::TallyView names = TH_TRY(names_in(ask));
     const Evidence& evidence = intake.spanning().at(ask.tally);
     const Evidence::Bounds bounds = evidence.bound();
@@ -172,12 +178,7 @@ Result<Combiner::Round> Merger::State::split(const std::vector<Ask>& asks) {
       if (passed_on) by_source[source].emplace_back(*passed_on).tally = ask.tally;
     }
   }
-  Combiner::Round round;
-  for (std::uint32_t source = 0; source < by_source.size(); ++source) {
-    if (by_source[source].empty()) continue;
-    round.questions.push_back({source, encode(disclosure::Question(std::move(by_source[source])))});
-  }
-  return round;
+  return round_of(std::move(by_source));
 }
 
 Combiner::Round Merger::State::split_slice(std::string_view question) {
@@ -195,6 +196,12 @@ Result<Bytes> Merger::State::answer(const std::vector<Ask>& asks) {
   Bytes told;
   TallyWriter out(asks.size(), {&told});
   for (const Ask& ask : asks) {
+    if (const auto gaps = intake.gaps().find(ask.tally); gaps != intake.gaps().end()) {
+      const MergedTally& known = intake.merged().tallies()[ask.tally];
+      known.write(out, known.leaders());
+      reply.rests.emplace_back(gaps->second.rest()).tally = ask.tally;
+      continue;
+    }
     const abi::TallyView names = TH_TRY(names_in(ask));
     Evidence& evidence = intake.spanning().at(ask.tally);
     evidence.note_looked_up(names);
@@ -227,19 +234,20 @@ Result<Bytes> Merger::start(std::span<const std::string_view> replies, std::uint
   std::map<std::uint32_t, Telling> tellings;
   const Bytes told = intake.merged().write([&](std::uint32_t position, const MergedTally& tally) {
     const auto evidence = intake.spanning().find(position);
-    if (evidence == intake.spanning().end()) {
-      const bool local = tally.header().ranking == abi::Ranking::local;
-      return local ? tally.best(tally.all_rows(), tally.header().keep) : tally.all_rows();
-    }
+    if (evidence == intake.spanning().end()) return tally.leaders();
     Telling& telling = tellings.try_emplace(position, evidence->second, TallyRows()).first->second;
     reply.rests.push_back(state_->tell_first(position, telling, sources, forecast));
     return telling.rows();
   });
+  for (const auto& [position, gaps] : intake.gaps()) {
+    if (const disclosure::Rest rest = gaps.rest(); rest.keys != 0) reply.rests.emplace_back(rest).tally = position;
+  }
+  state_->holds_back = !reply.rests.empty();
   reply.partial = told;
   return encode(reply);
 }
 
-bool Merger::holds_back() const { return !state_->first.empty(); }
+bool Merger::holds_back() const { return state_->holds_back; }
 
 std::uint64_t Merger::size_bytes() const {
   constexpr std::uint64_t kIndexBytesPerKey = 64;

@@ -40,10 +40,18 @@ TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::
 }
 
 // The forecast's keys, and the others that could matter if it holds.
-TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, disclosure::Rest& rest) {
+TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, bool abridged,
+                        disclosure::Rest& rest) {
   KeySet named(tally.header.key_kind);
-  named.insert(expected.keys);
+  const TallyRows numbers = named.insert(expected.keys);
   const KeySet::Matches found = named.find(tally);
+  if (abridged) {
+    std::vector<bool> listed(named.size());
+    for (const std::uint32_t number : found.numbers) listed[number] = true;
+    for (std::uint32_t place = 0; place < numbers.size(); ++place) {
+      if (!listed[numbers[place]]) rest.unsure.push_back(place);
+    }
+  }
   const abi::Ints& scores = tally.columns[0].values;
   Int128 winners = 0;
   for (std::size_t i = 0; i < found.rows.size(); ++i) {
@@ -62,6 +70,10 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
     --rest.keys;
   }
   return rows;
+}
+
+bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 ceiling) {
+  return best.size() == tally.header.keep && tally.columns[0].values.wide(best.back()).value() > ceiling;
 }
 
 }  // namespace
@@ -99,19 +111,30 @@ Result<std::shared_ptr<const Tallies>> Partial::freeze() {
   return only_ ? only_ : Tallies::read({});
 }
 
-Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast) && {
+Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast,
+                                     Abridgement abridgement) && {
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
   disclosure::Reply reply;
   std::uint32_t position = 0;
   const Bytes told = rewrite(only_->views(), [&](const abi::TallyView& tally) {
-    disclosure::Rest rest{.tally = position++, .bytes_per_key = bytes_per_key(tally)};
-    if (tally.header.ranking == abi::Ranking::none || tally.size() == 0) return all_rows(tally);
-    if (tally.header.ranking == abi::Ranking::local) return best_rows(tally, tally.header.keep);
-    const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
-    const auto expected = Expected::in(forecast, rest.tally, tally.header);
-    TallyRows rows = expected ? tell_expected(tally, *expected, depth, rest) : tell_best(tally, depth.most, rest);
-    reply.rests.push_back(rest);
+    disclosure::Rest rest{.tally = position++};
+    const Abridgement::Unlisted* unlisted = abridgement.of(rest.tally);
+    if (tally.header.ranking == abi::Ranking::none || (tally.size() == 0 && unlisted == nullptr))
+      return all_rows(tally);
+    TallyRows rows;
+    if (tally.header.ranking == abi::Ranking::local) {
+      rows = best_rows(tally, tally.header.keep);
+      if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) return rows;
+    } else {
+      rest.bytes_per_key = bytes_per_key(tally);
+      const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
+      const auto expected = Expected::in(forecast, rest.tally, tally.header);
+      rows = expected ? tell_expected(tally, *expected, depth, unlisted != nullptr, rest)
+                      : tell_best(tally, depth.most, rest);
+    }
+    if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
+    reply.rests.push_back(std::move(rest));
     return rows;
   });
   if (told.size() > budget.call_bytes) {
@@ -120,7 +143,9 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
   }
   reply.partial = told;
   // Even a tally that was told whole is kept, since a shuffle reads from hosts alone.
-  return Disclosure{encode(reply), reply.rests.empty() ? nullptr : std::make_shared<KeptTallies>(std::move(only_))};
+  return Disclosure{encode(reply), reply.rests.empty()
+                                       ? nullptr
+                                       : std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement))};
 }
 
 }  // namespace th

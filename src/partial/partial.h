@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <variant>
@@ -8,6 +10,7 @@
 
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
+#include "tallyhost/abi/partial.h"
 
 // Pure values and state machines: each object is used by one thread at a time, unless it says otherwise.
 // A cap gives Code::budget. A partial that is malformed, or laid out unlike its siblings, gives Code::failed.
@@ -16,16 +19,40 @@ namespace th {
 class MergedTallies;
 class Tallies;
 
-// The rest of a host's top-K tallies, kept for later rounds. Immutable and safe from any thread.
+class Partial;
+
+// What a host's partial leaves out, if it lists only the leading keys of some ranked tallies. Those are exact.
+struct Abridgement {
+  struct Unlisted {
+    abi::Int128 ceiling = 0;  // Any other key is absent, or has at most this in the first column.
+    std::uint64_t keys = 1;   // About how many there are. It sizes later rounds, so better too many than too few.
+  };
+
+  std::vector<std::optional<Unlisted>> unlisted;  // By position. It may end early.
+  // The partial of the same rows with every key. Called at most once, on any thread, and only for a question that the
+  // listed keys cannot answer. Its error becomes the answer.
+  std::function<Result<Partial>()> whole;
+
+  const Unlisted* of(std::uint32_t position) const {
+    return position < unlisted.size() && unlisted[position] ? &*unlisted[position] : nullptr;
+  }
+};
+
+// The rest of a host's top-K tallies, kept for later rounds. Safe from any thread.
 class KeptTallies {
  public:
-  explicit KeptTallies(std::shared_ptr<const Tallies> tallies) : tallies_(std::move(tallies)) {}
+  KeptTallies(std::shared_ptr<const Tallies> tallies, Abridgement abridgement)
+      : tallies_(std::move(tallies)), abridgement_(std::move(abridgement)) {}
 
   Result<Bytes> answer(std::string_view question) const;
+  // Never changes.
   std::uint64_t size_bytes() const;
 
  private:
-  std::shared_ptr<const Tallies> tallies_;
+  const std::shared_ptr<const Tallies> tallies_;
+  const Abridgement abridgement_;
+  mutable std::once_flag made_whole_;
+  mutable Result<std::shared_ptr<const Tallies>> whole_;
 };
 
 struct Disclosure {
@@ -47,10 +74,12 @@ class Partial {
   Result<> merge(Partial other, const abi::Budget& budget);
 
   // What to tell the coordinator or a relay. About `sources` hosts share the plan. See Combiner::Finished::forecast.
-  Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {}) &&;
+  Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {},
+                              Abridgement abridgement = {}) &&;
 
  private:
   friend class BasePartial;
+  friend class KeptTallies;
 
   Result<std::shared_ptr<const Tallies>> freeze();
   Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);

@@ -13,17 +13,24 @@ namespace th::disclosure {
 
 // What a source (a host, or a relay for several) still holds back of one spanning tally. It has told or hinted at every
 // key with a value above `next`. What it tells of a key is its whole share.
+// For a local top, a Rest says only that keys of at most `next` may be missing from the source's best.
 struct Rest {
   std::uint32_t tally = 0;
   std::uint64_t keys = 0;
   abi::Wide next;  // The highest value among them, if there are any.
   std::uint64_t bytes_per_key = 0;
-  bool told_forecast = false;  // It has told those of the forecast's keys that it has.
+  bool told_forecast = false;         // It has told those of the forecast's keys that it has,
+  std::vector<std::uint32_t> unsure;  // except perhaps the keys at these places in the forecast.
   std::uint32_t hosts = 1;
   // A relay's keys that only some of its hosts have told: a partial with one tally and two columns, the sum so far and
   // the most that the other hosts can add. They replace its earlier hints.
   std::string_view hints;
   bool as_before = false;  // The answer is of named keys alone, and the last Rest stands.
+
+  void add(std::uint64_t more_keys, abi::Int128 ceiling) {
+    if (keys == 0 || next.value() < ceiling) next = abi::Wide::of(ceiling);
+    keys += std::max<std::uint64_t>(more_keys, 1);
+  }
 };
 
 // A host's first reply holds every tally. An answer to a question holds those asked about, in that order.
@@ -33,6 +40,7 @@ struct Reply {
 };
 
 // Asks for more of one tally: some keys by name, and all above a threshold or the best of them if those are too many.
+// For a local top, it asks for the source's best again, with no key missing that reaches the threshold.
 struct Ask {
   std::uint32_t tally = 0;
   abi::Wide told_above;  // The last Rest::next.

@@ -74,15 +74,20 @@ inline Sums totals_of(const Sums& rows) {
   return totals;
 }
 
-// The right answer, in order of key.
+// In order of key.
+inline Sums top_of(Sums totals, std::size_t k) {
+  const auto end = totals.begin() + static_cast<std::ptrdiff_t>(std::min(k, totals.size()));
+  std::ranges::partial_sort(totals, end, {}, [](const auto& total) { return std::pair(-total.second, total.first); });
+  totals.erase(end, totals.end());
+  std::ranges::sort(totals);
+  return totals;
+}
+
+// The right answer.
 inline Sums top_by_sorting(std::span<const Sums> hosts, std::size_t k) {
   Sums all;
   for (const Sums& host : hosts) all.insert(all.end(), host.begin(), host.end());
-  Sums totals = totals_of(all);
-  std::ranges::sort(totals, {}, [](const auto& total) { return std::pair(-total.second, total.first); });
-  totals.resize(std::min(k, totals.size()));
-  std::ranges::sort(totals);
-  return totals;
+  return top_of(totals_of(all), k);
 }
 
 // Above 0 and below 1.
@@ -126,9 +131,9 @@ inline abi::Budget tight_budget(std::uint64_t call_bytes) {
 }
 
 // Log-normal, by the Box-Muller transform.
-inline std::int64_t random_amount(std::mt19937_64& random, double refunds) {
+inline std::int64_t random_amount(std::mt19937_64& random, double refunds, double sigma = 1.3) {
   const double radius = std::sqrt(-2 * std::log(uniform(random)));
-  const std::int64_t amount = std::llround(std::exp(8 + 1.3 * radius * std::cos(std::numbers::pi * uniform(random))));
+  const std::int64_t amount = std::llround(std::exp(8 + sigma * radius * std::cos(std::numbers::pi * uniform(random))));
   return uniform(random) < refunds ? -amount : amount;
 }
 

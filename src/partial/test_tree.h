@@ -21,17 +21,28 @@ class Tree {
     std::uint64_t coordinator_bytes = 0;
     std::uint64_t shuffle_bytes = 0;
     Spent hosts{}, relays{}, coordinator{};
+
+    void operator+=(const Costs& other) {
+      rounds += other.rounds;
+      relay_bytes += other.relay_bytes;
+      coordinator_bytes += other.coordinator_bytes;
+      shuffle_bytes += other.shuffle_bytes;
+      hosts += other.hosts;
+      relays += other.relays;
+      coordinator += other.coordinator;
+    }
   };
 
   Tree(const abi::Budget& budget, std::size_t sources, Bytes forecast = {})
       : budget_(budget), sources_(static_cast<std::uint32_t>(sources)), forecast_(std::move(forecast)) {}
 
   // Each gives the number of the new node. A host that does not `heed` ignores the forecast.
-  Result<std::size_t> add_host(Bytes output, bool heed = true) {
+  Result<std::size_t> add_host(Bytes output, bool heed = true, Abridgement abridgement = {}) {
     Partial partial;
     TH_TRY(partial.add(std::move(output), budget_));
-    Disclosure told = TH_TRY(
-        timed(costs.hosts, [&] { return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : ""); }));
+    Disclosure told = TH_TRY(timed(costs.hosts, [&] {
+      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement));
+    }));
     nodes_.push_back({std::move(told.reply), std::move(told.kept)});
     return nodes_.size() - 1;
   }

@@ -1,0 +1,42 @@
+#include "partial/gaps.h"
+
+#include <algorithm>
+
+namespace th {
+
+Result<> Gaps::learn(std::size_t source, const disclosure::Ask& asked, const abi::TallyView& told,
+                     const disclosure::Rest& rest) {
+  if (rest.keys != 0 && !(rest.next < asked.threshold)) return disclosure::bad_answer();
+  std::optional<Int128>& ceiling = ceilings_[source];
+  ceiling = ceiling && rest.keys != 0 ? std::optional(std::min(*ceiling, rest.next.value())) : std::nullopt;
+  // No other source has these keys, so one that is here already was told before.
+  const std::uint32_t before = known_.keys().size();
+  TallyRows rows = TH_TRY(known_.locate(told));
+  std::ranges::replace_if(rows, [before](std::uint32_t row) { return row < before; }, MergedTally::kSkip);
+  return known_.absorb(told, rows);
+}
+
+Int128 Gaps::bar() const {
+  const std::uint32_t keep = known_.header().keep;
+  if (known_.keys().size() < keep) return kBelowAll;
+  return known_.scores()[highest(known_.all_rows(), known_.scores(), keep).back()];
+}
+
+disclosure::Rest Gaps::rest() const {
+  disclosure::Rest rest;
+  const Int128 least = bar();
+  for (const std::optional<Int128>& ceiling : ceilings_) {
+    if (ceiling && *ceiling >= least) rest.add(1, *ceiling);
+  }
+  return rest;
+}
+
+void Gaps::ask(std::uint32_t position, Int128 threshold, std::span<std::vector<disclosure::Ask>> by_source) const {
+  for (std::size_t source = 0; source < ceilings_.size(); ++source) {
+    const std::optional<Int128>& ceiling = ceilings_[source];
+    if (!ceiling || *ceiling < threshold) continue;
+    by_source[source].push_back({.tally = position, .threshold = abi::Wide::of(threshold)});
+  }
+}
+
+}  // namespace th
