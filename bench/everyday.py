@@ -148,7 +148,7 @@ def time_services(trial: Trial) -> None:
             trial.run("table", "put", "activity", ROOT / "examples/risk/activity.json")
         trial.command(f"`deploy`, {name}", "deploy", wasm)
     trial.command("`deploy`, the same file again", "deploy", wasm)
-    trial.command("`test`, sensors", "test", ROOT / "examples/sensors", "GET /sites", local=True)
+    trial.command("`test`, sensors", "test", ROOT / "examples/sensors", "sites", local=True)
 
 
 def time_calls(trial: Trial, client: tallyhost.Client) -> None:

@@ -81,6 +81,17 @@ def test_the_metrics_show_a_lost_majority(start_cluster):
     eventually(lambda: gauge("replicas_leaderless") == gauge("replicas"))
 
 
+def test_a_call_refused_before_its_route_is_known_counts_for_its_service(start_cluster):
+    cluster = start_cluster()
+    Ledger(cluster)
+    assert cluster.call("typo/summary", ALL_TIME).status == 404
+    cluster.kill(2, 3)
+    assert cluster.request("POST", "/services/risk/summary", ALL_TIME, node=1).retryable
+    metrics = cluster.request("GET", "/metrics", node=1).body.decode()
+    assert "typo" not in metrics
+    assert re.findall(r'_calls_total{outcome="(?:unavailable|deadline)".*service="(\w*)"', metrics) == ["risk"]
+
+
 def test_a_call_can_be_explained(cluster):
     Ledger(cluster).write()
     lines = cluster.cli("call", "risk/summary", json.dumps(ALL_TIME), "--explain", "--deadline-ms=10000").stdout

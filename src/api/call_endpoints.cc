@@ -89,7 +89,9 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
   parts.calls.call(std::move(call), [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
                                      respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
     const Duration took = parts.env.loop.now() - start;
-    parts.call_metrics.record(service, outcome, took);
+    // A name that only the caller typed must not make a series.
+    const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
+    parts.call_metrics.record(real ? service : "", outcome, took);
     if (!outcome.result && outcome.result.error().reason != "overloaded") {
       const Error& error = outcome.result.error();
       log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason,

@@ -5,11 +5,10 @@
 namespace th {
 
 CallMetrics::RouteSeries& CallMetrics::series(const std::string& service, const std::string& route) {
-  // Without a route the service's name is only what the caller typed, and must not make a series.
-  const auto [entry, added] = routes_.try_emplace({route.empty() ? "" : service, route});
+  const auto [entry, added] = routes_.try_emplace({service, route});
   RouteSeries& series = entry->second;
   if (!added) return series;
-  series.labels = {{"service", entry->first.first}, {"route", route}};
+  series.labels = {{"service", service}, {"route", route}};
   series.latency = &metrics_.latency("call_seconds", "Time to a published result", series.labels);
   series.rows = &metrics_.counter("call_rows_total", "Rows that calls matched", series.labels);
   series.network_bytes = &metrics_.counter("call_network_bytes_total", "Plans and partials sent", series.labels);

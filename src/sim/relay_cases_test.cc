@@ -25,7 +25,9 @@ class Relays : public Script {
     ASSERT_TRUE(stage.finish_writes());
   }
 
-  static bool between_hosts(const Packet& packet) { return packet.from != packet.to && !is_gateway(packet.from) && !is_gateway(packet.to); }
+  static bool between_hosts(const Packet& packet) {
+    return packet.from != packet.to && !is_gateway(packet.from) && !is_gateway(packet.to);
+  }
 };
 
 TEST_P(Relays, AWideCallCostsItsCoordinatorOneMessageACell) {
