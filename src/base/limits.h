@@ -45,7 +45,9 @@ struct Limits {
   Duration heartbeat_interval = 50ms;
   Duration suspect_after = 250ms;
   Duration election_stagger = 20ms;
-  Duration fence_spacing = 4ms;            // Between two fence rounds of a busy node.
+  Duration fence_spacing = 4ms;                // Between two fence rounds of a busy node.
+  OrZero<Duration> spare_follower_wait{15ms};  // Then spare followers get an entry too. Zero: at once.
+  Duration follower_apply_interval = 400ms;
   std::uint64_t log_keep_bytes = 512_MiB;  // A group is checkpointed once it holds back half to all of this.
   std::uint64_t cached_entry_bytes = 128_MiB;
   std::uint64_t unapplied_bytes = 256_MiB;    // Of a node's proposals. One group may hold a quarter.

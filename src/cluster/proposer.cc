@@ -12,7 +12,8 @@ constexpr Duration kLongestRest = 320ms;
 constexpr std::uint64_t kFullMessageBytes = 2_MiB;
 constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
 
-// After a flush to many hosts the next one waits, as waves do, so that under load submits share messages.
+// After a flush to many hosts the next one waits for as long as those messages take to send. A longer wait would save
+// few messages, since small writes mostly go to different hosts.
 constexpr std::size_t kUnpacedHosts = 16;
 
 std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
@@ -100,7 +101,7 @@ void Proposer::flush() {
   });
   for (const auto& [host, message] : messages) context_.bus.send(host, message.first);
   if (messages.size() > kUnpacedHosts) {
-    pace_timer_.start(limits.wave_gap(std::ssize(messages), std::ssize(messages), /*senders=*/1), [this] { flush(); });
+    pace_timer_.start(limits.host_message_cost * std::ssize(messages), [this] { flush(); });
   }
 }
 

@@ -83,7 +83,7 @@ void Reclaimer::reclaim(std::size_t most) {
     const std::optional<GroupStatus> status = context_.replicas.status(cursor_);
     if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
     // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
-    if (status->applied < status->committed) continue;
+    if (status->has_backlog) continue;
     if (!contains(status->members.voters, context_.replicas.self())) continue;
     requests[status->hint.leader].groups.push_back(cursor_);
     ++asked;

@@ -85,7 +85,10 @@ Descriptor::~Descriptor() {
 Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mode) {
   const int access = mode == Mode::read ? O_RDONLY : mode == Mode::update ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC;
   const fs::path full = at(path);
-  Descriptor descriptor(::open(full.c_str(), access | O_CLOEXEC, 0600));
+  // Noting the time of a read would make it wait whenever the file system's journal does. Only the owner may skip that.
+  int number = ::open(full.c_str(), access | O_CLOEXEC | O_NOATIME, 0600);
+  if (number < 0 && errno == EPERM) number = ::open(full.c_str(), access | O_CLOEXEC, 0600);
+  Descriptor descriptor(number);
   if (!descriptor) return system_failure("open", full, errno);
   return std::make_shared<PosixFile>(std::move(descriptor), full);
 }

@@ -32,16 +32,16 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
 // Returns whether the votes are a majority that includes this replica's own.
-bool Raft::count_vote(Member from) {
-  if (members().has_voter(from) && !std::ranges::count(votes_, from)) votes_.push_back(from);
-  return votes_.size() >= members().majority() && std::ranges::count(votes_, self_);
+bool Raft::count(std::vector<Member>& votes, Member from) const {
+  if (members().has_voter(from) && !std::ranges::count(votes, from)) votes.push_back(from);
+  return votes.size() >= members().majority() && std::ranges::count(votes, self_);
 }
 
 void Raft::seek_pre_votes() {
   role_ = Role::pre_candidate;
-  votes_.clear();
+  pre_votes_.clear();
   ++pre_vote_serial_;
-  if (count_vote(self_)) return seek_votes();
+  if (count(pre_votes_, self_)) return seek_votes();
   for (const Member voter : members().voters) {
     if (voter != self_) send(voter, PreVote{log_.last(), pre_vote_serial_});
   }
@@ -54,6 +54,15 @@ bool Raft::yields_to(Member rival, Position last) const {
   return std::ranges::find(members().voters, rival) < std::ranges::find(members().voters, self_);
 }
 
+// A spare follower is often behind. When it is the first to stand, the next need not wait for its own turn.
+void Raft::stand_for_better_log(Term term, Position rival) {
+  const bool first_try = role_ == Role::follower && tries_ == 0 && !has_yielded_ && log_.last().term == state_.term;
+  if (!first_try || term != state_.term || rival >= log_.last() || last_leader_ == self_ || state_.in_doubt) return;
+  TH_PROBE("raft.stood_for_better_log");
+  pause_ = std::max(pause_, Pause::brief);
+  campaign();
+}
+
 void Raft::on(Member from, Term term, const PreVote& request) {
   tell_if_removed(from);
   if (term < state_.term) return send(from, NewerTerm{});
@@ -61,7 +70,7 @@ void Raft::on(Member from, Term term, const PreVote& request) {
   if (!may_vote_for(request.last) || !yields_to(from, request.last)) {
     // The rival has lost the leader too, so it may now grant what it did not before.
     if (role_ == Role::pre_candidate && !request.retort) send(from, PreVote{log_.last(), pre_vote_serial_, true});
-    return;
+    return stand_for_better_log(term, request.last);
   }
   if (role_ == Role::pre_candidate) role_ = Role::follower;
   if (!std::exchange(has_yielded_, true)) pause_ = std::max(pause_, Pause::brief);
@@ -69,13 +78,14 @@ void Raft::on(Member from, Term term, const PreVote& request) {
 }
 
 void Raft::on(Member from, Term /*term*/, const PreVoteGranted& grant) {
-  if (role_ == Role::pre_candidate && grant.serial == pre_vote_serial_ && count_vote(from)) seek_votes();
+  if (role_ == Role::pre_candidate && grant.serial == pre_vote_serial_ && count(pre_votes_, from)) seek_votes();
 }
 
 // The requests wait for the sync, so that a voter in doubt can learn from the candidate of any vote that it gave.
 void Raft::seek_votes() {
   observe(state_.term.next());
   role_ = Role::candidate;
+  standing_ = true;
   state_.vote = self_;
   votes_.clear();
   for (const Member voter : members().voters) {
@@ -95,7 +105,7 @@ void Raft::on(Member from, const Vote& request) {
 }
 
 void Raft::on(Member from, const VoteGranted& /*grant*/) {
-  if (role_ == Role::candidate && count_vote(from)) take_office();
+  if (standing_ && count(votes_, from)) take_office();
 }
 
 void Raft::on(Member /*from*/, const TakeOver& /*request*/) {
@@ -106,6 +116,8 @@ void Raft::on(Member /*from*/, const TakeOver& /*request*/) {
 
 void Raft::take_office() {
   role_ = Role::leader;
+  standing_ = false;
+  acknowledged_ = {};
   set_leader(self_);
   match_followers_to_members();
   append(Entry::of(state_.term, false, {}));

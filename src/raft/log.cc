@@ -93,9 +93,9 @@ void Log::compact_through(LogIndex index) {
     configurations_.erase(configurations_.begin());
 }
 
-void Log::evict(LogIndex through, Place synced) {
+void Log::evict(LogIndex through, Place synced, std::uint64_t kept_bytes) {
   evicted_through_ = std::max(evicted_through_, base_.index);
-  while (evicted_through_ < std::min(through, last_index())) {
+  while (evicted_through_ < std::min(through, last_index()) && (kept_bytes == 0 || cached_bytes_ > kept_bytes)) {
     Entry& entry = slots_[offset_of(evicted_through_.next())].entry;
     if (entry.place >= synced) break;
     drop_payload(entry);

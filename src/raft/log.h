@@ -56,8 +56,9 @@ class Log {
   void truncate_from(LogIndex index);
   void compact_through(LogIndex index);
 
-  // Evicts payloads up to `through`, stopping at the first entry not stored before `synced`.
-  void evict(LogIndex through, Place synced);
+  // Evicts payloads up to `through`, stopping at the first entry not stored before `synced`, or once no more than
+  // `kept_bytes` are left.
+  void evict(LogIndex through, Place synced, std::uint64_t kept_bytes = 0);
   // Puts back an evicted payload, if the entry is still there.
   void refill(Position position, std::shared_ptr<const Bytes> payload);
   // Whether all the entries from this one on have their payload.

@@ -39,6 +39,8 @@ struct Append {
   LogIndex commit;
   std::uint32_t attempt = 0;  // Counts the leader's rewinds, so that a burst of refusals causes only one.
   bool oldest = false;        // The leader has nothing earlier: who lacks `previous` needs a snapshot.
+  bool awaited = true;        // If not, the receiver may put off its sync and its reply for a heartbeat or two.
+  bool take_over = false;     // With these entries the receiver has all, and should act as on a TakeOver.
   std::vector<EntryView> entries;
 };
 

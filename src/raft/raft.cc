@@ -75,7 +75,7 @@ void Raft::observe(Term term) {
   change_state();
   appender_ = {};
   verified_ = {};
-  owes_ack_ = false;
+  owes_ack_ = ack_awaited_ = false;
   snapshot_needed_ = {};
   pause_ = Pause::full;
 }
@@ -85,6 +85,7 @@ void Raft::follow(Member leader, Term term) {
   if (term < state_.term) return;
   TH_CHECK(!leading());
   role_ = Role::follower;
+  standing_ = false;
   set_leader(leader);
 }
 
@@ -95,6 +96,7 @@ void Raft::lose_leader() {
 void Raft::resign() {
   if (leading()) pause_ = Pause::full;
   role_ = Role::follower;
+  standing_ = false;
   set_leader({});
   followers_.clear();
   successor_ = {};
@@ -122,6 +124,12 @@ Answer Raft::describe(std::uint64_t nonce) const {
           .held = log_.last()};
 }
 
+bool Raft::sync_awaited() const {
+  if (!leader_.node || !held_.empty() || state_version_ > saved_version_) return true;
+  if (!leading()) return ack_awaited_;
+  return acknowledged_ > durable_ || std::ranges::none_of(followers_, &Follower::spare);
+}
+
 SaveTicket Raft::begin_save() {
   saving_version_ = version_;
   saving_ = log_.last_index();
@@ -135,9 +143,12 @@ void Raft::on_saved(const SaveTicket& ticket) {
   for (auto held = held_.begin(); held != waiting; ++held) outbox_.push_back(std::move(held->message));
   held_.erase(held_.begin(), waiting);
 
-  if (role_ == Role::candidate && state_version_ <= saved_version_ && count_vote(self_)) take_office();
+  if (standing_ && state_version_ <= saved_version_ && !std::ranges::count(votes_, self_)) {
+    pause_ = Pause::full;  // The requests leave only now.
+    if (count(votes_, self_)) take_office();
+  }
   if (leading()) advance_commit();
-  if (owes_ack_) acknowledge(true);
+  if (owes_ack_) acknowledge();
 }
 
 bool Raft::install(const SnapshotPoint& point) {
@@ -146,7 +157,7 @@ bool Raft::install(const SnapshotPoint& point) {
   const bool replace = !log_.contains(point.position);
   if (replace) {
     TH_CHECK(point.position.index > commit_);
-    if (role_ != Role::follower) resign();
+    if (role_ != Role::follower || standing_) resign();
     log_ = Log(point.position, point.configuration);
     saving_ = point.position.index;
     durable_ = std::min(durable_, commit_);

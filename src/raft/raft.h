@@ -20,9 +20,10 @@ struct Follower {
   LogIndex commit;  // What it has said that it knows to be committed.
   LogIndex told_commit;
   std::uint32_t attempt = 0;
+  std::uint32_t quiet_ticks = 0;
   bool probing = false;    // Where the logs part is not known, so no entries are sent.
   bool probe_due = false;  // Send an Append even if it is empty.
-  bool sent = false;       // Since the last tick.
+  bool spare = false;      // Set by the owner: others make the majority, so no one waits for this one.
   bool held = false;       // For the owner: an Append is under way that a later one must not overtake.
 };
 
@@ -114,15 +115,20 @@ class Raft {
   // The next message for a follower. Its views point into the log, and are empty for evicted entries.
   Append next_append(Follower& follower, std::uint64_t max_bytes);
   // Call it every heartbeat while not settled(): it probes the followers that have been left waiting.
-  // Returns whether there are any.
-  bool tick();
+  void tick();
   bool settled() const;
+  // Stops counting a follower as spare, and asks it for what it has not acknowledged yet.
+  void hurry(Follower& follower);
+  // Up to where enough followers have synced to make a majority with the leader.
+  LogIndex acknowledged() const { return acknowledged_; }
   // Forgets how far a follower had come.
   void forget(Member member);
 
   // ---- Storage
   bool has_unsaved() const { return saving_version_ != version_; }
   bool awaits_sync() const { return saved_version_ != version_; }
+  // Whether a message or a commit would be held up by putting off the next sync.
+  bool sync_awaited() const;
   bool state_unsaved() const { return state_version_ > saving_version_; }
   LogIndex first_unsaved() const { return saving_.next(); }
   // The owner has written the state and the entries from first_unsaved(), in that order.
@@ -151,7 +157,8 @@ class Raft {
   // election.cc
   bool may_vote_for(Position last) const;
   bool yields_to(Member rival, Position last) const;
-  bool count_vote(Member from);
+  bool count(std::vector<Member>& votes, Member from) const;
+  void stand_for_better_log(Term term, Position rival);
   void seek_pre_votes();
   void seek_votes();
   void take_office();
@@ -175,7 +182,7 @@ class Raft {
   void advance_commit();
   void try_to_hand_over();
   void take_entries(const Append& request);
-  void acknowledge(bool urgent);
+  void acknowledge();
   void on(Member from, const Append& request);
   void on(Member from, const Appended& reply);
   void on(Member from, const Refused& reply);
@@ -205,11 +212,14 @@ class Raft {
   Member appender_;
   LogIndex verified_;  // The log is the same as the leader's up to here.
   bool owes_ack_ = false;
+  bool ack_awaited_ = false;
   LogIndex leader_commit_;
   LogIndex snapshot_needed_;
 
   // Without a leader.
+  std::vector<Member> pre_votes_;
   std::vector<Member> votes_;
+  bool standing_ = false;  // In this term. Late votes still count while it seeks pre-votes for the next.
   std::uint32_t pre_vote_serial_;
   std::uint32_t tries_ = 0;
   bool has_yielded_ = false;
@@ -223,6 +233,7 @@ class Raft {
   // As a leader.
   std::vector<Follower> followers_;
   LogIndex term_start_;
+  LogIndex acknowledged_;
   Member successor_;
   bool successor_told_ = false;
 };

@@ -205,6 +205,95 @@ TEST(Raft, AFollowerBehindTheLogAsksForASnapshot) {
   EXPECT_EQ(group[A].follower(C)->match, index);
 }
 
+TEST(Raft, AVoteThatComesAfterTheNextPreVoteStillElects) {
+  Group group({A, B, C});
+  group.only({A, B});
+  group.drops = [](Member, const Body& body) { return std::holds_alternative<VoteGranted>(body); };
+  group.elect(A);
+  const Term term = group[A].term();
+  group[A].campaign();
+  ASSERT_EQ(group[A].role(), Role::pre_candidate);
+  group[A].receive(B, term, VoteGranted{});
+  EXPECT_TRUE(group[A].leading());
+  EXPECT_EQ(group[A].term(), term);
+}
+
+TEST(Raft, ALateVoteDoesNotBringBackALeaderThatResigned) {
+  Group group({A, B, C});
+  group.elect(A);
+  group[A].resign();
+  group[A].receive(C, group[A].term(), VoteGranted{});
+  EXPECT_FALSE(group[A].leading());
+}
+
+TEST(Raft, TheLongerLogStandsAsSoonAsAShorterOneDoes) {
+  Group group({A, B, C});
+  group.elect(A);
+  group[C].follow(A, group[A].term());
+  group.only({A, C});
+  group[A].propose("x");
+  group.settle();
+  group.only({B, C});
+  group.elect(B);
+  EXPECT_TRUE(group[C].leading());
+}
+
+TEST(Raft, ADeposedLeaderAcceptsItsRemovalDespiteALaterConfigurationOfItsOwn) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group.only({A});
+  for (int count = 0; count < 5; ++count) group[A].propose("lost");
+  group[A].change_members({{A, B, C}, {D}});
+  group.settle();
+  group[A].resign();
+  group.only({B, C});
+  group.elect(B);
+  group[B].change_members({{B, C}});
+  group.beat();
+  ASSERT_GT(group[A].log().configuration().index, group[B].log().last_index());
+  group.only({});
+  group[A].ask_if_removed({B});
+  group.settle();
+  EXPECT_TRUE(group[A].removed_by());
+}
+
+TEST(Raft, ARemovedReplicaFollowsATombstoneToTheNewMembers) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group.only({A, B, D});
+  Configuration with_c;
+  for (const std::vector<Member>& voters : {std::vector{A, B, C, D}, {A, B, D}}) {
+    group[A].change_members({voters});
+    group.beat();
+    if (voters.size() == 4) with_c = group[A].log().configuration();
+  }
+  group.only({C, D});
+  group[C].receive(B, group[B].term(), Removed{with_c});
+  EXPECT_FALSE(group[C].removed_by());
+  group.settle();
+  EXPECT_TRUE(group[C].removed_by());
+}
+
+TEST(Doubt, AReviewOfTheFloorRemembersWhoCalled) {
+  Group group({A, B, C});
+  group.elect(A);
+  HardState state = group[B].state();
+  state.floor = {state.term, LogIndex(100)};
+  Raft reviewer(B, state, group[B].log(), LogIndex(), 7);
+  const auto asks = [&](Member whom) {
+    reviewer.outbox().clear();
+    for (int tries = 0; tries < 16; ++tries) reviewer.campaign();
+    return std::ranges::any_of(reviewer.outbox(), [&](const Outgoing& message) {
+      return message.to == whom && std::holds_alternative<Question>(message.body);
+    });
+  };
+  ASSERT_TRUE(asks(A));
+  reviewer.receive(D, state.term, PreVote{});
+  EXPECT_TRUE(asks(D));
+}
+
 TEST(Doubt, NeedsEveryVoterAndNoEarlierAnswer) {
   Group group({A, B, C, D, E});
   group.elect(A);

@@ -10,6 +10,8 @@ namespace th::raft {
 namespace {
 
 constexpr std::uint64_t kUnacknowledgedBytes = 8_MiB;
+// Before a probe that no one waits for. The next entries usually come sooner, and carry the commit index for nothing.
+constexpr std::uint32_t kPatientTicks = 4;
 
 bool well_formed(const Append& request) {
   return std::ranges::all_of(request.entries, [](const EntryView& entry) {
@@ -50,12 +52,18 @@ void Raft::forget(Member member) {
   forgotten->match = forgotten->commit = {};
   forgotten->next = log_.last_index().next();
   forgotten->probing = forgotten->probe_due = true;
+  forgotten->spare = false;
   ++forgotten->attempt;
+}
+
+void Raft::hurry(Follower& follower) {
+  if (std::exchange(follower.spare, false) && follower.match < log_.last_index()) follower.probe_due = true;
 }
 
 bool Raft::has_append_for(const Follower& follower) const {
   if (follower.probe_due) return true;
   if (follower.probing || follower.next > log_.last_index()) return false;
+  if (follower.match.next() >= follower.next) return true;
   // Until the first reply of a term `match` is unknown, and the window starts at the term's first entry.
   const LogIndex acknowledged = follower.match ? follower.match : before(term_start_);
   return acknowledged >= follower.next || log_.weight(acknowledged, before(follower.next)) < kUnacknowledgedBytes;
@@ -68,25 +76,26 @@ Append Raft::next_append(Follower& follower, std::uint64_t max_bytes) {
   }
   const LogIndex previous = before(follower.next);
   Append request{log_.position(previous), commit_, follower.attempt, previous == log_.base().index};
+  request.awaited = follower.probing || (!follower.spare && follower.match < log_.last_index());
   follower.probe_due = false;
-  follower.sent = true;
+  follower.quiet_ticks = 0;
   follower.told_commit = commit_;
-  if (!has_append_for(follower)) return request;
-  do {
+  for (bool more = has_append_for(follower); more;) {
     const Entry& entry = log_.at(follower.next);
     request.entries.push_back({entry.term, entry.is_membership, entry.payload ? *entry.payload : std::string_view()});
     follower.next = follower.next.next();
-  } while (follower.next <= log_.last_index() && log_.weight(previous, follower.next) <= max_bytes);
+    more = follower.next <= log_.last_index() && log_.weight(previous, follower.next) <= max_bytes;
+  }
+  request.take_over = follower.member == successor_ && commit_ == log_.last_index() && follower.next > commit_;
   return request;
 }
 
-bool Raft::tick() {
-  bool any = false;
+void Raft::tick() {
   for (Follower& follower : followers_) {
     const bool behind = follower.match < log_.last_index() || follower.commit < commit_;
-    if (!std::exchange(follower.sent, false) && behind && !follower.probe_due) any = follower.probe_due = true;
+    const bool patient = !follower.probing && (follower.spare || follower.match == log_.last_index());
+    if (follower.quiet_ticks++ >= (patient ? kPatientTicks : 1) && behind) follower.probe_due = true;
   }
-  return any;
 }
 
 bool Raft::settled() const {
@@ -113,16 +122,21 @@ void Raft::on(Member from, const Refused& reply) {
   const LogIndex agreed = log_.last_within(reply.hint);
   sender->match = std::min(sender->match, reply.hint.index);
   sender->next = agreed.next();
-  sender->probing = sender->probe_due = true;
+  sender->probing = !log_.contains(reply.hint);
+  sender->probe_due = true;
+  sender->spare = false;
   ++sender->attempt;
 }
 
 // The leader's own sync is always among those counted, so that no replica applies what its log might not hold.
 void Raft::advance_commit() {
   absl::InlinedVector<LogIndex, 8> matches;
-  for (const Member voter : members().voters) matches.push_back(voter == self_ ? durable_ : follower(voter)->match);
+  for (const Member voter : members().voters) {
+    matches.push_back(voter == self_ ? log_.last_index() : follower(voter)->match);
+  }
   std::ranges::sort(matches, std::greater());
-  const LogIndex agreed = std::min(matches[members().majority() - 1], durable_);
+  acknowledged_ = matches[members().majority() - 1];
+  const LogIndex agreed = std::min(acknowledged_, durable_);
   if (agreed > commit_ && agreed >= term_start_) {
     const Configuration& latest = log_.configuration();
     if (latest.index > commit_ && latest.index <= agreed) {
@@ -143,6 +157,7 @@ void Raft::begin_transfer(Member to) {
   TH_CHECK(leading() && to != self_ && members().has_voter(to));
   successor_ = to;
   successor_told_ = false;
+  hurry(*follower(to));
   try_to_hand_over();
 }
 
@@ -158,6 +173,7 @@ void Raft::on(Member from, const Append& request) {
   TH_CHECK(!leading());
   if (!well_formed(request)) return;
   if (role_ == Role::candidate) role_ = Role::follower;
+  standing_ = false;
   appender_ = last_leader_ = from;
   leader_commit_ = std::max(leader_commit_, request.commit);
   if (request.previous.index > commit_ && !log_.contains(request.previous)) {
@@ -170,12 +186,13 @@ void Raft::on(Member from, const Append& request) {
   }
   take_entries(request);
   const LogIndex through(request.previous.index.value + request.entries.size());
-  const bool news = through > verified_;
   verified_ = std::max({verified_, through, commit_});
   commit_ = std::max(commit_, std::min(request.commit, verified_));
   snapshot_needed_ = {};
   owes_ack_ = true;
-  if (durable_ >= verified_ || request.entries.empty()) acknowledge(news || !request.entries.empty());
+  ack_awaited_ |= request.awaited;
+  if (durable_ >= verified_ || request.entries.empty()) acknowledge();
+  if (request.take_over) on(from, TakeOver{});
 }
 
 void Raft::take_entries(const Append& request) {
@@ -195,10 +212,11 @@ void Raft::take_entries(const Append& request) {
   }
 }
 
-void Raft::acknowledge(bool urgent) {
+void Raft::acknowledge() {
   if (state_version_ > saved_version_) return;
   owes_ack_ = durable_ < verified_;
-  send(appender_, Appended{std::min(verified_, durable_), commit_}, urgent);
+  send(appender_, Appended{std::min(verified_, durable_), commit_}, ack_awaited_);
+  ack_awaited_ &= owes_ack_;
 }
 
 }  // namespace th::raft

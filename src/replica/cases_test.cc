@@ -142,6 +142,58 @@ TEST_F(Cases, R4_AFlippedBitAnywhereInTheLogIsRepaired) {
   }
 }
 
+TEST(Scrub, R4_DamageInTheLogIsLeftBehindBeforeARestartMeetsIt) {
+  for (const bool deleted : {false, true}) {
+    Nodes nodes;
+    nodes.world.limits().scrub_interval = 5s;
+    const GroupId idle = kGroup.next();
+    for (const GroupId group : {kGroup, idle}) nodes.found(group, {A, B, C});
+    ASSERT_TRUE(nodes.write(Bytes(5000, 'x')));
+    ASSERT_TRUE(nodes.write("one"));
+    fake::Disk& disk = nodes.world.host(B).disk();
+    const std::string path = disk.paths("log/").at(0);
+    if (deleted) {
+      ASSERT_TRUE(disk.files().remove(path));
+    } else {
+      disk.flip_bit(path, 3000);
+    }
+    nodes.world.run_for(10s);
+    ASSERT_TRUE(nodes.up(B));
+    const Member before = nodes.member(B);
+    nodes.world.host(A).crash();
+    nodes.restart(B);
+    EXPECT_EQ(nodes.member(B), before);
+    EXPECT_TRUE(nodes.serves("one"));
+    EXPECT_TRUE(nodes.write("two", idle));
+  }
+}
+
+TEST(Scrub, ASoundLogIsLeftAlone) {
+  Nodes nodes;
+  nodes.world.limits().scrub_interval = 100ms;
+  nodes.found(kGroup, {A, B, C});
+  const auto paths = nodes.world.host(A).disk().paths();
+  for (int count = 0; count < 500; ++count) ASSERT_TRUE(nodes.write(Bytes(300, 'x')));
+  nodes.world.run_for(3s);
+  EXPECT_EQ(nodes.world.host(A).disk().paths(), paths);
+}
+
+TEST_F(Cases, R4_ASourceThatIsGoneDoesNotLengthenTheWaitForAnother) {
+  ASSERT_TRUE(nodes.write("one"));
+  std::vector<Duration> asked_at;
+  net.intercept([&](const fake::Packet& packet) {
+    if (packet.kind() != OpenSnapshot::kKind.number) return fake::Verdict::deliver;
+    asked_at.push_back(nodes.world.elapsed());
+    return fake::Verdict::drop;
+  });
+  nodes.machine(C)->host().report_damage({Code::corrupt, "checksum", "a test says so"});
+  ASSERT_TRUE(nodes.world.run_until([&] { return asked_at.size() == 4; }));
+  EXPECT_LT(asked_at[2] - asked_at[1], 6s);   // The second source's first turn.
+  EXPECT_GE(asked_at[3] - asked_at[2], 10s);  // The first source's second.
+  net.intercept(nullptr);
+  EXPECT_TRUE(nodes.await_command(C, "one"));
+}
+
 TEST_F(Cases, R4_ADamagedCheckpointIsRepairedAtBoot) {
   ASSERT_TRUE(nodes.write("one"));
   host(B).disk().flip_bit(checkpoint(B), 2);

@@ -138,23 +138,28 @@ void Checkpoints::tick() {
   const Limits& limits = env_.limits;
   const std::uint64_t weight = store_.weight();
   const bool grew = weight > reviewed_weight_ + limits.log_keep_bytes / 64;
-  if (weight <= limits.log_keep_bytes / 2 || (!grew && env_.loop.now() < next_review_)) return;
+  const std::uint64_t damaged = store_.damaged_segment();
+  if ((weight <= limits.log_keep_bytes / 2 && damaged == 0) || (!grew && env_.loop.now() < next_review_)) return;
   next_review_ = env_.loop.now() + kReviewInterval;
-  if (store_.weight_from(store_.node_segment()) > limits.log_keep_bytes / 2) store_.save_node();
+  if (store_.node_segment() <= damaged || store_.weight_from(store_.node_segment()) > limits.log_keep_bytes / 2) {
+    store_.save_node();
+  }
   for (const auto& [id, replica] : groups_.all()) {
-    const std::uint64_t held_back = store_.weight_from(store_.first_needed_segment(*replica));
-    if (held_back > allowance(limits, store_.self(), id)) release_log(*replica);
+    const std::uint64_t first = store_.first_needed_segment(*replica);
+    if (first <= damaged || store_.weight_from(first) > allowance(limits, store_.self(), id)) {
+      release_log(*replica, first <= damaged);
+    }
   }
   store_.trim();
   reviewed_weight_ = store_.weight();
 }
 
-void Checkpoints::release_log(Replica& replica) {
+void Checkpoints::release_log(Replica& replica, bool damaged) {
   if (replica.busy || carrying_.contains(replica.id)) return;
   const raft::Log& log = replica.raft.log();
   const std::uint64_t tail = log.weight(replica.base.position.index, log.last_index());
   const bool tiny = tail <= env_.limits.log_keep_bytes / 16 / std::max<std::size_t>(groups_.all().size(), 256);
-  if (!tiny && replica.health == Health::ready && replica.applied > replica.base.position.index) {
+  if ((!tiny || damaged) && replica.health == Health::ready && replica.applied > replica.base.position.index) {
     return request(replica);
   }
   if (tail <= env_.limits.log_keep_bytes / 8) carry(replica);

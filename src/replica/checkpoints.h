@@ -39,7 +39,8 @@ class Checkpoints {
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);
   void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
-  void release_log(Replica& replica);
+  // `damaged` avoids reading the entries back.
+  void release_log(Replica& replica, bool damaged);
   void carry(Replica& replica);
 
   Env& env_;

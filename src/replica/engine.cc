@@ -140,8 +140,8 @@ void Replicas::Parts::review(Replica& replica) {
     return machines.discard(replica.shared_from_this());
   }
   steward.review(replica);
-  store.save(replica);
   shipper.ship(replica);
+  store.save(replica);
   machines.review(replica);
   snapshot_fetcher.review(replica);
   store.evict(replica, std::min(replica.applied, shipper.shipped_through(replica)));
@@ -174,6 +174,7 @@ void Replicas::Parts::tick() {
     beat_at = now + env.limits.heartbeat_interval;
     peers.beat();
     shipper.tick();
+    store.tick();
     machines.tick();
     checkpoints.tick();
     snapshot_server.tick();

@@ -38,6 +38,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   Base base;
   std::uint64_t base_segment = 0;
   std::uint64_t cached_bytes = 0;
+  std::uint64_t saved_in_turn = 0;
 
   // Machines
   std::shared_ptr<StateMachine> machine;
@@ -52,9 +53,11 @@ struct Replica : std::enable_shared_from_this<Replica> {
 
   // Shipper
   bool unsettled = false;
+  LogIndex spares_chosen_for;
 
   // Steward
   bool had_leader = false;
+  bool campaign_awaits_sync = false;
   unsigned lost_elections = 0;
   Term led_term;
   Instant leading_since;

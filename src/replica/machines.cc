@@ -167,6 +167,11 @@ bool Machines::overloaded(const Replica& replica) const {
   return kind_of(replica.id) == GroupKind::partition && (proposed_weight_ > most || store_.unsynced_bytes() > most);
 }
 
+bool Machines::has_backlog(const Replica& replica) const {
+  const bool working = replica.applying || replica.queued_urgent || released_ != 0 || patient_tasks_ != 0;
+  return replica.applied < replica.raft.commit() && (working || replica.health != Health::ready);
+}
+
 void Machines::propose(Replica& replica, Bytes command, Done<Bytes> done) {
   const std::uint64_t weight = command.size() + raft::Log::kEntryOverheadBytes;
   proposed_weight_ += weight;
@@ -207,15 +212,16 @@ void Machines::review(Replica& replica) {
 }
 
 void Machines::tick() {
+  if (patient_.empty() || env_.loop.now() < release_at_) return;
+  release_at_ = env_.loop.now() + env_.limits.follower_apply_interval;
   released_ = patient_.size();
-  if (released_ != 0) groups_.wake();
+  groups_.wake();
 }
 
-std::vector<Machines::Job> Machines::take_jobs(std::size_t most) {
+std::vector<Machines::Job> Machines::take_jobs(bool urgent) {
   std::vector<Job> jobs;
-  const bool urgent = !urgent_.empty();
   auto& queue = urgent ? urgent_ : patient_;
-  for (std::uint64_t weight = 0; weight < kWeightPerTask && jobs.size() < most;) {
+  for (std::uint64_t weight = 0; weight < kWeightPerTask && jobs.size() < kGroupsPerTask;) {
     if (urgent ? queue.empty() : released_ == 0) break;
     std::shared_ptr<Replica> replica = std::move(queue.front());
     queue.pop_front();
@@ -223,8 +229,10 @@ std::vector<Machines::Job> Machines::take_jobs(std::size_t most) {
     if (!urgent) --released_;
     if (!can_apply(*replica)) continue;
     const raft::Log& log = replica->raft.log();
-    LogIndex last = replica->applied.next();
-    while (last < applicable(*replica) && log.weight(replica->applied, last) < kWeightPerTask) last = last.next();
+    LogIndex last = applicable(*replica);
+    if (log.weight(replica->applied, last) > kWeightPerTask) {
+      for (last = replica->applied.next(); log.weight(replica->applied, last) < kWeightPerTask;) last = last.next();
+    }
     weight += log.weight(replica->applied, last);
     replica->applying = true;
     jobs.push_back({replica, replica->machine, copy_run(*replica, replica->applied.next(), last)});
@@ -233,18 +241,24 @@ std::vector<Machines::Job> Machines::take_jobs(std::size_t most) {
 }
 
 void Machines::end_turn() {
-  while (tasks_ < env_.executor.width(Pool::apply) && (!urgent_.empty() || released_ != 0)) {
-    std::vector<Job> jobs = take_jobs(kGroupsPerTask);
+  start_tasks(/*urgent=*/true);
+  start_tasks(/*urgent=*/false);
+}
+
+void Machines::start_tasks(bool urgent) {
+  unsigned& tasks = urgent ? urgent_tasks_ : patient_tasks_;
+  while (urgent ? !urgent_.empty() && tasks < env_.executor.width(Pool::apply) : released_ != 0 && tasks == 0) {
+    std::vector<Job> jobs = take_jobs(urgent);
     if (jobs.empty()) continue;
-    ++tasks_;
+    ++tasks;
     offload(
         env_, Pool::apply,
         [this, jobs = std::move(jobs)]() mutable {
           for (Job& job : jobs) run(job);
           return std::move(jobs);
         },
-        [this, pin = store_.pin()](std::vector<Job> finished) {
-          --tasks_;
+        [this, &tasks, pin = store_.pin()](std::vector<Job> finished) {
+          --tasks;
           store_.unpin(pin);
           groups_.wake();
           for (Job& job : finished) finish(job);

@@ -31,11 +31,12 @@ class Machines {
 
   // Whether the group, or the node, has as many unapplied proposals as it may.
   bool overloaded(const Replica& replica) const;
+  bool has_backlog(const Replica& replica) const;
   void propose(Replica& replica, Bytes command, Done<Bytes> done);
 
   // Queues what a touched replica can apply, and fails the proposals that it can no longer answer.
   void review(Replica& replica);
-  // No one waits for a follower's entries, so they are applied once a heartbeat.
+  // No one waits for a follower's entries, so they are applied in batches, every `follower_apply_interval`.
   void tick();
   void end_turn();
 
@@ -54,7 +55,8 @@ class Machines {
   void recover(Replica& replica, const Error& cause);
   void retry_restore(const std::shared_ptr<Replica>& replica);
   void fail_proposals(Replica& replica, LogIndex after);
-  std::vector<Job> take_jobs(std::size_t most);
+  std::vector<Job> take_jobs(bool urgent);
+  void start_tasks(bool urgent);
   void run(Job& job) const;
   void finish(Job& job);
 
@@ -67,7 +69,10 @@ class Machines {
   std::deque<std::shared_ptr<Replica>> urgent_;
   std::deque<std::shared_ptr<Replica>> patient_;
   std::size_t released_ = 0;  // How many of `patient_` may go now.
-  unsigned tasks_ = 0;
+  Instant release_at_;
+  // Counted apart, so that a follower that waits for the disk holds up no fence.
+  unsigned urgent_tasks_ = 0;
+  unsigned patient_tasks_ = 0;
   std::uint64_t proposed_weight_ = 0;
 };
 

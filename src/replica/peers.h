@@ -16,6 +16,7 @@ struct Peer {
   std::uint64_t revival_round = 0;  // An echo of this round ends the suspicion; older messages may be stragglers.
   bool unwilling = false;
   bool disk_full = false;
+  Instant late_until;  // It was slow to acknowledge entries, so others get them first.
 
   // What it claims.
   std::uint64_t run = 0;

@@ -99,6 +99,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   }
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
   status.committed = raft.commit();
+  status.has_backlog = parts_->machines.has_backlog(*replica);
   status.members_committed = raft.may_change_members();
   return status;
 }

@@ -21,6 +21,7 @@ struct GroupStatus {
   std::vector<NodeId> awaited;     // In doubt: voters whose answer is missing.
   bool members_committed = false;  // On a leader.
   LogIndex committed;
+  bool has_backlog = false;  // Of entries to apply, beyond the few that a follower saves up.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.

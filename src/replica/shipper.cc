@@ -47,27 +47,34 @@ void Shipper::ship(Replica& replica) {
   }
   raft.outbox().clear();
 
+  spares_.choose(replica);
   for (raft::Follower& follower : raft.followers()) {
     // Every node's copy of the catalog should follow without delay.
     if (replica.id == kCatalogGroup && follower.match >= raft.commit() && follower.told_commit < raft.commit()) {
       follower.probe_due = true;
     }
-    if (follower.held || !raft.has_append_for(follower)) continue;
-    Peer& peer = peers_.peer(follower.member);
-    if (!accepts(replica, peer)) continue;
-    if (is_light(replica, follower, peer)) {
-      const bool urgent = follower.match < raft.log().last_index() || replica.id == kCatalogGroup;
-      peers_.post(peer, {replica.id, raft.term(), raft.next_append(follower, UINT64_MAX)}, urgent);
-      continue;
-    }
-    follower.held = true;
-    std::deque<GroupId>& waiting = docks_[follower.member].waiting;
-    waiting.insert(kind_of(replica.id) == GroupKind::partition ? waiting.end() : waiting.begin(), replica.id);
+    if (!follower.spare || follower.probe_due) ship_to(replica, follower);
   }
   if (!replica.unsettled && !raft.settled()) {
     replica.unsettled = true;
     unsettled_.push_back(replica.id);
   }
+}
+
+void Shipper::ship_to(Replica& replica, raft::Follower& follower) {
+  raft::Raft& raft = replica.raft;
+  if (follower.held || !raft.has_append_for(follower)) return;
+  Peer& peer = peers_.peer(follower.member);
+  if (!accepts(replica, peer)) return;
+  if (is_light(replica, follower, peer)) {
+    raft::Append append = raft.next_append(follower, UINT64_MAX);
+    const bool urgent = append.awaited || replica.id == kCatalogGroup;
+    return peers_.post(peer, {replica.id, raft.term(), std::move(append)}, urgent);
+  }
+  follower.held = true;
+  std::deque<GroupId>& waiting = docks_[follower.member].waiting;
+  waiting.insert(kind_of(replica.id) == GroupKind::partition ? waiting.end() : waiting.begin(), replica.id);
+  groups_.wake();
 }
 
 LogIndex Shipper::shipped_through(Replica& replica) {
@@ -85,7 +92,8 @@ void Shipper::tick() {
     Replica* replica = groups_.find(group);
     if (!replica) return true;
     replica->unsettled = !replica->raft.settled();
-    if (replica->raft.tick()) groups_.touch(*replica);
+    replica->raft.tick();
+    for (raft::Follower& follower : replica->raft.followers()) ship_to(*replica, follower);
     return !replica->unsettled;
   });
 }
@@ -107,6 +115,7 @@ std::vector<Shipper::Parcel> Shipper::pack(Member to, Dock& dock) {
 }
 
 void Shipper::end_turn() {
+  spares_.end_turn();
   for (auto& [member, dock] : docks_) {
     while (dock.under_way < kCargoUnderWay && !dock.waiting.empty()) {
       std::vector<Parcel> parcels = pack(member, dock);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/peers.h"
+#include "replica/spares.h"
 #include "replica/store.h"
 
 namespace th::replica {
@@ -9,10 +10,11 @@ namespace th::replica {
 //
 // A few cached entries ride in the turn's Batch. Anything larger, or evicted, goes as Cargo on the bulk lane, where it
 // delays no heartbeat or fence. Each peer has a bounded amount of Cargo under way, whatever the number of groups.
+// Spare followers get their entries with the next heartbeat.
 class Shipper {
  public:
   Shipper(Env& env, Bus& bus, Groups& groups, Store& store, Peers& peers)
-      : env_(env), bus_(bus), groups_(groups), store_(store), peers_(peers) {}
+      : env_(env), bus_(bus), groups_(groups), store_(store), peers_(peers), spares_(env, groups, peers) {}
 
   // Sends a touched replica's messages and new entries.
   void ship(Replica& replica);
@@ -20,7 +22,7 @@ class Shipper {
   LogIndex shipped_through(Replica& replica);
   // Whether new rows could commit only on a follower whose disk is nearly full.
   bool quorum_is_full(const Replica& replica);
-  // Probes the followers that are behind and have been sent nothing for a heartbeat.
+  // Sends spare followers their entries, and probes those that are behind and have been left waiting.
   void tick();
   void end_turn();
 
@@ -37,6 +39,7 @@ class Shipper {
 
   bool accepts(const Replica& replica, const Peer& peer);
   bool is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const;
+  void ship_to(Replica& replica, raft::Follower& follower);
   std::vector<Parcel> pack(Member to, Dock& dock);
   void dispatch(Member to, std::vector<Parcel> parcels);
   void send(Member to, std::vector<Parcel> parcels);
@@ -46,6 +49,7 @@ class Shipper {
   Groups& groups_;
   Store& store_;
   Peers& peers_;
+  Spares spares_;
   std::vector<GroupId> unsettled_;
   std::map<Member, Dock> docks_;
 };

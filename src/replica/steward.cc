@@ -78,6 +78,7 @@ void Steward::review(Replica& replica) {
     replica.wanted_voters.clear();
   }
   if (raft.leading() && replica.health == Health::damaged) tended_.insert(replica.id);
+  const bool synced = !raft.awaits_sync() && std::exchange(replica.campaign_awaits_sync, false);
   if (replica.had_leader) {
     if (!had_leader) campaigns_.erase(replica.id);
     replica.lost_elections = 0;
@@ -93,6 +94,8 @@ void Steward::review(Replica& replica) {
     schedule(replica, now + retry_delay(replica));
   } else if (pause == raft::Raft::Pause::brief) {
     schedule(replica, now + 2 * env_.limits.election_stagger + turn_to_stand(replica));
+  } else if (synced && planned != campaigns_.end()) {
+    schedule(replica, now);
   } else if (planned == campaigns_.end()) {
     // A replica that has just started listens for its leader first.
     const bool listens = !had_leader && raft.members().voters.size() != 1;
@@ -109,6 +112,7 @@ void Steward::hold_due_elections() {
     Replica& replica = *groups_.find(group);
     if (at <= soon && replica.raft.awaits_sync()) {
       at = now + env_.limits.election_stagger;
+      replica.campaign_awaits_sync = true;
     } else if (at <= soon) {
       if (replica.raft.role() == raft::Role::candidate) ++replica.lost_elections;
       replica.raft.campaign();

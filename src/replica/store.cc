@@ -108,10 +108,31 @@ void Store::write_entries(Replica& replica, LogIndex first) {
 
 void Store::save(Replica& replica) {
   raft::Raft& raft = replica.raft;
-  if (!raft.has_unsaved()) return;
-  if (raft.state_unsaved()) write(StateRecord{replica.id, raft.state()});
-  write_entries(replica, raft.first_unsaved());
-  turn_.saves.push_back({replica.shared_from_this(), raft.begin_save()});
+  const bool was_due = sync_due_;
+  if (raft.has_unsaved()) {
+    if (raft.state_unsaved()) write(StateRecord{replica.id, raft.state()});
+    write_entries(replica, raft.first_unsaved());
+    turn_.saves.push_back({replica.shared_from_this(), raft.begin_save()});
+    replica.saved_in_turn = turn_number_;
+  }
+  const bool needed = replica.saved_in_turn == turn_number_ && !may_wait(replica);
+  if (needed && !raft.leading()) synced_for_peer_at_ = env_.loop.now();
+  sync_due_ = was_due || needed;
+}
+
+// A leader that waits for its follower's acknowledgement loses the time of one sync at most, and saves that sync if
+// another leader's entries arrive meanwhile.
+bool Store::may_wait(const Replica& replica) const {
+  if (replica.raft.sync_awaited()) return false;
+  if (!replica.raft.leading()) return true;
+  const Duration wait = env_.limits.spare_follower_wait;
+  return last_sync_took_ < wait / 4 && env_.loop.now() < synced_for_peer_at_ + wait;
+}
+
+void Store::tick() {
+  if (turn_.saves.empty() || std::exchange(waiting_turn_, turn_number_) != turn_number_) return;
+  sync_due_ = true;
+  groups_.wake();
 }
 
 void Store::save_base(Replica& replica, bool carry) {
@@ -135,6 +156,7 @@ void Store::after_sync(Task task) {
 
 void Store::end_turn() {
   if (!std::exchange(sync_due_, false)) return;
+  ++turn_number_;
   turn_.written = written_;
   turn_.started = env_.loop.now();
   syncing_.push_back(std::exchange(turn_, {}));
@@ -158,7 +180,8 @@ void Store::finish_sync() {
 void Store::judge_speed(Instant started) {
   constexpr Duration kSlowSync = 250ms;
   const Instant now = env_.loop.now();
-  if (now - started < kSlowSync) {
+  last_sync_took_ = now - started;
+  if (last_sync_took_ < kSlowSync) {
     slow_syncs_ = 0;
   } else if (started >= last_slow_sync_) {
     last_slow_sync_ = now;
@@ -173,7 +196,10 @@ bool Store::sync_delay_exceeds(Duration limit) const {
 void Store::evict(Replica& replica, LogIndex needless_through) {
   raft::Log& entries = replica.raft.log();
   const bool crowded = cached_bytes_ > env_.limits.cached_entry_bytes;
-  entries.evict(std::min(crowded ? entries.last_index() : needless_through, replica.raft.durable()), synced_end_);
+  // A follower that takes over must at once send a spare one the newest entries.
+  constexpr std::uint64_t kKeptBytes = 2_KiB;
+  entries.evict(std::min(crowded ? entries.last_index() : needless_through, replica.raft.durable()), synced_end_,
+                crowded || replica.raft.leading() ? 0 : kKeptBytes);
   cached_bytes_ += entries.cached_bytes() - std::exchange(replica.cached_bytes, entries.cached_bytes());
 }
 
@@ -210,6 +236,11 @@ std::uint64_t Store::weight_from(std::uint64_t segment) const {
 
 std::uint64_t Store::size_bytes() const {
   return (wal_->current_segment() - wal_->oldest_segment() + 1) * env_.limits.log_segment_bytes;
+}
+
+std::uint64_t Store::damaged_segment() const {
+  const std::uint64_t segment = wal_->damaged_segment();
+  return segment >= wal_->oldest_segment() && segment < wal_->current_segment() ? segment : 0;
 }
 
 void Store::trim() {

@@ -36,13 +36,16 @@ class Store {
   // Replaces a replica by a tombstone.
   void bury(Replica& replica, raft::Configuration removed_by);
 
-  // Writes what the replica's Raft has unsaved. It hears of the sync that the end of the turn starts.
+  // Writes what the replica's Raft has unsaved. The end of the turn starts a sync, of which the Raft hears, unless no
+  // one waits for it: then it shares a later one. Call it again whenever that may have changed.
   void save(Replica& replica);
   // Writes `replica.base`. With `carry`, the entries after it are written anew; they must all be cached.
   void save_base(Replica& replica, bool carry);
   void save_node();
   // Runs once all that has been written so far is durable.
   void after_sync(Task task);
+  // Starts the sync that has been put off since the last tick.
+  void tick();
   void end_turn();
 
   // Drops the payloads that the replica no longer needs, and more if the node holds too many.
@@ -59,6 +62,8 @@ class Store {
   std::uint64_t weight_from(std::uint64_t segment) const;
   std::uint64_t weight() const { return weight_from(0); }
   std::uint64_t size_bytes() const;
+  // The newest segment that is damaged and can be dropped once no one needs it, or zero.
+  std::uint64_t damaged_segment() const;
   // Frees the segments that no one needs.
   void trim();
 
@@ -87,6 +92,7 @@ class Store {
   void adopt(GroupId id, RecoveredGroup group);
   raft::Place write(const Record& record);
   void write_entries(Replica& replica, LogIndex first);
+  bool may_wait(const Replica& replica) const;
   void finish_sync();
   void judge_speed(Instant started);
 
@@ -99,6 +105,10 @@ class Store {
 
   Bytes scratch_;
   Turn turn_;
+  std::uint64_t turn_number_ = 1;
+  std::uint64_t waiting_turn_ = 0;  // It had something to sync at the last tick.
+  Instant synced_for_peer_at_ = Instant::min();
+  Duration last_sync_took_{};
   bool sync_due_ = false;
   std::deque<Turn> syncing_;
   unsigned slow_syncs_ = 0;  // In a row.

@@ -23,6 +23,8 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(transfer_chunk_bytes, 0.5, 300, 4_KiB);
   TH_SHRINK(disk_reserve_bytes, 0.5, 0, 16_KiB);
   TH_SHRINK(fence_spacing, 0.2, 0ms, 20ms);
+  if (random.chance(0.2)) limits.spare_follower_wait = random.one_of<Duration>({0ms, 1ms, 100ms});
+  TH_SHRINK(follower_apply_interval, 0.2, 0ms, 3s);
   TH_SHRINK(suspect_after, 0.15, 120ms, 600ms);
 
   TH_SHRINK(row_cache_bytes, 0.4, 1, 16_KiB);

@@ -52,6 +52,7 @@ Wal::Wal(Env& env, DiskState found, std::unique_ptr<wal::SegmentFiles> files)
       files_(std::move(files)),
       oldest_segment_(files_->oldest()),
       end_{files_->newest() + 1, sizeof(wal::SegmentHeader)},
+      scrubber_(env, *files_, [this](std::uint64_t segment) { leave_behind(segment); }),
       retry_(env.loop),
       spare_expiry_(env.loop),
       series_(new Series{env.metrics.counter("log_written_bytes_total", "Bytes written to the log"),
@@ -91,6 +92,13 @@ void Wal::drop_before(std::uint64_t segment) {
   });
 }
 
+void Wal::leave_behind(std::uint64_t segment) {
+  damaged_segment_ = std::max(damaged_segment_, segment);
+  if (segment != end_.segment) return;
+  begin_batch();
+  sync([] {});
+}
+
 void Wal::begin_batch() {
   if (!buffer_.empty()) return;
   buffer_.resize(sizeof(wal::BatchHeader));
@@ -105,7 +113,8 @@ void Wal::flush() {
   waiting_for_write_.swap(waiting_);
   if (buffer_.empty()) return finish_write();
   const WalPosition start{end_.segment, end_.offset - buffer_.size()};
-  if (end_.offset >= env_.limits.log_segment_bytes) end_ = {end_.segment + 1, sizeof(wal::SegmentHeader)};
+  const bool ends_segment = end_.offset >= env_.limits.log_segment_bytes || end_.segment == damaged_segment_;
+  if (ends_segment) end_ = {end_.segment + 1, sizeof(wal::SegmentHeader)};
   const std::uint64_t salt = start.offset == sizeof(wal::SegmentHeader) ? env_.loop.random() : 0;
   series_->bytes.Increment(static_cast<double>(buffer_.size()));
   write({start, std::exchange(buffer_, {}), oldest_segment_, salt});

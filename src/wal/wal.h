@@ -5,6 +5,7 @@
 
 #include "env/env.h"
 #include "wal/position.h"
+#include "wal/scrubber.h"
 
 namespace th {
 
@@ -41,12 +42,16 @@ class Wal {
 
   std::uint64_t oldest_segment() const { return oldest_segment_; }
   std::uint64_t current_segment() const { return end_.segment; }
+  // The newest segment in which the scrub found damage, or zero. It gets no more batches after the next, and the caller
+  // should drop it soon.
+  std::uint64_t damaged_segment() const { return damaged_segment_; }
   // Frees the segments before this one. The caller has synced whatever replaces their records.
   void drop_before(std::uint64_t segment);
 
  private:
   Wal(Env& env, DiskState found, std::unique_ptr<wal::SegmentFiles> files);
 
+  void leave_behind(std::uint64_t segment);
   void begin_batch();
   void flush_soon();
   void flush();
@@ -63,6 +68,8 @@ class Wal {
   std::vector<Task> waiting_for_write_;
   bool busy_ = false;  // A flush is due or running.
   bool waiting_for_room_ = false;
+  std::uint64_t damaged_segment_ = 0;
+  wal::Scrubber scrubber_;
   Timer retry_;
   Timer spare_expiry_;
   struct Series;

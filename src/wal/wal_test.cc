@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "fake/world.h"
 #include "wal/format.h"
 
@@ -112,6 +114,22 @@ TEST(Wal, EveryBitBeforeTheLastBatchIsChecked) {
       EXPECT_EQ(log.disk.paths("log.damaged/").size(), 2);
     }
   }
+}
+
+TEST(Wal, SmallBatchesSeldomGrowTheFileAndItsZerosAreNoDamage) {
+  Logger log;
+  const Bytes record(200, 'x');
+  std::set<std::size_t> sizes;
+  for (int count = 0; count < 1000; ++count) {
+    const std::string path = wal::segment_path(log.commit(record).segment);
+    if (count >= 200) sizes.insert(read_file(log.disk.files(), path)->size());
+  }
+  EXPECT_LE(sizes.size(), 6);
+  EXPECT_EQ(log.restart(), DiskState::whole);
+  log.commit("last");
+  log.host.power_loss();
+  EXPECT_EQ(log.restart(), DiskState::unproven);
+  EXPECT_EQ(log.replayed.size(), 1001);
 }
 
 TEST(Wal, ALostSegmentIsDamage) {
