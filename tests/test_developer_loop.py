@@ -51,6 +51,19 @@ def test_the_tutorial_works_as_written(tmp_path):
         ports.close()
 
 
+def test_a_build_is_reused_until_a_header_outside_its_folder_changes(shop, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    (tmp_path / "route.h").write_text('#define ROUTE "GET /first"')
+    edit(shop / "service.cc", 'TH_ROUTE("POST /revenue"', '#include "../route.h"\nTH_ROUTE(ROUTE')
+    assert tallyhost("test", shop).stdout == "GET /first\n"
+    [kept] = (tmp_path / "tallyhost/test-builds").iterdir()
+    written = kept.stat().st_mtime_ns
+    assert tallyhost("test", shop).stdout == "GET /first\n"
+    assert kept.stat().st_mtime_ns == written
+    edit(tmp_path / "route.h", "first", "second")
+    assert tallyhost("test", shop).stdout == "GET /second\n"
+
+
 def test_the_reference_quotes_examples_that_are_built():
     examples = [" ".join(source.read_text().split()) for source in ROOT.glob("examples/*/*.cc")]
     snippets = [" ".join(code.split()) for _, code in code_blocks("sdk.md")]

@@ -1,18 +1,13 @@
-#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/develop/rehearsal.h"
-#include "cli/develop/toolchain.h"
+#include "cli/develop/test_build.h"
 #include "cli/json_client.h"
 #include "deploy/manifest_check.h"
-#include "os/local_files.h"
-#include "os/posix_files.h"
-#include "os/process_compiler.h"
 
 namespace th {
 namespace {
@@ -29,17 +24,6 @@ struct TestOptions {
   std::map<std::string, std::string> read;
   std::uint32_t partitions = 4;
 };
-
-Result<std::shared_ptr<const Program>> compile(const fs::path& folder) {
-  std::string scratch = fs::temp_directory_path() / "tallyhost-test-XXXXXX";
-  if (mkdtemp(scratch.data()) == nullptr) return system_failure("create", scratch, errno);
-  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
-  const fs::path wasm = fs::path(scratch) / "service.wasm";
-  TH_TRY(develop::build_service(folder, wasm, {"-DTH_SHOW_PARTIALS"}));
-  const Limits limits;
-  ProcessCompiler compiler(limits, fs::path(scratch) / "native");
-  return Program::load(TH_TRY(compiler.compile(TH_TRY(read_local_file(wasm)))));
-}
 
 template <class T>
 Result<T> naming(const fs::path& file, Result<T> result) {
@@ -97,7 +81,7 @@ abi::Request request_for(const TestOptions& options, const abi::Manifest& manife
 }
 
 Result<> test(const TestOptions& options) {
-  const std::shared_ptr<const Program> program = TH_TRY(compile(options.folder));
+  const std::shared_ptr<const Program> program = TH_TRY(develop::build_for_test(options.folder));
   const abi::Manifest& manifest = program->manifest();
   develop::SampleTables tables(options.partitions);
   log::set_sink(log::Level::info, [](log::Level /*level*/, std::string_view line) {

@@ -1,11 +1,13 @@
 #include "cli/develop/toolchain.h"
 
+#include <absl/strings/str_split.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "os/local_files.h"
 #include "os/posix_files.h"
 
 namespace th::develop {
@@ -65,6 +67,27 @@ Result<> build_service(const fs::path& folder, const fs::path& output, const std
   command.insert(command.end(), more_flags.begin(), more_flags.end());
   command.insert(command.end(), sources.begin(), sources.end());
   return run(std::move(command));
+}
+
+Result<std::string> preprocess_service(const fs::path& folder, const fs::path& scratch_file,
+                                       const std::vector<std::string>& more_flags) {
+  const fs::path sdk = TH_TRY(sdk_folder());
+  const std::string flags = TH_TRY(read_local_file(sdk / "flags.txt"));
+  std::vector<std::string> command = absl::StrSplit(flags, '\n', absl::SkipEmpty());
+  std::erase_if(command,
+                [](const std::string& flag) { return flag.starts_with("-mexec-model"); });  // Only for linking.
+  command.insert(command.begin(), {compiler(), "-E", "-isystem", sdk / "include", "-o", scratch_file});
+  command.insert(command.end(), more_flags.begin(), more_flags.end());
+  command.emplace_back("-w");
+  const std::vector<std::string> sources = TH_TRY(sources_in(folder));
+  std::string text;
+  for (const std::string& source : sources) {
+    command.push_back(source);
+    TH_TRY(run(command));
+    command.pop_back();
+    text += TH_TRY(read_local_file(scratch_file));
+  }
+  return text;
 }
 
 }  // namespace th::develop

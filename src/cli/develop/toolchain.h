@@ -17,4 +17,8 @@ std::string service_name(const std::filesystem::path& folder);
 Result<> build_service(const std::filesystem::path& folder, const std::filesystem::path& output,
                        const std::vector<std::string>& more_flags = {});
 
+// The text that the compiler would see: every source, with all that it includes.
+Result<std::string> preprocess_service(const std::filesystem::path& folder, const std::filesystem::path& scratch_file,
+                                       const std::vector<std::string>& more_flags);
+
 }  // namespace th::develop
