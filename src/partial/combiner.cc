@@ -101,9 +101,9 @@ Combiner::Finished Combiner::State::finish() {
     const auto ranked = spanning.find(position);
     if (ranked == spanning.end() || ranked->second.next != TopK::Next::proved)
       return tally.final_rows(tally.all_rows());
-    const Evidence::Bounds& bounds = ranked->second.proof.bounds();
-    TallyRows winners = tally.final_rows(bounds.exact);
-    forecaster.add(position, intake.spanning().at(position), bounds, winners);
+    const TopK& proof = ranked->second.proof;
+    TallyRows winners = tally.final_rows(proof.bounds().exact);
+    forecaster.add(position, intake.spanning().at(position), proof, winners);
     return winners;
   });
   return {std::move(partial), forecaster.encode()};

@@ -14,6 +14,14 @@ using disclosure::Lead;
 constexpr std::uint64_t kUnaskedDivisor = 16;
 // A key stays in a forecast for this many calls after it was last near the top.
 constexpr std::size_t kMostAges = 8;
+constexpr std::uint32_t kLeastPercent = 10;
+constexpr std::uint32_t kMostPercent = 65;
+
+// Hosts go much deeper after a call that needed another round, and a little less deep after one that did not.
+std::uint32_t next_percent(std::uint32_t last, bool missed) {
+  last = std::min(last, kMostPercent);
+  return std::clamp(missed ? last * 2 / 5 : last + 1, kLeastPercent, kMostPercent);
+}
 
 std::uint64_t affordable_keys(std::uint64_t bytes_per_key, std::uint32_t sources, const abi::Budget& budget) {
   return budget.call_bytes / kUnaskedDivisor / std::max(sources, 1U) / std::max<std::uint64_t>(bytes_per_key, 1);
@@ -53,9 +61,10 @@ Depth first_depth(std::uint32_t keep, std::uint64_t bytes_per_key, std::uint32_t
   // All sources together tell this many keys at least, so that a few of them agree on the leaders without help.
   constexpr std::uint64_t kCheapKeys = 2400;
   const std::uint64_t cheap = kCheapKeys * hosts / std::max({sources, hosts, 1U});
-  const std::uint64_t most =
-      std::min(std::max(4 * std::uint64_t{keep} + 40, cheap), affordable_keys(bytes_per_key, sources, budget) * hosts);
-  return {std::min(cheap, most), most};
+  const std::uint64_t usual = 4 * std::uint64_t{keep} + 40;
+  const std::uint64_t affordable = affordable_keys(bytes_per_key, sources, budget) * hosts;
+  const std::uint64_t most = std::min(std::max(usual, cheap), affordable);
+  return {std::min(cheap, most), most, std::min(2 * usual, affordable / 2)};
 }
 
 std::optional<Expected> Expected::in(std::string_view forecast, std::uint32_t position,
@@ -69,13 +78,14 @@ std::optional<Expected> Expected::in(std::string_view forecast, std::uint32_t po
   return Expected{std::move(*lead), *std::move(keys)};
 }
 
-Int128 Expected::threshold(Int128 winners, std::uint32_t percent) const {
+Int128 Expected::threshold(Int128 winners, std::uint32_t more_percent) const {
+  const std::uint32_t percent = std::min(lead.percent, kMostPercent) + more_percent;
   const double share = static_cast<double>(std::min(lead.bar_share, Lead::kWhole)) / Lead::kWhole * percent / 100;
   return static_cast<Int128>(static_cast<double>(std::clamp<Int128>(winners, 0, kLargestValue)) * share);
 }
 
-void Forecaster::add(std::uint32_t position, const Evidence& evidence, const Evidence::Bounds& bounds,
-                     const TallyRows& winners) {
+void Forecaster::add(std::uint32_t position, const Evidence& evidence, const TopK& proof, const TallyRows& winners) {
+  const Evidence::Bounds& bounds = proof.bounds();
   const MergedTally& known = evidence.known();
   const std::uint64_t keep = known.header().keep;
   const std::uint64_t most =
@@ -95,8 +105,12 @@ void Forecaster::add(std::uint32_t position, const Evidence& evidence, const Evi
   Lead lead{.tally = position,
             .bar_share = static_cast<std::uint32_t>(static_cast<double>(bar) / sum * Lead::kWhole),
             .ages = {keys.size()},
-            .winners = known.header().keep};
-  if (const auto last = Expected::in(last_, position, known.header())) carry_over(*last, most, keys, lead);
+            .winners = known.header().keep,
+            .percent = kMostPercent};
+  if (const auto last = Expected::in(last_, position, known.header())) {
+    carry_over(*last, most, keys, lead);
+    lead.percent = next_percent(last->lead.percent, proof.rounds() > 0);
+  }
   Bytes encoded = keys.encode(first_rows(std::reduce(lead.ages.begin(), lead.ages.end())));
   made_.emplace_back(std::move(lead), std::move(encoded));
 }

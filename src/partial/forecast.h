@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "partial/evidence.h"
+#include "partial/top_k.h"
 
 // What a source tells of a spanning tally unasked, and the forecasts that guide it.
 namespace th {
@@ -11,6 +11,7 @@ namespace th {
 struct Depth {
   std::size_t least = 0;
   std::size_t most = 0;
+  std::size_t whole = 0;  // With a forecast, a host that has no more keys than this tells them all.
 };
 
 // For a source that stands for `hosts` of a plan's `sources`.
@@ -23,15 +24,14 @@ Depth first_depth(std::uint32_t keep, std::uint64_t bytes_per_key, std::uint32_t
 // sum for those keys, so the thresholds add up to the same part of the bar whatever the window, the filter or the
 // sizes of the hosts.
 struct Expected {
-  // Of the bar, what all hosts' thresholds come to, and all relays'.
-  static constexpr std::uint32_t kHostPercent = 60;
-  static constexpr std::uint32_t kRelayPercent = 70;
+  // A relay's threshold is this much more of the bar than its hosts', or every key that they tell would need a hint.
+  static constexpr std::uint32_t kRelayPercent = 10;
 
   // Nothing if the forecast is damaged, has no such tally, or was made for fewer winners.
   static std::optional<Expected> in(std::string_view forecast, std::uint32_t position, const abi::TallyHeader& header);
 
   // `winners` is a source's sum for the last call's winners.
-  Int128 threshold(Int128 winners, std::uint32_t percent) const;
+  Int128 threshold(Int128 winners, std::uint32_t more_percent = 0) const;
 
   disclosure::Lead lead;
   abi::TallyView keys;
@@ -43,7 +43,7 @@ class Forecaster {
   // Both outlive this object.
   Forecaster(std::string_view last, const abi::Budget& budget) : last_(last), budget_(budget) {}
 
-  void add(std::uint32_t position, const Evidence& evidence, const Evidence::Bounds& bounds, const TallyRows& winners);
+  void add(std::uint32_t position, const Evidence& evidence, const TopK& proof, const TallyRows& winners);
   // Empty if nothing is worth a forecast.
   Bytes encode() const;
 

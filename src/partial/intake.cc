@@ -27,7 +27,8 @@ Result<> Intake::charge(std::uint64_t bytes) {
 
 Result<> Intake::take_replies(std::span<const std::string_view> replies, std::string_view forecast) {
   sources_ = replies.size();
-  for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source]));
+  std::vector<abi::TallyView> scratch;
+  for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source], scratch));
   for (auto& [position, evidence] : spanning_) {
     const auto expected = Expected::in(forecast, position, evidence.known().header());
     if (expected) evidence.note_forecast(expected->keys);
@@ -35,10 +36,10 @@ Result<> Intake::take_replies(std::span<const std::string_view> replies, std::st
   return {};
 }
 
-Result<> Intake::take_reply(std::size_t source, std::string_view bytes) {
+Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies) {
   TH_TRY(charge(bytes.size()));
   const auto reply = TH_TRY(decode<disclosure::Reply>(bytes));
-  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(reply.partial));
+  TH_TRY(read_tallies(reply.partial, tallies));
   TH_TRY(Footprint::of(tallies).check(budget_));
   TH_TRY(merged_.expect(tallies));
   for (std::uint32_t i = 0; i < tallies.size(); ++i) {

@@ -29,7 +29,7 @@ class Intake {
   std::map<std::uint32_t, Gaps>& gaps() { return gaps_; }
 
  private:
-  Result<> take_reply(std::size_t source, std::string_view bytes);
+  Result<> take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies);
   Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
 
   abi::Budget budget_;

@@ -40,14 +40,15 @@ TallyRows select_asked(const abi::TallyView& tally, const disclosure::Ask& ask, 
   }
 
   TallyRows rows;
+  std::ranges::copy_if(named, std::back_inserter(rows), [&](std::uint32_t row) { return score(row) <= threshold; });
+  rest.as_before = threshold == told_above;
   Int128 next = 0;
-  for (std::uint32_t row = 0; row < tally.size(); ++row) {
+  for (std::uint32_t row = 0; !rest.as_before && row < tally.size(); ++row) {
     const Int128 value = score(row);
     if (value > told_above) continue;
     if (value > threshold) rows.push_back(row);
     if (value <= threshold && (rest.keys++ == 0 || value > next)) next = value;
   }
-  std::ranges::copy_if(named, std::back_inserter(rows), [&](std::uint32_t row) { return score(row) <= threshold; });
   rest.next = abi::Wide::of(next);
   return rows;
 }

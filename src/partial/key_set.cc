@@ -4,29 +4,37 @@ namespace th {
 
 TallyRows KeySet::insert(const abi::TallyView& tally) {
   TallyRows rows(tally.size());
+  insert(tally, rows);
+  return rows;
+}
+
+void KeySet::insert(const abi::TallyView& tally, std::span<std::uint32_t> rows) {
   if (!integer_) {
     for (std::size_t row = 0; row < rows.size(); ++row) rows[row] = strings_.insert(tally.bytes_key(row));
-    return rows;
+    return;
   }
   tally.keys.visit([&](auto key) {
     integers_.insert_all(rows.size(), [key](std::size_t i) { return static_cast<std::int64_t>(key(i)); }, rows.data());
   });
-  return rows;
+}
+
+KeySet::Matches KeySet::find_among(const abi::TallyView& tally, std::span<const std::uint32_t> rows) const {
+  Matches matches;
+  matches.rows.reserve(std::min<std::size_t>(rows.size(), size()));
+  matches.numbers.reserve(matches.rows.capacity());
+  for (const std::uint32_t row : rows) {
+    const auto number = integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row));
+    if (!number) continue;
+    matches.rows.push_back(row);
+    matches.numbers.push_back(*number);
+  }
+  return matches;
 }
 
 KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
-  Matches matches;
+  if (size() == 0) return {};
+  if (!integer_ || tally.size() <= 2 * std::size_t{size()}) return find_among(tally, all_rows(tally));
   const auto rows = static_cast<std::uint32_t>(tally.size());
-  const auto note = [&](std::uint32_t row, std::optional<std::uint32_t> number) {
-    if (!number) return;
-    matches.rows.push_back(row);
-    matches.numbers.push_back(*number);
-  };
-  if (size() == 0) return matches;
-  if (!integer_) {
-    for (std::uint32_t row = 0; row < rows; ++row) note(row, strings_.find(tally.bytes_key(row)));
-    return matches;
-  }
   // A sieve of bits picks the rows worth looking up, without a branch to mispredict.
   constexpr std::uint64_t kBitsPerKey = 32;
   const std::uint64_t bits = std::bit_ceil(std::max<std::uint64_t>(kBitsPerKey * size(), 64));
@@ -39,18 +47,16 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
     sieve[bit / 64] |= std::uint64_t{1} << (bit % 64);
   }
   const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows);
-  tally.keys.visit([&](auto key) {
+  const std::size_t passed = tally.keys.visit([rows, bit_of, words = sieve.data(), out = likely.get()](auto key) {
     std::size_t count = 0;
     for (std::uint32_t row = 0; row < rows; ++row) {
       const std::uint64_t bit = bit_of(static_cast<std::int64_t>(key(row)));
-      likely[count] = row;
-      count += (sieve[bit / 64] >> (bit % 64)) & 1;
+      out[count] = row;
+      count += (words[bit / 64] >> (bit % 64)) & 1;
     }
-    for (const std::uint32_t row : std::span(likely.get(), count)) {
-      note(row, integers_.find(static_cast<std::int64_t>(key(row))));
-    }
+    return count;
   });
-  return matches;
+  return find_among(tally, {likely.get(), passed});
 }
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {

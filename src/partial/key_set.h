@@ -11,7 +11,7 @@ namespace th {
 class KeySet {
  public:
   struct Matches {
-    TallyRows rows;  // Ascending.
+    TallyRows rows;
     TallyRows numbers;
   };
 
@@ -23,8 +23,11 @@ class KeySet {
 
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
-  // The tally's rows whose keys are here. Quick when they are few.
+  void insert(const abi::TallyView& tally, std::span<std::uint32_t> rows);
+  // The tally's rows whose keys are here, ascending. Quick when they are few.
   Matches find(const abi::TallyView& tally) const;
+  // Of these rows, in their order.
+  Matches find_among(const abi::TallyView& tally, std::span<const std::uint32_t> rows) const;
 
   bool less(std::uint32_t a, std::uint32_t b) const {
     return integer_ ? integers_.key(a) < integers_.key(b) : strings_.key(a) < strings_.key(b);

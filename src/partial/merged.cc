@@ -1,5 +1,7 @@
 #include "partial/merged.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 
 namespace th {
@@ -41,11 +43,16 @@ MergedTally::MergedTally(const abi::TallyView& like)
       ranking_(like.header.ranking),
       keep_(like.header.keep),
       keys_(key_kind_) {
+  columns_.reserve(like.columns.size());
   for (const abi::ColumnView& column : like.columns) columns_.push_back({column.header});
 }
 
 Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
-  TH_TRY(absorb(tally, TH_TRY(locate(tally))));
+  TH_TRY(expect(tally));
+  if (tally.size() == 0) return {};
+  absl::FixedArray<std::uint32_t> rows(tally.size());
+  keys_.insert(tally, rows);
+  TH_TRY(absorb(tally, rows));
   const std::uint32_t leaders = abi::deepen(keep_, depth);
   const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
   if (crowded) retain(best(all_rows(), leaders));

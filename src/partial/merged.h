@@ -92,6 +92,7 @@ class MergedTallies {
   Bytes write(Choose choose) const {
     Bytes bytes;
     if (tallies_.empty()) return bytes;
+    bytes.reserve(kUsualPartialBytes);
     TallyWriter out(tallies_.size(), {&bytes});
     for (std::uint32_t i = 0; i < tallies_.size(); ++i) tallies_[i].write(out, choose(i, tallies_[i]));
     return bytes;

@@ -131,8 +131,7 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
                                            std::string_view forecast) {
   const Evidence& evidence = intake.spanning().at(position);
   const MergedTally& known = evidence.known();
-  const Depth depth =
-      first_depth(known.header().keep, evidence.bytes_per_key(), evidence.hosts(), sources, intake.budget());
+  Depth depth = first_depth(known.header().keep, evidence.bytes_per_key(), evidence.hosts(), sources, intake.budget());
   const auto expected = Expected::in(forecast, position, known.header());
   const bool follows = expected && evidence.told_forecast();
   Int128 threshold = kBelowAll;
@@ -144,6 +143,7 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
       telling.tell(found.numbers[i]);
     }
     threshold = expected->threshold(winners, Expected::kRelayPercent);
+    depth = {depth.least / 4, std::max(depth.most, depth.whole)};
   }
   disclosure::Rest rest = telling.tell_above(threshold, depth);
   rest.tally = position;

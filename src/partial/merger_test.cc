@@ -93,7 +93,7 @@ Bytes lying_forecast(std::mt19937_64& random) {
   Bytes list;
   TallyWriter(1, {&list}).tally({}, 0, keys.size(), [&](std::size_t i) { return keys[i].first; }, {});
   const auto any = [&] { return static_cast<std::uint32_t>(random() >> (32 + random() % 32)); };
-  Bytes forecast = encode(disclosure::Forecast{{{0, list, any(), {any(), any()}, any()}, {3, list, 0, {}, 3}}});
+  Bytes forecast = encode(disclosure::Forecast{{{0, list, any(), {any(), any()}, any(), any()}, {3, list, 0, {}, 3}}});
   if (random() % 8 == 0) forecast[random() % forecast.size()] ^= 1;
   return forecast;
 }
@@ -198,6 +198,24 @@ TEST(Merger, SkewedSpendSendsTheCoordinatorAFewKilobytesARelay) {
   EXPECT_EQ(sums_in(tree.settle_cells(outputs_of(hosts, 20), 20).value().partial), top_by_sorting(hosts, 20));
   EXPECT_LE(tree.costs.rounds, 1);
   EXPECT_LT(tree.costs.coordinator_bytes, 15 * 4_KiB);
+}
+
+TEST(Merger, WithTheLastCallsForecastSkewedSpendTakesNoExtraRound) {
+  for (const std::size_t cell : {0, 20}) {
+    Bytes forecast;
+    // The windows differ in length.
+    for (const std::size_t rows : {2'000'000, 1'000'000, 3'000'000}) {
+      const auto hosts = Ledger{.hosts = 300, .rows = rows}.tally(rows);
+      Tree tree(kBudget, hosts.size(), forecast);
+      Combiner::Finished finished = tree.settle_cells(outputs_of(hosts, 20), cell).value();
+      EXPECT_EQ(sums_in(finished.partial), top_by_sorting(hosts, 20));
+      if (!forecast.empty()) {
+        EXPECT_EQ(tree.costs.rounds, 0);
+        EXPECT_LT(tree.costs.relay_bytes + tree.costs.coordinator_bytes, 300_KiB);
+      }
+      forecast = std::move(finished.forecast);
+    }
+  }
 }
 
 TEST(Merger, HoldsNothingBackWithoutASpanningTally) {

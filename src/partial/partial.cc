@@ -10,62 +10,57 @@
 namespace th {
 namespace {
 
-// The rows above `threshold`, and in `rest` what then remains.
-template <class Score>
-TallyRows rows_above(const abi::TallyView& tally, Int128 threshold, Score score, disclosure::Rest& rest) {
-  TallyRows rows;
-  Int128 next = kBelowAll;
-  for (std::uint32_t row = 0; row < tally.size(); ++row) {
-    if (score(row) > threshold) {
-      rows.push_back(row);
-    } else {
-      next = std::max<Int128>(next, score(row));
-    }
-  }
-  rest.keys = tally.size() - rows.size();
-  if (rest.keys != 0) rest.next = abi::Wide::of(next);
+// Keeps `count` of the best rows, less those that tie with the best row that is held back.
+void cut(const abi::TallyView& tally, TallyRows& best, std::size_t count, disclosure::Rest& rest) {
+  if (best.size() <= count) return;
+  const abi::Ints& scores = tally.columns[0].values;
+  rest.next = scores.wide(best[count]);
+  best.resize(count);
+  while (!best.empty() && scores.wide(best.back()) == rest.next) best.pop_back();
+  rest.keys = tally.size() - best.size();
+}
+
+TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::Rest& rest) {
+  if (tally.size() <= count) return all_rows(tally);
+  TallyRows rows = best_rows(tally, count + 1);
+  cut(tally, rows, count, rest);
   return rows;
 }
 
-// The best rows, less those that tie with the best row that is held back.
-TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::Rest& rest) {
-  rest.keys = 0;
-  if (tally.size() <= count) return all_rows(tally);
-  const abi::Ints& scores = tally.columns[0].values;
-  TallyRows rows = best_rows(tally, count + 1);
-  rest.next = scores.wide(rows.back());
-  while (!rows.empty() && scores.wide(rows.back()) == rest.next) rows.pop_back();
-  rest.keys = tally.size() - rows.size();
-  return rows;
+// The places in `numbers` of those that were not found.
+TallyRows places_missing(const TallyRows& numbers, const TallyRows& found) {
+  std::vector<bool> here(numbers.size());
+  for (const std::uint32_t number : found) here[number] = true;
+  TallyRows places;
+  for (std::uint32_t place = 0; place < numbers.size(); ++place) {
+    if (!here[numbers[place]]) places.push_back(place);
+  }
+  return places;
 }
 
 // The forecast's keys, and the others that could matter if it holds.
 TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, bool abridged,
                         disclosure::Rest& rest) {
+  rest.told_forecast = true;
+  if (tally.size() <= depth.whole && !abridged) return all_rows(tally);
+  TallyRows rows = best_rows(tally, depth.most + 1);
   KeySet named(tally.header.key_kind);
   const TallyRows numbers = named.insert(expected.keys);
-  const KeySet::Matches found = named.find(tally);
-  if (abridged) {
-    std::vector<bool> listed(named.size());
-    for (const std::uint32_t number : found.numbers) listed[number] = true;
-    for (std::uint32_t place = 0; place < numbers.size(); ++place) {
-      if (!listed[numbers[place]]) rest.unsure.push_back(place);
-    }
-  }
-  const abi::Ints& scores = tally.columns[0].values;
+  KeySet::Matches found = named.find_among(tally, rows);
+  if (found.rows.size() < named.size()) found = named.find(tally);
+  if (abridged) rest.unsure = places_missing(numbers, found.numbers);
+
+  const auto score = [&](std::uint32_t row) { return tally.columns[0].values.wide(row).value(); };
   Int128 winners = 0;
   for (std::size_t i = 0; i < found.rows.size(); ++i) {
-    if (found.numbers[i] < expected.lead.winners) winners += scores.wide(found.rows[i]).value();
+    if (found.numbers[i] < expected.lead.winners) winners += score(found.rows[i]);
   }
-  const Int128 threshold = expected.threshold(winners, Expected::kHostPercent);
-  TallyRows rows = scores.visit([&](auto score) { return rows_above(tally, threshold, score, rest); });
-  if (rows.size() < depth.least || rows.size() > depth.most) {
-    rows = tell_best(tally, std::clamp(rows.size(), depth.least, depth.most), rest);
-  }
-  rest.told_forecast = true;
+  const Int128 threshold = expected.threshold(winners);
+  const std::size_t above = std::ranges::lower_bound(rows, threshold, std::greater(), score) - rows.begin();
+  cut(tally, rows, std::clamp(above, depth.least, depth.most), rest);
   if (rest.keys == 0) return rows;
   for (const std::uint32_t row : found.rows) {
-    if (scores.wide(row).value() > rest.next.value()) continue;
+    if (score(row) > rest.next.value()) continue;
     rows.push_back(row);
     --rest.keys;
   }
@@ -75,6 +70,35 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
 bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 ceiling) {
   return best.size() == tally.header.keep && tally.columns[0].values.wide(best.back()).value() > ceiling;
 }
+
+struct FirstReply {
+  // The rows to tell. If any are held back, it says so in `rests`.
+  TallyRows tell(std::uint32_t position, const abi::TallyView& tally, std::vector<disclosure::Rest>& rests) const {
+    const Abridgement::Unlisted* unlisted = abridgement.of(position);
+    if (tally.header.ranking == abi::Ranking::none || (tally.size() == 0 && unlisted == nullptr))
+      return all_rows(tally);
+    disclosure::Rest rest{.tally = position};
+    TallyRows rows;
+    if (tally.header.ranking == abi::Ranking::local) {
+      rows = best_rows(tally, tally.header.keep);
+      if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) return rows;
+    } else {
+      rest.bytes_per_key = bytes_per_key(tally);
+      const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
+      const auto expected = Expected::in(forecast, position, tally.header);
+      rows = expected ? tell_expected(tally, *expected, depth, unlisted != nullptr, rest)
+                      : tell_best(tally, depth.most, rest);
+    }
+    if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
+    rests.push_back(std::move(rest));
+    return rows;
+  }
+
+  std::uint32_t sources;
+  const abi::Budget& budget;
+  std::string_view forecast;
+  const Abridgement& abridgement;
+};
 
 }  // namespace
 
@@ -115,37 +139,24 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
                                      Abridgement abridgement) && {
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
-  disclosure::Reply reply;
-  std::uint32_t position = 0;
-  const Bytes told = rewrite(only_->views(), [&](const abi::TallyView& tally) {
-    disclosure::Rest rest{.tally = position++};
-    const Abridgement::Unlisted* unlisted = abridgement.of(rest.tally);
-    if (tally.header.ranking == abi::Ranking::none || (tally.size() == 0 && unlisted == nullptr))
-      return all_rows(tally);
-    TallyRows rows;
-    if (tally.header.ranking == abi::Ranking::local) {
-      rows = best_rows(tally, tally.header.keep);
-      if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) return rows;
-    } else {
-      rest.bytes_per_key = bytes_per_key(tally);
-      const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
-      const auto expected = Expected::in(forecast, rest.tally, tally.header);
-      rows = expected ? tell_expected(tally, *expected, depth, unlisted != nullptr, rest)
-                      : tell_best(tally, depth.most, rest);
-    }
-    if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
-    reply.rests.push_back(std::move(rest));
-    return rows;
-  });
-  if (told.size() > budget.call_bytes) {
-    return fail(Code::budget, "partial_bytes", "one host's partial is {} bytes, and at most {} may reach a coordinator",
-                told.size(), budget.call_bytes);
+  disclosure::Reply reply{only_->bytes()};
+  Bytes told;
+  const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
+  if (std::ranges::any_of(only_->views(), ranked)) {
+    const FirstReply first{sources, budget, forecast, abridgement};
+    std::uint32_t position = 0;
+    told = rewrite(only_->views(),
+                   [&](const abi::TallyView& tally) { return first.tell(position++, tally, reply.rests); });
+    reply.partial = told;
   }
-  reply.partial = told;
+  if (reply.partial.size() > budget.call_bytes) {
+    return fail(Code::budget, "partial_bytes", "one host's partial is {} bytes, and at most {} may reach a coordinator",
+                reply.partial.size(), budget.call_bytes);
+  }
+  Disclosure disclosure{encode(reply)};
   // Even a tally that was told whole is kept, since a shuffle reads from hosts alone.
-  return Disclosure{encode(reply), reply.rests.empty()
-                                       ? nullptr
-                                       : std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement))};
+  if (!reply.rests.empty()) disclosure.kept = std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement));
+  return disclosure;
 }
 
 }  // namespace th

@@ -74,6 +74,7 @@ struct Lead {
   std::uint32_t bar_share = 0;      // The last winner's total over the sum of all the winners', out of kWhole.
   std::vector<std::uint32_t> ages;  // How many of the keys, in order, were last near the top 0, 1, 2... calls ago.
   std::uint32_t winners = 0;
+  std::uint32_t percent = 0;  // Of the bar, what the hosts' thresholds are to come to. Lower is deeper.
 };
 
 struct Forecast {

@@ -1,6 +1,7 @@
 #include "partial/tallies.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 namespace th {
@@ -11,10 +12,26 @@ bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b) {
   return tally.keys.narrow(a) < tally.keys.narrow(b);
 }
 
-// One pass. Candidates gather until there are twice too many; the worse half then goes, and raises the bar.
-template <class Score>
+// A score that at least `count` rows reach, and not many more: the count-th best among the maxima of twice as many
+// interleaved groups of rows. Finding those takes no branches.
+template <class Value, class Score>
+Value low_bar(std::size_t size, std::size_t count, Score score) {
+  const std::size_t groups = 2 * count + 16;
+  std::vector<Value> maxima(groups);
+  for (std::size_t row = 0; row < groups; ++row) maxima[row] = static_cast<Value>(score(row));
+  for (std::size_t first = groups; first + groups <= size; first += groups) {
+    Value* __restrict const most = maxima.data();
+    for (std::size_t i = 0; i < groups; ++i) most[i] = std::max(most[i], static_cast<Value>(score(first + i)));
+  }
+  std::ranges::nth_element(maxima, maxima.begin() + static_cast<std::ptrdiff_t>(count - 1), std::greater());
+  return maxima[count - 1];
+}
+
+// Every score fits a Value. A narrow one lets the compiler compare several at once.
+template <class Value, class Score>
 TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score score) {
-  using Value = decltype(score(0));
+  static_assert(std::numeric_limits<Value>::is_specialized);
+  constexpr std::uint32_t kBlock = 16;
   struct Candidate {
     Value value;
     std::uint32_t row;
@@ -23,21 +40,23 @@ TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score scor
     return a.value != b.value ? a.value > b.value : key_less(tally, a.row, b.row);
   };
   const auto size = static_cast<std::uint32_t>(tally.size());
+  const Value bar = size / 4 > count + kBlock ? low_bar<Value>(size, count, score) : std::numeric_limits<Value>::min();
   std::vector<Candidate> kept;
   kept.reserve(std::min<std::size_t>(size, 2 * count));
-  std::uint32_t row = 0;
-  for (; row < size && kept.size() < 2 * count; ++row) kept.push_back({score(row), row});
-  while (kept.size() > count) {
-    std::ranges::nth_element(kept, kept.begin() + static_cast<std::ptrdiff_t>(count - 1), better);
-    kept.resize(count);
-    const Candidate bar = kept.back();
-    for (; row < size; ++row) {
-      if (score(row) < bar.value || !better({score(row), row}, bar)) [[likely]] {
-        continue;
-      }
-      if (kept.size() == 2 * count) break;
-      kept.push_back({score(row), row});
+  for (std::size_t first = 0; first < size; first += kBlock) {
+    if (first + kBlock <= size) {
+      int reach = 0;
+#pragma clang loop unroll(disable)
+      for (std::size_t i = 0; i < kBlock; ++i) reach += static_cast<Value>(score(first + i)) >= bar ? 1 : 0;
+      if (reach == 0) continue;
     }
+    for (auto row = static_cast<std::uint32_t>(first); row < std::min<std::size_t>(size, first + kBlock); ++row) {
+      if (score(row) >= bar) kept.push_back({static_cast<Value>(score(row)), row});
+    }
+  }
+  if (kept.size() > count) {
+    std::ranges::nth_element(kept, kept.begin() + static_cast<std::ptrdiff_t>(count), better);
+    kept.resize(count);
   }
   std::ranges::sort(kept, better);
   TallyRows rows(kept.size());
@@ -57,9 +76,14 @@ void write_keys(TallyWriter& out, const abi::TallyView& tally, std::span<const s
 }  // namespace
 
 Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes) {
-  auto views = abi::PartialReader::read(bytes);
-  if (!views) return fail(Code::failed, "malformed_partial", "a function output a malformed partial");
-  return *std::move(views);
+  std::vector<abi::TallyView> views;
+  TH_TRY(read_tallies(bytes, views));
+  return views;
+}
+
+Result<> read_tallies(std::string_view bytes, std::vector<abi::TallyView>& views) {
+  if (abi::PartialReader::read(bytes, views)) return {};
+  return fail(Code::failed, "malformed_partial", "a function output a malformed partial");
 }
 
 std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind kind, std::size_t columns) {
@@ -110,7 +134,12 @@ std::uint64_t bytes_per_key(const abi::TallyView& tally) {
 
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
   if (count == 0) return {};
-  return tally.columns[0].values.visit([&](auto score) { return select_best(tally, count, score); });
+  const abi::Ints& scores = tally.columns[0].values;
+  return scores.visit([&](auto score) {
+    using Value = decltype(score(0));
+    return scores.width() <= 4 ? select_best<std::int32_t>(tally, count, score)
+                               : select_best<Value>(tally, count, score);
+  });
 }
 
 TallyRows all_rows(const abi::TallyView& tally) { return first_rows(tally.size()); }

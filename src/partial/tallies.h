@@ -20,6 +20,8 @@ inline constexpr Int128 kLargestValue = Int128{1} << 109;
 inline constexpr Int128 kBelowAll = -(Int128{1} << 120);
 inline constexpr Int128 kAboveAll = Int128{1} << 120;
 
+inline constexpr std::size_t kUsualPartialBytes = 256;
+
 struct AppendTo {
   Bytes* out;
   void operator()(std::string_view bytes) const { out->append(bytes); }
@@ -28,6 +30,7 @@ using TallyWriter = abi::PartialWriter<AppendTo>;
 
 // The views point into `bytes`.
 Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes);
+Result<> read_tallies(std::string_view bytes, std::vector<abi::TallyView>& views);
 
 // The one tally of a list of keys in a message, if it has this kind of key and this many dense columns.
 std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind kind, std::size_t columns = 0);
@@ -85,6 +88,7 @@ template <class Choose>
 Bytes rewrite(std::span<const abi::TallyView> tallies, Choose choose) {
   Bytes bytes;
   if (tallies.empty()) return bytes;
+  bytes.reserve(kUsualPartialBytes);
   TallyWriter out(tallies.size(), {&bytes});
   for (const abi::TallyView& tally : tallies) write_rows(out, tally, choose(tally));
   return bytes;

@@ -27,6 +27,8 @@ class TopK {
   // As of the last plan(). After Next::proved, the winners are the best of its exact keys.
   const Evidence::Bounds& bounds() const { return bounds_; }
 
+  std::uint32_t rounds() const { return rounds_; }
+
  private:
   std::optional<Int128> kth_guess(TallyRows rows) const;
   Next lower_threshold(Int128 goal);

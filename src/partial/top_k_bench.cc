@@ -2,7 +2,7 @@
 //
 //   top_k_bench shapes             one call without a forecast, on several shapes of data
 //   top_k_bench calls HOSTS CELL   a run of calls like class D of bench/README.md, directly and through relays
-//   top_k_bench small              merging the small partials of a summary
+//   top_k_bench steps              the times of single steps
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -10,6 +10,8 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/codec.h"
+#include "partial/protocol.h"
 #include "partial/test_tree.h"
 #include "tallyhost/detail/key_index.h"
 
@@ -217,11 +219,10 @@ Bytes summary_output(std::mt19937_64& random) {
 }
 
 template <class Work>
-void report_time(std::string_view what, Work work) {
-  constexpr int kTimes = 100'000;
+void report_time(std::string_view what, Work work, int times = 100'000) {
   const auto start = std::chrono::steady_clock::now();
-  for (int i = 0; i < kTimes; ++i) work();
-  fmt::print("{}: {:.2f} µs\n", what, Tree::Spent(std::chrono::steady_clock::now() - start).count() / kTimes);
+  for (int i = 0; i < times; ++i) work();
+  fmt::print("{}: {:.2f} µs\n", what, Tree::Spent(std::chrono::steady_clock::now() - start).count() / times);
 }
 
 void report_small() {
@@ -240,6 +241,28 @@ void report_small() {
   report_time("A coordinator merges 20", [&] { TH_CHECK(Combiner(kBudget).start(replies)); });
 }
 
+// The times include a copy of the guest's output.
+void report_host(std::size_t hosts) {
+  constexpr int kTimes = 2000;
+  const std::vector<Sums> sums = Ledger{.hosts = hosts}.tally(1);
+  const std::vector<Bytes> outputs = outputs_of(sums, 20);
+  const Bytes forecast = Tree(kBudget, hosts).settle_cells(outputs, 0).value().forecast;
+  const std::string_view named = decode<disclosure::Forecast>(forecast)->leads[0].keys;
+  std::size_t turn = 0;
+  const auto disclose = [&](std::string_view given) {
+    Partial partial;
+    TH_CHECK(partial.add(outputs[turn++ % hosts], kBudget));
+    return std::move(partial).disclose(static_cast<std::uint32_t>(hosts), kBudget, given).value();
+  };
+  fmt::print("A host of {} with {} keys\n", hosts, sums[0].size());
+  report_time("  discloses without a forecast", [&] { disclose({}); }, kTimes);
+  report_time("  discloses with one", [&] { disclose(forecast); }, kTimes);
+  const Disclosure told = disclose({});
+  const abi::Wide next = decode<disclosure::Reply>(told.reply)->rests[0].next;
+  const Bytes look_up = encode(disclosure::Question(std::vector{disclosure::Ask{0, next, next, 100, named}}));
+  report_time("  answers a look-up", [&] { TH_CHECK(told.kept->answer(look_up)); }, kTimes);
+}
+
 }  // namespace
 }  // namespace th::testing
 
@@ -249,13 +272,14 @@ int main(int argc, char** argv) {
   std::size_t cell = 0;
   if (words.size() == 1 && words[0] == "shapes") {
     th::testing::report_shapes();
-  } else if (words.size() == 1 && words[0] == "small") {
+  } else if (words.size() == 1 && words[0] == "steps") {
     th::testing::report_small();
+    for (const std::size_t each : {12, 300}) th::testing::report_host(each);
   } else if (words.size() == 3 && words[0] == "calls" && absl::SimpleAtoi(argv[2], &hosts) && hosts > 0 &&
              absl::SimpleAtoi(argv[3], &cell)) {
     th::testing::report_calls(hosts, cell);
   } else {
-    fmt::print(stderr, "usage: top_k_bench shapes | small | calls HOSTS CELL\n");
+    fmt::print(stderr, "usage: top_k_bench shapes | steps | calls HOSTS CELL\n");
     return 2;
   }
 }

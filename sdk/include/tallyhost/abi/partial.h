@@ -251,17 +251,22 @@ class PartialReader {
  public:
   // Empty bytes are a partial without tallies. The views point into `bytes`.
   static std::optional<std::vector<TallyView>> read(std::string_view bytes) {
-    if (bytes.empty()) return std::vector<TallyView>{};
-    PartialReader reader(bytes);
-    if (reader.in_.varint() != kPartialVersion) return std::nullopt;
-    const std::uint64_t count = reader.in_.varint();
-    if (count > kMaxTallies) return std::nullopt;
-    std::vector<TallyView> tallies(static_cast<std::size_t>(count));
-    for (TallyView& tally : tallies) {
-      if (!reader.get(tally)) return std::nullopt;
-    }
-    if (!reader.in_.ok() || !reader.in_.rest().empty()) return std::nullopt;
+    std::vector<TallyView> tallies;
+    if (!read(bytes, tallies)) return std::nullopt;
     return tallies;
+  }
+
+  // The same, into views whose memory is used again.
+  static bool read(std::string_view bytes, std::vector<TallyView>& tallies) {
+    PartialReader reader(bytes);
+    if (!bytes.empty() && reader.in_.varint() != kPartialVersion) return false;
+    const std::uint64_t count = bytes.empty() ? 0 : reader.in_.varint();
+    if (count > kMaxTallies) return false;
+    tallies.resize(static_cast<std::size_t>(count));
+    for (TallyView& tally : tallies) {
+      if (!reader.get(tally)) return false;
+    }
+    return reader.in_.ok() && reader.in_.rest().empty();
   }
 
  private:
@@ -290,7 +295,7 @@ class PartialReader {
   }
 
   bool get(ColumnView& column, std::size_t rows) {
-    column.header = {in_.get<Merge>(), in_.get<bool>()};
+    column = {{in_.get<Merge>(), in_.get<bool>()}};
     if (column.header.merge > Merge::max) return false;
     if (!column.header.sparse) return get(column.values, 16) && column.values.size() == rows;
     if (!get(column.ends, 8) || !get(column.indexes, 4) || !get(column.values, 16)) return false;
