@@ -295,7 +295,7 @@ class PartialReader {
   }
 
   bool get(ColumnView& column, std::size_t rows) {
-    column = {{in_.get<Merge>(), in_.get<bool>()}};
+    column = {{in_.get<Merge>(), in_.get<bool>()}, {}, {}, {}};
     if (column.header.merge > Merge::max) return false;
     if (!column.header.sparse) return get(column.values, 16) && column.values.size() == rows;
     if (!get(column.ends, 8) || !get(column.indexes, 4) || !get(column.values, 16)) return false;
