@@ -1,22 +1,24 @@
-// The CPU that hosts spend on the wide calls of examples/risk, with and without cached partials. One thread plays 12
-// hosts of 100 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace.
-//   order_bench [calls] [wide calls a second]
+// The CPU that hosts spend on the wide calls of examples/risk, with and without their caches. One thread plays all the
+// hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
+// calls also run without the caches, and must give the same answer.
+//   order_bench [calls] [wide calls a second] [hosts] [table_copy_bytes]
 
 #include <ctime>
 #include <fstream>
 #include <sstream>
 
+#include "partial/settle.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
-#include "shard/order_run.h"
+#include "shard/order_runner.h"
 
 namespace th {
 namespace {
 
 using Ledger = rig::LedgerPartition;
+using Versions = std::vector<std::shared_ptr<const PartitionVersion>>;
 
 constexpr TableId kTable{1};
-constexpr std::uint32_t kHosts = 12;
 constexpr std::int64_t kLedgerUsASecond = Ledger::kHourUs / 228;
 constexpr std::array kFilters{"none", "amount", "risk", "country"};
 
@@ -33,22 +35,24 @@ std::shared_ptr<const Program> load_risk() {
 }
 
 struct Spent {
-  double plain_ms = 0;
-  double cached_ms = 0;
   double calls = 0;
-  double hits = 0;
-  double fall_backs = 0;
+  double ms = 0;
+  double hottest_ms = 0;  // Of the host with the busiest account.
+  double later_ms = 0;    // The coordinator's merge, with the hosts' part in any further rounds.
+  double rows = 0;        // That the function got.
+  double rounds = 0;
 };
 
 class Bench {
  public:
-  Bench() {
-    for (std::uint32_t host = 0; host < kHosts; ++host) caches_.emplace_back(env_);
+  Bench(std::uint32_t hosts, std::optional<std::uint64_t> copy_bytes) {
+    if (copy_bytes) world_.limits().table_copy_bytes = *copy_bytes;
+    for (std::uint32_t host = 0; host < hosts; ++host) runners_.emplace_back(env_, scheduler_);
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       ledgers_.emplace_back(i + 1);
       TH_CHECK(replicas_.emplace_back(env_, store_, std::to_string(i)).apply(PutTable{kTable, 1, Ledger::schema()}));
     }
-    write(2 * Ledger::kHourUs);
+    write(4 * Ledger::kHourUs);
     world_.run_for(30s);
   }
 
@@ -60,11 +64,12 @@ class Bench {
   Job draw(std::uint32_t route, std::size_t filter) {
     fake::Random& random = world_.random();
     const abi::Stage& stage = program_->manifest().stages[route];
-    const auto from = now_us_ - Ledger::kHourUs / 2 - static_cast<std::int64_t>(random.below(Ledger::kHourUs));
+    const std::int64_t to = now_us_ - (random.chance(0.05) ? 2 * Ledger::kHourUs : 0);
+    const auto from = to - Ledger::kHourUs / 2 - static_cast<std::int64_t>(random.below(Ledger::kHourUs));
     std::vector<abi::Filter> filters{{"ts", abi::Compare::ge, std::vector{from}},
-                                     {"ts", abi::Compare::lt, std::vector{now_us_}}};
+                                     {"ts", abi::Compare::lt, std::vector{to}}};
     const auto below = [&](std::uint64_t bound) { return static_cast<std::int64_t>(random.below(bound)); };
-    if (filter == 1) filters.push_back({"amount", abi::Compare::ge, std::vector{below(3000) << below(3)}});
+    if (filter == 1) filters.push_back({"amount", abi::Compare::ge, std::vector{Ledger::draw_amount(random)}});
     if (filter == 2) filters.push_back({"risk_score", abi::Compare::ge, std::vector{below(1000)}});
     if (filter == 3)
       filters.push_back(
@@ -79,32 +84,38 @@ class Bench {
             .budget = kBudget};
   }
 
-  void call(const Job& job, bool cached, Spent& spent) {
-    for (std::uint32_t host = 0; host < kHosts; ++host) {
-      OrderRun::Setup setup{.order = {.sources = kHosts},
+  Bytes call(const Job& job, bool cached, Spent& spent) {
+    const auto hosts = static_cast<std::uint32_t>(runners_.size());
+    std::vector<Disclosure> replies;
+    for (std::uint32_t host = 0; host < hosts; ++host) {
+      OrderRun::Setup setup{.order = {.sources = hosts},
                             .job = job,
                             .program = program_,
+                            .pinned = versions_,
                             .deadline = env_.loop.now() + 1min,
                             .worth_a_worker = 1min};
-      for (std::uint32_t i = host; i < Ledger::kPartitions; i += kHosts) {
-        setup.shards.push_back({setup.shards.size(), versions_[i].get()});
+      for (std::uint32_t i = host; i < Ledger::kPartitions; i += hosts) {
+        setup.shards.push_back({setup.shards.size(), (*versions_)[i].get()});
         setup.order.targets.partitions.emplace_back(i);
       }
       const double start_ms = thread_ms();
-      if (cached) setup.reuse = caches_[host].plan(job, setup.order.targets, setup.shards);
-      bool done = false;
-      OrderRun::start(env_, scheduler_, setup, [&](OrderRun::Outcome outcome) {
-        TH_CHECK(outcome.disclosure);
-        std::uint64_t rows = 0;
-        for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
-        if (setup.reuse.base || setup.reuse.keep)
-          caches_[host].learn(setup.reuse, outcome.fell_back, rows, outcome.made);
-        if (setup.reuse.base) (outcome.fell_back ? spent.fall_backs : spent.hits) += 1.0 / kHosts;
-        done = true;
+      auto outcome = world_.await<OrderRun::Outcome>([&](auto done) {
+        if (cached) return runners_[host].run(std::move(setup), done);
+        OrderRun::start(env_, scheduler_, std::move(setup), done);
       });
-      TH_CHECK(world_.run_until([&] { return done; }));
-      (cached ? spent.cached_ms : spent.plain_ms) += thread_ms() - start_ms;
+      const double took_ms = thread_ms() - start_ms;
+      spent.ms += took_ms;
+      if (host == 0) spent.hottest_ms += took_ms;
+      for (const CoveredDetail& detail : outcome.details) spent.rows += static_cast<double>(detail.rows);
+      spent.rows -= static_cast<double>(outcome.cached_rows);
+      replies.push_back(std::move(outcome.disclosure).value());
     }
+    const double start_ms = thread_ms();
+    Settled settled = settle(replies, job.budget).value();
+    spent.later_ms += thread_ms() - start_ms;
+    spent.rounds += settled.rounds;
+    ++spent.calls;
+    return std::move(settled.partial);
   }
 
   fake::Random& random() { return world_.random(); }
@@ -112,11 +123,11 @@ class Bench {
  private:
   void write(std::int64_t ledger_us) {
     now_us_ += ledger_us;
-    versions_.clear();
+    versions_ = std::make_shared<Versions>();
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       while (ledgers_[i].before(now_us_))
         TH_CHECK(replicas_[i].apply(WriteRows{.table = kTable, .rows = ledgers_[i].next_batch(2000, now_us_)}));
-      versions_.push_back(replicas_[i].partition().version());
+      versions_->push_back(replicas_[i].partition().version());
     }
   }
 
@@ -126,46 +137,57 @@ class Bench {
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
   std::shared_ptr<const Program> program_ = load_risk();
-  std::deque<PartialCache> caches_;
+  std::deque<OrderRunner> runners_;
   std::deque<rig::Replica> replicas_;
   std::vector<Ledger> ledgers_;
-  std::vector<std::shared_ptr<const PartitionVersion>> versions_;
+  std::shared_ptr<Versions> versions_;
   std::int64_t now_us_ = Ledger::kStartUs;
 };
 
-void measure(int calls, int rate) {
-  constexpr int kCallsAStep = 20;
-  Bench bench;
-  std::array<std::array<Spent, kFilters.size()>, 3> spent;
-  for (int call = -3 * calls; call < calls; ++call) {
+void measure(Bench& bench, int calls, int rate) {
+  const int plain_one_in = 1 + calls / 400;
+  const int calls_a_step = rate / 40;
+  struct Both {
+    Spent plain;
+    Spent cached;
+  };
+  std::array<std::array<Both, kFilters.size()>, 3> spent;
+  for (int call = -calls; call < calls; ++call) {
     if (call == 0) spent = {};
-    if (call % kCallsAStep == 0) bench.pass(Duration(1s) * kCallsAStep / rate);
+    if (call % calls_a_step == 0) bench.pass(Duration(1s) * calls_a_step / rate);
     const auto route = bench.random().one_of<std::uint32_t>({0, 0, 1, 2});
     const auto filter = bench.random().one_of<std::size_t>({0, 0, 0, 1, 2, 3});
     const Job job = bench.draw(route, filter);
-    const bool cached_first = call % 2 == 0 || call < 0;
-    bench.call(job, cached_first, spent[route][filter]);
-    if (call >= 0) bench.call(job, !cached_first, spent[route][filter]);
-    ++spent[route][filter].calls;
+    const Bytes answer = bench.call(job, true, spent[route][filter].cached);
+    if (call >= 0 && call % plain_one_in == 0) TH_CHECK(bench.call(job, false, spent[route][filter].plain) == answer);
   }
-  Spent all;
-  fmt::print("class filter   plain ms  cached ms  hits  fell back\n");
+  double plain_ms = 0;
+  double cached_ms = 0;
+  double hottest_us = 0;
+  fmt::print("{:14} {:>29} {:>38}\n", "", "without caches", "with");
+  fmt::print("class filter         ms  hottest us  later ms         ms  hottest us  later ms     rows  rounds\n");
   for (std::size_t route = 0; route < spent.size(); ++route) {
     for (std::size_t filter = 0; filter < kFilters.size(); ++filter) {
-      const Spent& one = spent[route][filter];
-      fmt::print("{}     {:8} {:8.2f} {:10.2f} {:4.0f}% {:9.1f}%\n", "BCD"[route], kFilters[filter],
-                 one.plain_ms / one.calls, one.cached_ms / one.calls, 100 * one.hits / one.calls,
-                 100 * one.fall_backs / one.calls);
-      all.plain_ms += one.plain_ms / calls;
-      all.cached_ms += one.cached_ms / calls;
+      const auto& [plain, cached] = spent[route][filter];
+      fmt::print("{}     {:8}", "BCD"[route], kFilters[filter]);
+      for (const Spent& one : {plain, cached}) {
+        fmt::print("{:9.2f} {:11.0f} {:9.2f}  ", one.ms / one.calls, 1e3 * one.hottest_ms / one.calls,
+                   one.later_ms / one.calls);
+      }
+      fmt::print("{:7.0f} {:7.2f}\n", cached.rows / cached.calls, cached.rounds / cached.calls);
+      plain_ms += plain.ms / plain.calls * cached.calls / calls;
+      cached_ms += cached.ms / calls;
+      hottest_us += 1e3 * cached.hottest_ms / calls;
     }
   }
-  fmt::print("all            {:8.2f} {:10.2f}\n", all.plain_ms, all.cached_ms);
+  fmt::print("all           {:9.2f} {:32.2f} {:11.0f}\n", plain_ms, cached_ms, hottest_us);
 }
 
 }  // namespace
 }  // namespace th
 
 int main(int count, char** arguments) {
-  th::measure(count > 1 ? std::stoi(arguments[1]) : 800, count > 2 ? std::stoi(arguments[2]) : 800);
+  const auto argument = [&](int at, int usual) { return at < count ? std::stoi(arguments[at]) : usual; };
+  th::Bench bench(argument(3, 12), count > 4 ? std::optional(std::stoull(arguments[4])) : std::nullopt);
+  th::measure(bench, argument(1, 4000), argument(2, 800));
 }

@@ -135,8 +135,11 @@ struct Limits {
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
-  OrZero<std::uint64_t> partial_cache_bytes = 64_MiB;  // Zero turns the cache off.
-  OrZero<std::uint64_t> forecast_bytes = 2_MiB;        // Of recent top-K leaders on a coordinator. Zero: no forecasts.
+  OrZero<std::uint64_t> forecast_bytes = 2_MiB;         // Of recent top-K leaders on a coordinator. Zero: no forecasts.
+  OrZero<std::uint64_t> partial_cache_bytes = 128_MiB;  // Zero turns the cache off, and table copies with it.
+  OrZero<std::uint64_t> table_copy_bytes = 256_MiB;     // Zero turns them off.
+  std::uint32_t table_copy_price = 8;                   // A copy is made once scans have read its rows this many times.
+  std::uint32_t whole_tally_keys = 24576;               // Beyond this, a cached top holds only its leaders.
 
   // After one of `senders` has reached `hosts` with `messages`.
   Duration wave_gap(std::int64_t hosts, std::int64_t messages, std::int64_t senders) const {

@@ -128,7 +128,7 @@ Limits limits_for_memory(std::uint64_t memory_bytes) {
     ((sizes = sizes / kUsualMiB * mib / 1_MiB * 1_MiB), ...);
   };
   shrink(limits.result_cache_bytes, limits.partial_cache_bytes, limits.cached_entry_bytes, limits.new_rows_bytes,
-         limits.write_bodies_bytes, limits.kept_tally_bytes, limits.bodies_in_flight_bytes);
+         limits.write_bodies_bytes, limits.kept_tally_bytes, limits.bodies_in_flight_bytes, limits.table_copy_bytes);
   // So that body_bytes can be raised as far as on a larger machine.
   limits.bodies_in_flight_bytes = std::max(limits.bodies_in_flight_bytes, 2 * limits.message_bytes);
   return limits;

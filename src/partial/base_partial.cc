@@ -72,28 +72,6 @@ Result<> add_matches(MergedTally& merged, const abi::TallyView& tally, const Key
   return merged.absorb(chosen, matches.numbers);
 }
 
-// Only the keys of `further` go through a hash table. The base's arrays are copied whole.
-Result<> write_sum(TallyWriter& out, const abi::TallyView& base, const abi::TallyView& further) {
-  MergedTally merged(base);
-  TH_TRY(merged.expect(base));
-  TH_TRY(merged.add(further, BasePartial::kFurtherDepth));
-  const KeySet::Matches shared = merged.keys().find(base);
-  TH_TRY(add_matches(merged, base, shared));
-  Bytes bytes;
-  TallyWriter merged_out(1, {&bytes});
-  merged.write(merged_out);
-  const abi::TallyView patch = TH_TRY(read_tallies(bytes)).front();
-
-  Patched sum{base, patch, TallyRows(patch.size(), MergedTally::kSkip), base.size()};
-  for (std::size_t i = 0; i < shared.rows.size(); ++i) sum.places[shared.numbers[i]] = shared.rows[i];
-  for (std::uint32_t& place : sum.places) {
-    if (place == MergedTally::kSkip) place = static_cast<std::uint32_t>(sum.size++);
-  }
-  sum.write_keys(out);
-  for (std::size_t at = 0; at < base.columns.size(); ++at) sum.write_column(out, at);
-  return {};
-}
-
 // For a local top that was cut off: writes the base's keys alone. False unless enough of them beat whatever another key
 // could score. In the base such a key had no rows, or at most the score of the last leader.
 Result<bool> write_leaders(TallyWriter& out, const abi::TallyView& base, const abi::TallyView& further) {
@@ -118,6 +96,28 @@ Result<bool> write_leaders(TallyWriter& out, const abi::TallyView& base, const a
 }
 
 }  // namespace
+
+// Only the keys of `further` go through a hash table. The base's arrays are copied whole.
+Result<> write_sum(TallyWriter& out, const abi::TallyView& base, const abi::TallyView& further) {
+  MergedTally merged(base);
+  TH_TRY(merged.expect(base));
+  TH_TRY(merged.add(further, BasePartial::kFurtherDepth));
+  const KeySet::Matches shared = merged.keys().find(base);
+  TH_TRY(add_matches(merged, base, shared));
+  Bytes bytes;
+  TallyWriter merged_out(1, {&bytes});
+  merged.write(merged_out);
+  const abi::TallyView patch = TH_TRY(read_tallies(bytes)).front();
+
+  Patched sum{base, patch, TallyRows(patch.size(), MergedTally::kSkip), base.size()};
+  for (std::size_t i = 0; i < shared.rows.size(); ++i) sum.places[shared.numbers[i]] = shared.rows[i];
+  for (std::uint32_t& place : sum.places) {
+    if (place == MergedTally::kSkip) place = static_cast<std::uint32_t>(sum.size++);
+  }
+  sum.write_keys(out);
+  for (std::size_t at = 0; at < base.columns.size(); ++at) sum.write_column(out, at);
+  return {};
+}
 
 Result<BasePartial> BasePartial::of(Partial& partial) {
   const std::shared_ptr<const Tallies> tallies = TH_TRY(partial.freeze());

@@ -80,6 +80,7 @@ class Partial {
  private:
   friend class BasePartial;
   friend class KeptTallies;
+  friend class RunningPartial;
 
   Result<std::shared_ptr<const Tallies>> freeze();
   Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);

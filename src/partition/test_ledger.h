@@ -48,6 +48,11 @@ class LedgerPartition {
     return rank > 100 ? std::optional(id_of(rank)) : std::nullopt;
   }
 
+  static std::int64_t draw_amount(fake::Random& random) {
+    const double normal = std::sqrt(-2 * std::log(uniform(random))) * std::cos(2 * std::numbers::pi * uniform(random));
+    return static_cast<std::int64_t>(std::exp(8 + 1.2 * normal)) * (random.chance(0.08) ? -1 : 1);
+  }
+
   bool before(std::int64_t end_us) const { return now_us_ < end_us; }
 
   Bytes next_batch(std::uint32_t most_rows, std::int64_t end_us) {
@@ -59,9 +64,7 @@ class LedgerPartition {
       last_id_ = std::max(last_id_ + 1,
                           static_cast<std::int64_t>(static_cast<double>(now_us_ - kStartUs) * kRowsAnHour / kHourUs));
       const auto late_us = static_cast<std::int64_t>(random_.chance(0.02) ? random_.below(kHourUs) : 0);
-      const double normal =
-          std::sqrt(-2 * std::log(uniform(random_))) * std::cos(2 * std::numbers::pi * uniform(random_));
-      const auto amount = static_cast<std::int64_t>(std::exp(8 + 1.2 * normal)) * (random_.chance(0.08) ? -1 : 1);
+      const std::int64_t amount = draw_amount(random_);
       const auto merchant = static_cast<std::int64_t>(std::pow(200'000, uniform(random_))) * 7919 % 200'000;
       const std::uint64_t country = random_.below(1 + random_.below(40));
       const std::array code{static_cast<char>('A' + country / 8), static_cast<char>('A' + country % 8)};

@@ -1,12 +1,14 @@
 #include "rows/history.h"
 
+#include <utility>
+
 #include "base/types.h"
 
 namespace th::rows {
 namespace {
 
 constexpr std::uint32_t kLeastLateRows = 16;
-constexpr std::size_t kLateTextBytes = 64_KiB;
+constexpr std::size_t kLateTextBytes = 32_KiB;
 
 }  // namespace
 
@@ -14,28 +16,38 @@ void History::watch() const {
   if (!watched_->load(std::memory_order_relaxed)) watched_->store(true, std::memory_order_relaxed);
 }
 
+bool History::reaches(const Bookmark& mark) const {
+  return same_table(mark) && mark.epoch == epoch_ && mark.late_rows >= older_.first &&
+         (mark.expiries == expiries_ || mark.order.empty() || mark.order.min >= expired_before_);
+}
+
 void History::add(const std::shared_ptr<const Shape>& shape, std::span<const Value> row, std::int64_t order,
                   std::uint64_t hash, std::uint32_t most_late_rows) {
   if (!orders_.contains(order)) return orders_.include(order);
-  if (late_ && (late_rows_ >= most_late_rows || late_->text_bytes() >= kLateTextBytes)) {
-    watched_->store(false, std::memory_order_relaxed);
+  std::shared_ptr<MemoryTable>& table = newer_.table;
+  if (!table || newer_.rows >= most_late_rows / 2 || table->text_bytes() >= kLateTextBytes) {
+    // Each table that fills up must have been asked for anew.
+    const bool watched =
+        table ? watched_->exchange(false, std::memory_order_relaxed) : watched_->load(std::memory_order_relaxed);
+    if (!watched) return start_epoch();
+    if (table) older_ = std::exchange(newer_, {.first = newer_.first + newer_.rows});
   }
-  if (!watched_->load(std::memory_order_relaxed)) return start_epoch();
-  while (!late_ || !late_->append(row, hash)) {
-    const std::uint32_t capacity = std::max(kLeastLateRows, 2 * late_rows_);
-    late_ = late_ ? late_->grown(row, capacity) : std::make_shared<MemoryTable>(shape, capacity);
+  while (!table || !table->append(row, hash)) {
+    const std::uint32_t capacity = std::max(kLeastLateRows, 2 * newer_.rows);
+    table = table ? table->grown(row, capacity) : std::make_shared<MemoryTable>(shape, capacity);
   }
-  ++late_rows_;
+  ++newer_.rows;
 }
 
 void History::start_epoch() {
   ++epoch_;
-  late_ = nullptr;
-  late_rows_ = 0;
+  older_ = {};
+  newer_ = {};
 }
 
 void History::expire(std::int64_t before) {
-  start_epoch();
+  ++expiries_;
+  expired_before_ = std::max(expired_before_, before);
   orders_ = before > orders_.max ? Range() : Range{std::max(before, orders_.min), orders_.max};
 }
 

@@ -11,29 +11,45 @@ namespace th::rows {
 struct Bookmark {
   std::shared_ptr<const void> table;
   std::uint64_t epoch = 0;
-  std::uint32_t late_rows = 0;
+  std::uint64_t expiries = 0;
+  std::uint64_t late_rows = 0;
   Range order;
 };
 
 // Tells apart what a table has gained since an earlier version. A new row either lies outside the orders of all earlier
-// rows, or is late, and then a copy of it is kept. Any other change starts a new epoch, as does a late row when nobody
-// watches or too many are kept. Part of a TableVersion: copies are safe from any thread, and one thread changes the
-// original.
+// rows, or is late, and then a copy of it is kept for a while. An expiry concerns only the orders that it removes. Any
+// other change starts a new epoch, as does a late row when nobody watches. Part of a TableVersion: copies are safe from
+// any thread, and one thread changes the original.
 class History {
  public:
+  // Consecutive late rows.
+  struct Late {
+    std::shared_ptr<MemoryTable> table;  // Null if there are none.
+    std::uint64_t first = 0;             // How many came before.
+    std::uint32_t rows = 0;
+
+    Run since(const Bookmark& mark) const {
+      return {static_cast<std::uint32_t>(std::clamp(mark.late_rows, first, first + rows) - first), rows};
+    }
+  };
+
   History() = default;
   // `orders` contains the order of every row.
   explicit History(Range orders) : watched_(std::make_shared<std::atomic<bool>>()), orders_(orders) {}
 
   Range orders() const { return orders_; }
-  const MemoryTable& late() const { return *late_; }  // Only if it has rows.
-  std::uint32_t late_rows() const { return late_rows_; }
+  const Late& older_late() const { return older_; }
+  const Late& newer_late() const { return newer_; }
 
-  // Asks the table to keep its late rows, until they are too many.
+  // Asks the table to keep its late rows for a while.
   void watch() const;
-  Bookmark bookmark(Range window) const { return {watched_, epoch_, late_rows_, window & orders_}; }
-  // Whether the two are of one epoch. The caller knows which came first.
-  bool shares_epoch(const Bookmark& mark) const { return mark.table == watched_ && mark.epoch == epoch_; }
+  Bookmark bookmark(Range window) const {
+    return {watched_, epoch_, expiries_, newer_.first + newer_.rows, window & orders_};
+  }
+  // Whether both are of one table on one replica, with no restore in between.
+  bool same_table(const Bookmark& mark) const { return mark.table == watched_; }
+  // Whether it can tell all that has changed since the mark, which is not newer.
+  bool reaches(const Bookmark& mark) const;
 
   // `hash` is the row's hash_key().
   void add(const std::shared_ptr<const Shape>& shape, std::span<const Value> row, std::int64_t order,
@@ -44,9 +60,11 @@ class History {
 
  private:
   std::shared_ptr<std::atomic<bool>> watched_;  // Also tells this table from any other, such as a restored one.
-  std::shared_ptr<MemoryTable> late_;
+  Late older_;
+  Late newer_;
   std::uint64_t epoch_ = 0;
-  std::uint32_t late_rows_ = 0;
+  std::uint64_t expiries_ = 0;
+  std::int64_t expired_before_ = Range::all().min;
   Range orders_;
 };
 

@@ -108,15 +108,25 @@ bool Predicate::passes(std::string_view text) const {
   }
 }
 
-void Predicate::keep_texts(const ColumnView& column, Run run, std::uint64_t* mask) {
-  if (column.own_codes) {
-    return keep_if(run.size(), mask, [&](std::uint32_t at) { return passes(column.text_at(run.begin + at)); });
-  }
+void Predicate::test_new_codes() {
   for (const std::uint32_t codes = dictionary_->codes(); tested_codes_ < codes; ++tested_codes_) {
     if (!passes(dictionary_->text(tested_codes_))) continue;
     passing_codes_.set(tested_codes_);
     numbers_.push_back(tested_codes_);
   }
+}
+
+Range Predicate::bounds() {
+  if (test_ == Test::text) test_new_codes();
+  if (test_ != Test::text && test_ != Test::listed) return range().value_or(Range::all());
+  return numbers_.empty() ? Range() : Range{numbers_.front(), numbers_.back()};
+}
+
+void Predicate::keep_texts(const ColumnView& column, Run run, std::uint64_t* mask) {
+  if (column.own_codes) {
+    return keep_if(run.size(), mask, [&](std::uint32_t at) { return passes(column.text_at(run.begin + at)); });
+  }
+  test_new_codes();
   if (numbers_.size() <= kMostPasses) return keep_numbers(column.values, run, numbers_, mask);
   keep_if(run.size(), mask, [&](std::uint32_t at) { return passing_codes_[column.values[run.begin + at]]; });
 }

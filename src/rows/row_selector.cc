@@ -65,16 +65,18 @@ void RowSelector::start_window(Range window) {
 bool RowSelector::next_stretch() {
   if (next_stretch_ == Stretch::none) return false;
   if (next_stretch_ == Stretch::before) {
-    next_stretch_ = Stretch::late;
+    next_stretch_ = Stretch::older_late;
     start_window(except_->order.min > whole_window_.min ? Range{whole_window_.min, except_->order.min - 1} : Range());
     return true;
   }
-  next_stretch_ = Stretch::none;
-  const History& history = version_->history;
-  if (history.late_rows() == except_->late_rows) return false;
+  const bool older = next_stretch_ == Stretch::older_late;
+  next_stretch_ = older ? Stretch::newer_late : Stretch::none;
+  const History::Late& late = older ? version_->history.older_late() : version_->history.newer_late();
+  const Run run = late.since(*except_);
+  if (run.size() == 0) return older;
   TH_PROBE("rows_late_since_bookmark");
   window_ = except_->order;
-  enter_arrivals(history.late(), {except_->late_rows, history.late_rows()}, false);
+  enter_arrivals(*late.table, run, false);
   return true;
 }
 

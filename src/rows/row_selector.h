@@ -28,7 +28,7 @@ class RowSelector {
               std::span<const BoundFilter> filters);
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
-  // The rows of `except`, if any, are left out. It is of the version's epoch, no newer, and inside the window.
+  // The rows of `except`, if any, are left out. The version's history reaches it, and it is inside the window.
   void open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
   Result<Piece> next(std::uint32_t most_rows);
@@ -69,7 +69,7 @@ class RowSelector {
   std::span<const std::int64_t> tokens_;
   std::vector<std::int64_t> text_tokens_;
   // Around a bookmark a scan has three stretches: the orders after it, those before it, and the rows that came late.
-  enum class Stretch : std::uint8_t { before, late, none };
+  enum class Stretch : std::uint8_t { before, older_late, newer_late, none };
   Stretch next_stretch_ = Stretch::none;
   const Bookmark* except_ = nullptr;
   Range window_;  // Of the current stretch.

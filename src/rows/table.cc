@@ -166,7 +166,7 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
     return segment.order.min < before && before <= segment.order.max;
   };
   const std::uint64_t rows_before = version_.live_rows();
-  kill(TH_TRY(select_all(version_, *order, old, straddles)));
+  mark_dead(TH_TRY(select_all(version_, *order, old, straddles)));
   std::vector<Segment> kept;
   for (const Segment& segment : version_.layout->segments) {
     if (segment.order.max >= before) {
@@ -182,8 +182,12 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
 }
 
 std::uint64_t Table::kill(std::vector<Place> places) {
+  if (!places.empty()) version_.history.start_epoch();
+  return mark_dead(std::move(places));
+}
+
+std::uint64_t Table::mark_dead(std::vector<Place> places) {
   if (places.empty()) return 0;
-  version_.history.start_epoch();
   shed_ = true;
   const std::uint64_t rows_before = version_.live_rows();
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);

@@ -38,6 +38,9 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration worked{};
     bool fell_back = false;
     std::shared_ptr<const CachedPartial> made;
+    // Set by OrderRunner.
+    std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
+    bool on_copy = false;
   };
 
   // Calls `done` on the loop.

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "rows/predicate.h"
+#include "rows/copy_scan.h"
 
 namespace th {
 namespace {
@@ -27,26 +27,13 @@ std::uint64_t size_of(const CachedPartial& cached) {
   return kOverheadBytes + cached.partial.size_bytes() + cached.parts.size() * sizeof(Feed::Counted);
 }
 
-// Takes the filters that make a range of the order column out of the spec.
-rows::Range take_window(ScanSpec& spec, const rows::Shape& shape, std::uint32_t order) {
-  const Column& column = shape.schema.columns[order];
-  rows::Range window = rows::Range::all();
-  std::erase_if(spec.filters, [&](const BoundFilter& filter) {
-    if (filter.column != column.id || !check_filter(column, filter.compare, filter.values)) return false;
-    const auto range = rows::Predicate(shape, order, filter.compare, filter.values).range();
-    if (range) window = window & *range;
-    return range.has_value();
-  });
-  return window;
-}
-
 enum class Fit : std::uint8_t { good, too_new, stale };
 
 Fit fit_of(const CachedPartial& cached, TableId table, std::span<const Feed::Shard> shards) {
   for (std::size_t at = 0; at < shards.size(); ++at) {
     const PartitionVersion& version = *shards[at].version;
     if (version.index() < cached.parts[at].index) return Fit::too_new;
-    if (!version.find(table)->history.shares_epoch(cached.parts[at].mark)) return Fit::stale;
+    if (!version.find(table)->history.reaches(cached.parts[at].mark)) return Fit::stale;
   }
   return Fit::good;
 }
@@ -84,7 +71,7 @@ Reuse PartialCache::plan(const Job& job, const Targets& targets, std::span<const
   Job common = job;
   common.wants_receipt = false;
   common.forecast.clear();
-  Reuse reuse{.window = take_window(common.inputs[0], shape, *shape.order)};
+  Reuse reuse{.window = rows::take_range(common.inputs[0], shape, *shape.order)};
   std::vector<PartitionId> partitions;
   partitions.reserve(shards.size());
   for (const Feed::Shard& shard : shards) partitions.push_back(targets.partitions[shard.position]);
@@ -126,7 +113,9 @@ std::shared_ptr<const CachedPartial> PartialCache::find(Family& family, TableId 
   std::ranges::copy_if(family.entries, std::back_inserter(candidates), [&](Entries::iterator entry) {
     return wanted.contains(entry->partial->order) && wanted.spread() - spread(entry) <= wanted.spread() / kScannedOneIn;
   });
-  std::ranges::stable_sort(candidates, std::greater(), spread);
+  // The widest first, and of those the last used. Ties must not depend on addresses.
+  std::ranges::sort(candidates, std::greater(),
+                    [&](Entries::iterator entry) { return std::pair(spread(entry), entry->used); });
   bool met_stale = false;
   for (const Entries::iterator entry : candidates) {
     const Fit fit = fit_of(*entry->partial, table, shards);
@@ -168,19 +157,20 @@ void PartialCache::learn(const Reuse& planned, bool fell_back, std::uint64_t row
     const auto used = std::ranges::find(family.entries, planned.base, &Entry::partial);
     if (used != family.entries.end()) drop(*used);
   }
-  if (!made || made->order.empty() || size_of(*made) > env_.limits.partial_cache_bytes / 4) return;
+  if (!made || made->order.empty() || size_of(*made) > env_.limits.partial_cache_bytes / 8) return;
   if (family.entries.size() >= kFamilyEntries) drop(*std::ranges::min_element(family.entries, {}, &Entry::used));
   size_bytes_ += size_of(*made);
+  size_gauge_.Increment(static_cast<double>(size_of(*made)));
   entries_.push_front({std::move(made), planned.family, env_.loop.now()});
   family.entries.push_back(entries_.begin());
-  while (size_bytes_ > env_.limits.partial_cache_bytes) drop(std::prev(entries_.end()));
-  size_gauge_.Set(static_cast<double>(size_bytes_));
+  // The other half is for the partials of table copies.
+  while (size_bytes_ > env_.limits.partial_cache_bytes / 2) drop(std::prev(entries_.end()));
 }
 
 void PartialCache::drop(Entries::iterator entry) {
   std::erase(families_.at(entry->family).entries, entry);
   size_bytes_ -= size_of(*entry->partial);
-  size_gauge_.Set(static_cast<double>(size_bytes_));
+  size_gauge_.Decrement(static_cast<double>(size_of(*entry->partial)));
   entries_.erase(entry);
 }
 

@@ -13,7 +13,6 @@ namespace {
 // Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
-constexpr std::size_t kRememberedCosts = 4096;
 
 }  // namespace
 
@@ -37,7 +36,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       meter_(meter),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
-      cache_(env),
+      runner_(env, scheduler_),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -149,28 +148,22 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
-  const bool additive = program->manifest().stages[accepted.job.stage].additive;
-  const Reuse reuse = additive ? cache_.plan(accepted.job, accepted.order.targets, shards) : Reuse();
-  const std::tuple kind(accepted.job.flow, accepted.order.targets.keys.has_value(), reuse.base != nullptr);
-  const auto expected = shard_costs_[kind].get() * shards.size();
-  auto on_outcome = [this, kind, reuse, deadline, coordinator = accepted.coordinator, report = std::move(report),
+  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
-    if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
-      shard_costs_[kind].add(CostEstimate::Cost(outcome.worked) / outcome.details.size());
-    }
-    complete(report, std::move(outcome), reuse, deadline, wants_receipt);
+    complete(report, std::move(outcome), deadline, wants_receipt);
     reply(coordinator, std::move(report));
   };
-  OrderRun::start(env_, scheduler_,
-                  {std::move(accepted.order), std::move(accepted.job), std::move(program), std::move(shards),
-                   std::move(accepted.wave), deadline, std::chrono::ceil<Duration>(expected),
-                   open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker, reuse},
-                  std::move(on_outcome));
+  runner_.run({.order = std::move(accepted.order),
+               .job = std::move(accepted.job),
+               .program = std::move(program),
+               .shards = std::move(shards),
+               .pinned = std::move(accepted.wave),
+               .deadline = deadline,
+               .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
+              std::move(on_outcome));
 }
 
-void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline,
-                         bool wants_receipt) {
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {
   for (std::size_t shard = 0; shard < outcome.details.size(); ++shard) {
     const CoveredDetail& detail = outcome.details[shard];
     report.rows += detail.rows;
@@ -180,11 +173,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, const Reuse&
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
   invocations_.Increment(static_cast<double>(outcome.details.size()));
-  const bool built_on_base = outcome.disclosure && reuse.base && !outcome.fell_back;
-  rows_.Increment(static_cast<double>(report.rows - (built_on_base ? reuse.base->rows : 0)));
-  if (outcome.disclosure && (reuse.base || reuse.keep)) {
-    cache_.learn(reuse, outcome.fell_back, report.rows, std::move(outcome.made));
-  }
+  rows_.Increment(static_cast<double>(report.rows - outcome.cached_rows));
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
   if (wants_receipt) report.details = std::move(outcome.details);
   for (CoveredDetail& detail : report.details) detail.host = env_.self;

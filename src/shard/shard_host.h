@@ -4,9 +4,8 @@
 #include <memory>
 
 #include "deploy/deployer.h"
-#include "shard/cost_estimate.h"
 #include "shard/kept_store.h"
-#include "shard/order_run.h"
+#include "shard/order_runner.h"
 #include "shard/reply_box.h"
 
 namespace prometheus {
@@ -50,7 +49,7 @@ class ShardHost {
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
-  void complete(Report& report, OrderRun::Outcome outcome, const Reuse& reuse, Instant deadline, bool wants_receipt);
+  void complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt);
   void reply(NodeId coordinator, Report report);
 
   Env& env_;
@@ -60,11 +59,9 @@ class ShardHost {
   LoadMeter& meter_;
   Scheduler scheduler_;
   KeptStore kept_;
-  PartialCache cache_;
+  OrderRunner runner_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
-  // By flow, whether the plan had keys, and whether it had a base.
-  std::map<std::tuple<FlowId, bool, bool>, CostEstimate> shard_costs_;
   std::size_t open_orders_ = 0;
   prometheus::Counter& waves_;
   prometheus::Counter& invocations_;

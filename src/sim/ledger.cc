@@ -28,12 +28,19 @@ void Ledger::check(const Question& question, Moment asked, const Answer& answer)
   const std::vector<std::int64_t> marks = marks_by_row(answer);
   for (RowId id = 0; id < rows_.size() && verdict_.clean(); ++id) {
     if (!question.accounts || std::ranges::binary_search(*question.accounts, rows_[id].account)) {
-      check_row(id, marks[id], asked);
+      check_row(question, id, marks[id], asked);
     } else if (marks[id] != kAbsent) {
       verdict_.violate("P4", "row {} was counted, though account {} was not asked for", id, rows_[id].account);
     }
   }
-  if (question.k > 0) check_top(marks, question.k, answer);
+  if (question.k == 0) return;
+  check_top(marks, question.k, &Version::bucket, answer.top);
+  if (answer.top_accounts) check_top(marks, question.k, &Version::account, *answer.top_accounts);
+}
+
+bool Ledger::hides(const Question& question, std::int64_t mark) const {
+  return mark != kAbsent &&
+         (versions_[mark].amount < question.least_amount || versions_[mark].minute() < question.from_minute);
 }
 
 std::vector<std::int64_t> Ledger::marks_by_row(const Answer& answer) {
@@ -57,10 +64,13 @@ std::vector<std::int64_t> Ledger::marks_by_row(const Answer& answer) {
 }
 
 // A state that an earlier answer showed was committed, so it binds later calls as an acknowledgement does.
-void Ledger::check_row(RowId id, std::int64_t seen, Moment asked) {
+void Ledger::check_row(const Question& question, RowId id, std::int64_t seen, Moment asked) {
   std::vector<State>& states = rows_[id].states;
   auto oldest_allowed = std::prev(states.end());
   while (oldest_allowed->known >= asked) --oldest_allowed;
+  if (hides(question, seen)) return verdict_.violate("P4", "mark {} was counted, though a filter excludes it", seen);
+  const auto is_hidden = [&](const State& state) { return hides(question, state.mark); };
+  if (seen == kAbsent && std::any_of(oldest_allowed, states.end(), is_hidden)) return;
   const auto state = std::ranges::find(oldest_allowed, states.end(), seen, &State::mark);
   if (state == states.end()) {
     return verdict_.violate("P1/P2/P4", "row {} of account {} showed mark {}, after mark {} was known ({} is absent)",
@@ -69,17 +79,18 @@ void Ledger::check_row(RowId id, std::int64_t seen, Moment asked) {
   if (state->known == kNever) state->known = now();
 }
 
-void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer) {
+void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, std::int64_t Version::* key,
+                       const std::vector<Answer::Total>& given) {
   std::map<std::int64_t, std::int64_t> sums;
   for (const std::int64_t mark : marks) {
-    if (mark != kAbsent) sums[versions_[mark].bucket] += versions_[mark].amount;
+    if (mark != kAbsent) sums[versions_[mark].*key] += versions_[mark].amount;
   }
   std::vector<Answer::Total> top;
   top.reserve(sums.size());
   for (const auto& [bucket, sum] : sums) top.push_back({bucket, sum});
   std::ranges::sort(top, {}, [](const Answer::Total& total) { return std::pair(-total.sum, total.bucket); });
   top.resize(std::min(k, top.size()));
-  if (top != answer.top) verdict_.violate("top-K", "the top {} are not those of the rows that were counted", k);
+  if (top != given) verdict_.violate("top-K", "the top {} are not those of the rows that were counted", k);
 }
 
 }  // namespace th::sim

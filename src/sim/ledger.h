@@ -27,11 +27,14 @@ struct Answer {
 
   std::vector<Word> words;
   std::vector<Total> top;  // Buckets by their sum of amounts.
+  std::optional<std::vector<Total>> top_accounts;
 };
 
 struct Question {
   std::optional<std::vector<std::int64_t>> accounts;  // Sorted. Absent means all.
   std::size_t k = 0;                                  // How many buckets to rank, if any.
+  std::optional<std::int64_t> least_amount;
+  std::optional<std::int64_t> from_minute;
 };
 
 // What clients wrote and were told, and from that the answers that P1, P2 and P4 allow. It knows nothing of the
@@ -47,6 +50,9 @@ class Ledger {
     std::int64_t mark;
     std::int64_t bucket;
     std::int64_t amount;
+
+    // Of its time. Out of order, so that rows arrive late.
+    std::int64_t minute() const { return mark * 37 % 60; }
   };
 
   explicit Ledger(Verdict& verdict) : verdict_(verdict) {}
@@ -76,8 +82,10 @@ class Ledger {
   };
 
   std::vector<std::int64_t> marks_by_row(const Answer& answer);
-  void check_row(RowId id, std::int64_t seen, Moment asked);
-  void check_top(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer);
+  bool hides(const Question& question, std::int64_t mark) const;
+  void check_row(const Question& question, RowId id, std::int64_t seen, Moment asked);
+  void check_top(const std::vector<std::int64_t>& marks, std::size_t k, std::int64_t Version::* key,
+                 const std::vector<Answer::Total>& given);
 
   Verdict& verdict_;
   Moment clock_ = 0;

@@ -87,6 +87,7 @@ class RandomRun {
     stage_.writers.on_acknowledgement([this] { nemesis_.on_acknowledgement(); });
     every(random_.one_of<Duration>({100ms, 200ms, 1s}), &RandomRun::write);
     every(random_.one_of<Duration>({150ms, 300ms}), &RandomRun::call);
+    every(random_.one_of<Duration>({3s, 1min}), &RandomRun::browse);
     every(500ms, &RandomRun::revisit);
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
     if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
@@ -171,6 +172,21 @@ class RandomRun {
         world_.after(random_.between(0ms, random_.one_of<Duration>({3ms, 500ms})),
                      [this, number] { stage_.callers.persist(number, 3); });
       }
+    }
+  }
+
+  // A spell of calls that differ only in their filters, which hosts serve from table copies.
+  void browse() {
+    constexpr int kCalls = 16;
+    const auto k = random_.one_of<std::size_t>({0, 1, 1});
+    const bool graded = random_.chance(0.7);
+    for (int number = 0; number < kCalls; ++number) {
+      Question question{.k = k, .from_minute = random_.below(30)};
+      if (graded) question.least_amount = static_cast<std::int64_t>(random_.below(16)) - 8;
+      world_.after(number * 30ms, [this, question] {
+        if (!suffering_ || stage_.callers.pending() >= kMostPending) return;
+        stage_.callers.persist(stage_.callers.prepare(question, true), 5);
+      });
     }
   }
 

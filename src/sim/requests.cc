@@ -45,9 +45,10 @@ HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/
 
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table) {
   Bytes csv = "account,row,ts,mark,bucket,amount\n";
-  for (const auto& [account, row, mark, bucket, amount] : versions) {
-    const std::int64_t minute = mark * 37 % 60;  // Out of order, so that rows arrive late.
-    csv += fmt::format("{},{},2026-01-01T00:{:02}:00Z,{},{},{}\n", account, row, minute, mark, bucket, amount);
+  for (const Ledger::Version& version : versions) {
+    const auto& [account, row, mark, bucket, amount] = version;
+    csv +=
+        fmt::format("{},{},2026-01-01T00:{:02}:00Z,{},{},{}\n", account, row, version.minute(), mark, bucket, amount);
   }
   return with_body("POST", fmt::format("/v1/tables/{}/rows{}", table, replace ? "?on_conflict=replace" : ""),
                    "text/csv", std::move(csv));
@@ -62,9 +63,11 @@ HttpRequest delete_rows(const std::vector<Ledger::Version>& keys) {
 HttpRequest deploy(Bytes wasm) { return with_body("PUT", "/v1/services/audit", "application/wasm", std::move(wasm)); }
 
 HttpRequest ask(const Question& question) {
-  const std::string accounts = question.accounts ? fmt::format(R"(,"accounts":{})", *question.accounts) : "";
+  std::string filters = question.accounts ? fmt::format(R"(,"accounts":{})", *question.accounts) : "";
+  if (question.least_amount) filters += fmt::format(R"(,"least_amount":{})", *question.least_amount);
+  if (question.from_minute) filters += fmt::format(R"(,"from":"2026-01-01T00:{:02}:00Z")", *question.from_minute);
   return with_body("POST", "/services/audit/audit", "application/json",
-                   fmt::format(R"({{"k":{}{}}})", question.k, accounts));
+                   fmt::format(R"({{"k":{}{}}})", question.k, filters));
 }
 
 bool is_retryable(const Reply& reply) {
@@ -82,6 +85,9 @@ std::optional<Answer> parse_answer(std::string_view body) {
     for (const json& word : all.at("words"))
       answer.words.push_back({word.at("index"), word.at("count"), word.at("bits")});
     for (const json& total : all.at("top")) answer.top.push_back({total.at("bucket"), total.at("sum")});
+    answer.top_accounts.emplace();
+    for (const json& total : all.at("top_accounts"))
+      answer.top_accounts->push_back({total.at("account"), total.at("sum")});
     return answer;
   });
 }

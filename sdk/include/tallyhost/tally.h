@@ -89,6 +89,14 @@ class Tally : protected Map<Key, Value> {
   // One integer sum by an integer key is the common large tally, and gets a faster table in front of the map.
   static constexpr bool kLoneSum = Base::kIntegerKey && detail::Measure<Value> && detail::only_sums<Value>();
 
+  // What one row adds to a lone sum.
+  template <class V>
+  static std::int64_t amount_of(const V& value) {
+    Value one;
+    detail::feed(one, value);
+    return one.cell().low;
+  }
+
   // The map with everything in it.
   Base& whole() const {
     auto& self = const_cast<Tally&>(*this);  // The contents stay the same
@@ -107,11 +115,7 @@ class Tally : protected Map<Key, Value> {
 
   template <class K, class V>
   bool add_in_front(const Slice<K> keys, const Slice<V> values) {
-    const auto amount = [values](std::size_t i) {
-      Value one;
-      detail::feed(one, values[i]);
-      return one.cell().low;
-    };
+    const auto amount = [values](std::size_t i) { return amount_of(values[i]); };
     return front_.add(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, amount, spill());
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "tallyhost/detail/int_list.h"
 #include "tallyhost/detail/partition_sums.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/tally.h"
@@ -33,7 +34,22 @@ class Ranked : public Tally<Key, Value, Front> {
     keep_ = wanted;
   }
 
-  void write(Writer& out, const abi::TallyHeader& header) { Tally<Key, Value, Front>::write(out, ranked(header)); }
+  void set_depth(std::uint32_t depth) { lists_rows_ = depth == abi::kListRows; }
+
+  template <class K, class V>
+  void add(const Slice<K>& keys, const Slice<V>& values) {
+    if constexpr (Ranked::kLoneSum && Countable<V>) {
+      if (lists_rows_ && keep_ != abi::kKeepAll) return list_rows(keys, values);
+    }
+    Tally<Key, Value, Front>::add(keys, values);
+  }
+
+  void write(Writer& out, const abi::TallyHeader& header) {
+    if constexpr (Ranked::kLoneSum) {
+      if (!row_keys_.empty()) return write_rows(out, ranked(header));
+    }
+    Tally<Key, Value, Front>::write(out, ranked(header));
+  }
 
   void read(const abi::TallyView& tally) {
     Tally<Key, Value, Front>::read(tally);
@@ -78,6 +94,37 @@ class Ranked : public Tally<Key, Value, Front> {
   }
 
   std::uint32_t keep_ = abi::kKeepAll;
+  bool lists_rows_ = false;
+
+ private:
+  // The runtime is about to look each row up among a few leading keys, so a tally of them would be wasted.
+  template <class K, class V>
+  void list_rows(const Slice<K> keys, const Slice<V> values) {
+    std::int64_t* const listed_keys = row_keys_.extend(keys.size());
+    std::int64_t* const amounts = row_amounts_.extend(keys.size());
+#pragma clang loop vectorize(assume_safety) interleave_count(4)
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      listed_keys[i] = this->encode(keys[i]);
+      amounts[i] = Ranked::amount_of(values[i]);
+    }
+  }
+
+  void write_rows(Writer& out, const abi::TallyHeader& header) {
+    const std::size_t mapped = this->size();
+    const std::size_t rows = mapped + row_keys_.size();
+    if (mapped == 0) {
+      out.tally(header, 1, rows, row_keys_.ints(), {});
+      return out.column(abi::Merge::sum, rows, row_amounts_.ints());
+    }
+    out.tally(header, 1, rows, [&](std::size_t i) { return i < mapped ? this->index_.key(i) : row_keys_[i - mapped]; },
+              {});
+    out.column(abi::Merge::sum, rows, [&](std::size_t i) {
+      return i < mapped ? this->values_[i].cell() : abi::Wide{row_amounts_[i - mapped]};
+    });
+  }
+
+  IntList row_keys_;
+  IntList row_amounts_;
 };
 
 }  // namespace detail
@@ -97,11 +144,13 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
 
   void set_depth(std::uint32_t depth) {
     leaders_.depth = depth;
-    if (lists_all()) this->whole();  // The front table pays only when most keys can be dropped.
+    this->lists_rows_ = depth == abi::kListRows;
+    if (lists_all() || this->lists_rows_) this->whole();  // The front table pays only when most keys can be dropped.
   }
 
   // Moves the keys that can still win aside, and leaves the tally empty for the next partition.
   void end_partition() {
+    if (this->lists_rows_) return;
     leaders_.keep(this->keep_);
     if constexpr (LocalTop::kIntegerKey) {
       if (lists_all()) return list_partition();
@@ -122,6 +171,10 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   }
 
   void write(detail::Writer& out, const abi::TallyHeader& header) {
+    if (this->lists_rows_) {
+      this->whole();
+      return detail::Ranked<Key, Value, abi::Ranking::local, detail::PartitionSums>::write(out, header);
+    }
     if (lists_all()) {
       out.tally(this->ranked(header), detail::count_columns<Value>(), listed_keys_.size(),
                 [this](std::size_t row) { return listed_keys_[row]; }, {});

@@ -1,4 +1,4 @@
-// Additive stages with every kind of tally, for partial_cache_test.cc.
+// Additive stages with every kind of tally, for the tests of cached partials.
 
 #include <tallyhost/service.h>
 
@@ -9,13 +9,18 @@ constexpr PartitionColumn<"sales.account", std::int64_t> account;
 constexpr Column<"sales.order", std::int64_t> order;
 constexpr Column<"sales.amount", std::int64_t> amount;
 constexpr Column<"sales.label", std::string> label;
+constexpr Column<"sales.grade", std::optional<std::int32_t>> grade;
+constexpr Column<"sales.weight", double> weight;
 }  // namespace sales
 
 struct Window {
   struct Args {
     std::optional<std::int64_t> from, to, least;
     std::int64_t k = 1;
-    TH_FIELDS(from, to, least, k)
+    std::optional<std::int64_t> most, lowest_grade, exact_grade;
+    std::optional<double> lightest;
+    std::optional<std::string> label;
+    TH_FIELDS(from, to, least, k, most, lowest_grade, exact_grade, lightest, label)
   };
   using Input = Rows<sales::account, sales::amount, sales::label>;
 
@@ -23,7 +28,9 @@ struct Window {
   static std::int64_t partition_args(const Args& args) { return args.k; }
 
   static Plan handle(const Request& /*request*/, const Args& args) {
-    return scan(sales::order >= args.from, sales::order <= args.to, sales::amount >= args.least);
+    return scan(sales::order >= args.from, sales::order <= args.to, sales::amount >= args.least,
+                sales::amount < args.most, sales::grade >= args.lowest_grade, sales::grade == args.exact_grade,
+                sales::weight >= args.lightest, sales::label == args.label);
   }
   static Response reduce(const Args& /*args*/, const auto& /*all*/) { return json({{"done", true}}); }
 };
@@ -64,3 +71,33 @@ struct Leaders : Window {
 TH_ROUTE("POST /sums", Leaders<Sum<>>);
 TH_ROUTE("POST /highs", Leaders<Max<>>);
 TH_ROUTE("POST /lows", Leaders<Min<>>);
+
+// Tops that take slices, single rows or both, beside other tallies. It reads no strings.
+struct Mixed : Window {
+  struct Partial {
+    Top<std::int64_t, Sum<>> by_account;
+    Top<std::int64_t, Count> by_amount;
+    LocalTop<sales::account, Count> busiest;
+    Sum<> grades;
+    Sum<double> weights;
+    TH_FIELDS(by_account, by_amount, busiest, grades, weights)
+  };
+
+  static void partition(std::int64_t k, Rows<sales::account, sales::amount, sales::grade, sales::weight> rows,
+                        Partial& out) {
+    out.by_account.keep(k);
+    out.by_amount.keep(k);
+    out.busiest.keep(k);
+    for (auto [accounts, amounts, grades, weights] : rows.chunks()) {
+      out.by_account.add(accounts, amounts);
+      out.by_amount.add(amounts, amounts);
+      out.busiest.add(accounts, amounts);
+      for (std::size_t row = 0; row < accounts.size(); ++row) {
+        if (!grades[row]) out.by_account[accounts[row] + 1] += 3;
+        out.grades += grades[row].value_or(1000);
+        out.weights += weights[row];
+      }
+    }
+  }
+};
+TH_ROUTE("POST /mixed", Mixed);

@@ -25,6 +25,9 @@ inline constexpr std::uint32_t kMaxTallies = 256;
 inline constexpr std::uint32_t kMaxTallyColumns = 1024;
 inline constexpr std::uint32_t kKeepAll = UINT32_MAX;
 
+// A depth at which the runtime wants every key of a top, and adds up a key that is repeated in a dense column.
+inline constexpr std::uint32_t kListRows = kKeepAll - 1;
+
 // How many keys a local top holds, when the runtime asks for `depth` times as many as the reducer wants.
 constexpr std::uint32_t deepen(std::uint32_t keep, std::uint32_t depth) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{keep} * depth, kKeepAll));

@@ -1,0 +1,159 @@
+#include "partial/leaders.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "tallyhost/detail/key_index.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMostLeaders = 24576;
+constexpr std::size_t kLeastBuckets = 256;
+constexpr std::size_t kMostBuckets = 4096;
+constexpr std::size_t kRowsInABucket = 16;
+constexpr int kMostEvictions = 64;
+
+// The hash is fixed. Keys that are chosen to collide only raise the ceiling.
+struct Spot {
+  explicit Spot(std::int64_t key) : hash(tallyhost::detail::QuickHash{}(key)) {}
+
+  // The counts are powers of two, of at most 2^16.
+  std::size_t first(std::size_t places) const { return (hash >> 48) & (places - 1); }
+  std::size_t second(std::size_t places) const { return (hash >> 32) & (places - 1); }
+  std::size_t bucket(std::size_t buckets) const { return (hash >> 18) & (buckets - 1); }
+
+  std::uint64_t hash;
+};
+
+// Calls visit(key, value) for each row.
+template <class Visit>
+void each_row(const abi::TallyView& tally, Visit visit) {
+  const std::size_t rows = tally.size();
+  tally.keys.visit([&](auto key) {
+    tally.columns[0].values.visit([&](auto value) {
+      for (std::size_t row = 0; row < rows; ++row)
+        visit(static_cast<std::int64_t>(key(row)), static_cast<std::int64_t>(value(row)));
+    });
+  });
+}
+
+// The keys with about the highest sums, best first. Only those in the fullest buckets are added up.
+std::vector<std::int64_t> likely_leaders(std::span<const abi::TallyView* const> tallies, std::size_t rows,
+                                         std::size_t count) {
+  std::vector<float> weights(std::bit_ceil(std::clamp<std::size_t>(rows / 8, count + 1, 1 << 16)));
+  const auto weight_of = [data = weights.data(), size = weights.size()](std::int64_t key) -> float& {
+    return data[Spot(key).first(size)];
+  };
+  for (const abi::TallyView* tally : tallies) {
+    each_row(*tally, [=](std::int64_t key, std::int64_t value) {
+      weight_of(key) += static_cast<float>(std::max<std::int64_t>(value, 0));
+    });
+  }
+  std::vector<float> ranked = weights;
+  std::ranges::nth_element(ranked, ranked.begin() + static_cast<std::ptrdiff_t>(count), std::greater());
+  const float bar = ranked[count];
+
+  absl::flat_hash_map<std::int64_t, double> sums;
+  sums.reserve(8 * count);
+  for (const abi::TallyView* tally : tallies) {
+    each_row(*tally, [&](std::int64_t key, std::int64_t value) {
+      if (weight_of(key) >= bar) sums[key] += static_cast<double>(std::max<std::int64_t>(value, 0));
+    });
+  }
+  std::vector<std::pair<double, std::int64_t>> best;
+  best.reserve(sums.size());
+  for (const auto& [key, sum] : sums) best.emplace_back(-sum, key);
+  const auto end = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
+  std::ranges::nth_element(best, end);
+  std::ranges::sort(best.begin(), end);
+  std::vector<std::int64_t> keys(end - best.begin());
+  std::ranges::transform(best.begin(), end, keys.begin(), &std::pair<double, std::int64_t>::second);
+  return keys;
+}
+
+}  // namespace
+
+bool Leaders::suits(const abi::TallyView& tally) {
+  return tally.header.key_kind == abi::KeyKind::integer && tally.columns.size() == 1 &&
+         tally.columns[0].header == abi::ColumnHeader{abi::Merge::sum} && tally.columns[0].values.width() <= 8;
+}
+
+Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count) {
+  std::size_t rows = 0;
+  for (const abi::TallyView* tally : tallies) rows += tally->size();
+  const std::shared_ptr<Roster> roster = seat(likely_leaders(tallies, rows, std::min(count, kMostLeaders)));
+  roster->chosen_from = rows;
+  cells_.resize(roster->keys.size() + std::bit_ceil(std::clamp(rows / kRowsInABucket, kLeastBuckets, kMostBuckets)));
+  roster_ = roster;
+}
+
+// Cuckoo hashing. A key that finds no place is left to the buckets.
+std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> keys) {
+  const std::size_t places = std::bit_ceil(std::max<std::size_t>(keys.size() * 5 / 2, 4));
+  std::vector<std::optional<std::int64_t>> seated(places);
+  for (const std::int64_t key : keys) {
+    std::optional<std::int64_t> homeless = key;
+    std::size_t place = Spot(key).first(places);
+    for (int evictions = 0; homeless && evictions < kMostEvictions; ++evictions) {
+      std::swap(homeless, seated[place]);
+      if (homeless) place ^= Spot(*homeless).first(places) ^ Spot(*homeless).second(places);
+    }
+  }
+  auto roster = std::make_shared<Roster>();
+  roster->keys.resize(places);
+  for (std::uint32_t place = 0; place < places; ++place) {
+    std::int64_t& key = roster->keys[place];
+    if (seated[place]) {
+      key = *seated[place];
+      roster->taken.push_back(place);
+    }
+    while (!seated[place] && (Spot(key).first(places) == place || Spot(key).second(places) == place)) ++key;
+  }
+  return roster;
+}
+
+bool Leaders::add(const abi::TallyView& tally) {
+  const std::int64_t* const keys = roster_->keys.data();
+  const std::size_t places = roster_->keys.size();
+  const std::size_t buckets = cells_.size() - places;
+  auto* const cells = reinterpret_cast<std::uint64_t*>(cells_.data());  // These may wrap around.
+  std::int64_t magnitudes = 0;
+  each_row(tally, [=, &magnitudes](std::int64_t key, std::int64_t value) {
+    // No branch: whether a key leads is a coin toss.
+    const Spot spot(key);
+    const std::size_t first = spot.first(places);
+    const std::size_t second = spot.second(places);
+    const std::size_t place = __builtin_unpredictable(keys[first] == key) ? first : second;
+    const std::int64_t leads = -static_cast<std::int64_t>(keys[place] == key);
+    const std::size_t bucket = places + spot.bucket(buckets);
+    cells[bucket ^ ((bucket ^ place) & leads)] += static_cast<std::uint64_t>(value & (leads | ~(value >> 63)));
+    magnitudes |= value ^ (value >> 63);
+  });
+  added_ += tally.size();
+  most_total_ += (Int128{magnitudes} + 1) * tally.size();
+  return most_total_ <= INT64_MAX;
+}
+
+std::int64_t Leaders::ceiling() const {
+  std::int64_t highest = 0;
+  for (const std::int64_t bound : std::span(cells_).subspan(roster_->keys.size())) highest = std::max(highest, bound);
+  return highest;
+}
+
+void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {
+  const std::vector<std::uint32_t>& taken = roster_->taken;
+  constexpr abi::Magnitudes kEightBytes{INT64_MAX};
+  out.tally(header, 1, taken.size(), [&](std::size_t i) { return roster_->keys[taken[i]]; }, {}, kEightBytes);
+  out.column(abi::Merge::sum, taken.size(), [&](std::size_t i) { return cells_[taken[i]]; }, kEightBytes);
+}
+
+// The roster counts in full for each copy that shares it.
+std::uint64_t Leaders::size_bytes() const {
+  return (cells_.size() + roster_->keys.size()) * sizeof(std::int64_t) +
+         roster_->taken.capacity() * sizeof(std::uint32_t);
+}
+
+}  // namespace th

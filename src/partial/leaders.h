@@ -1,0 +1,46 @@
+#pragma once
+
+#include "partial/tallies.h"
+
+namespace th {
+
+// A large ranked tally in little room: the exact sums of some keys that are likely to lead, and for all other keys the
+// sums of their positive values by hash bucket, which bound them. The leading keys are chosen once, and a copy takes
+// further rows at a small, fixed cost each. A tally given to it may repeat keys.
+class Leaders {
+ public:
+  // Whether the tally has integer keys and nothing but one narrow sum.
+  static bool suits(const abi::TallyView& tally);
+
+  // Chooses about `count` keys of these tallies, which are then to be added.
+  Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count);
+
+  // False if a sum might not fit 64 bits, and then this is of no more use.
+  bool add(const abi::TallyView& tally);
+
+  // No key that write() leaves out has a higher sum. At least zero.
+  std::int64_t ceiling() const;
+  void write(TallyWriter& out, const abi::TallyHeader& header) const;
+
+  // How many keys have been added, with repeats, and how many the leaders were chosen from.
+  std::uint64_t added() const { return added_; }
+  std::uint64_t chosen_from() const { return roster_->chosen_from; }
+  std::uint64_t size_bytes() const;
+
+ private:
+  // Each key has one of two places. A vacant place holds a key that belongs in neither.
+  struct Roster {
+    std::vector<std::int64_t> keys;
+    std::vector<std::uint32_t> taken;  // Places.
+    std::uint64_t chosen_from = 0;
+  };
+
+  static std::shared_ptr<Roster> seat(std::span<const std::int64_t> keys);
+
+  std::shared_ptr<const Roster> roster_;
+  std::vector<std::int64_t> cells_;  // A sum for each place, then the buckets.
+  std::uint64_t added_ = 0;
+  Int128 most_total_ = 0;  // Of the magnitudes of all values.
+};
+
+}  // namespace th

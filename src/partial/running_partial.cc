@@ -1,0 +1,129 @@
+#include "partial/running_partial.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "partial/base_partial.h"
+#include "partial/merged.h"
+
+namespace th {
+namespace {
+
+// Leaders serve until they have seen this many times the rows that they were chosen from.
+constexpr std::uint64_t kMostGrowth = 4;
+// A local top need only beat its ceiling with the help of all hosts, so it is abridged this much sooner.
+constexpr std::uint32_t kLocalSooner = 16;
+
+auto unfit() { return fail(Code::failed, "partials_differ", "an output does not fit a cached partial"); }
+
+// How many keys to keep exact, or nothing if the tally is to stay whole.
+std::optional<std::size_t> leaders_for(const abi::TallyHeader& header, std::size_t keys, std::uint32_t whole_keys) {
+  if (header.ranking == abi::Ranking::none) return std::nullopt;
+  const bool local = header.ranking == abi::Ranking::local;
+  const std::size_t most_whole = local ? whole_keys / kLocalSooner : whole_keys;
+  const std::size_t count = std::max(4 * std::size_t{header.keep}, local ? most_whole / 4 : most_whole / 32);
+  return keys > std::max(most_whole, 2 * count) ? std::optional(count) : std::nullopt;
+}
+
+// The header that both share. One without keys may have left out its ranking.
+Result<abi::TallyHeader> common_header(const abi::TallyView* base, const abi::TallyView& further) {
+  if (base == nullptr) return further.header;
+  MergedTally layout(*base);
+  TH_TRY(layout.expect(*base));
+  TH_TRY(layout.expect(further));
+  return layout.header();
+}
+
+// `leaders` are those of `base`, if it is abridged, and become those of the sum.
+Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::TallyView& further,
+                     std::optional<Leaders>& leaders, std::uint32_t whole_keys) {
+  const abi::TallyHeader header = TH_TRY(common_header(base, further));
+  if (!leaders && Leaders::suits(further) && (base == nullptr || Leaders::suits(*base))) {
+    const std::array both{&further, base};
+    const auto inputs = std::span(both).first(base != nullptr ? 2 : 1);
+    if (const auto count = leaders_for(header, further.size() + (base != nullptr ? base->size() : 0), whole_keys)) {
+      TH_PROBE("running_partial.abridged");
+      leaders.emplace(inputs, *count);
+      if (base != nullptr && !leaders->add(*base)) return unfit();
+    }
+  }
+  if (leaders) {
+    if (!Leaders::suits(further) || !leaders->add(further)) return unfit();
+    leaders->write(out, header);
+    return {};
+  }
+  if (base != nullptr) return write_sum(out, *base, further);
+  MergedTally merged(further);
+  TH_TRY(merged.add(further, abi::kKeepAll));
+  merged.write(out);
+  return {};
+}
+
+}  // namespace
+
+Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t whole_keys,
+                                            const abi::Budget& budget) const {
+  const std::vector<abi::TallyView> further = TH_TRY(read_tallies(guest_output));
+  TH_TRY(Footprint::of(further).check(budget));
+  if (further.empty() || (tallies_ && tallies_->views().size() != further.size())) return unfit();
+  RunningPartial sum;
+  sum.leaders_ = leaders_;
+  sum.leaders_.resize(further.size());
+  Bytes bytes;
+  if (tallies_) bytes.reserve(tallies_->bytes().size() + tallies_->bytes().size() / 8);
+  TallyWriter out(further.size(), {&bytes});
+  for (std::size_t at = 0; at < further.size(); ++at) {
+    TH_TRY(write_tally(out, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at], whole_keys));
+  }
+  sum.tallies_ = TH_TRY(Tallies::read(std::move(bytes)));
+
+  // Keys that are left out count against the caps as if none had been repeated.
+  Footprint most = Footprint::of(sum.tallies_->views());
+  for (const std::optional<Leaders>& leaders : sum.leaders_) {
+    const std::uint64_t keys = leaders ? leaders->added() : 0;
+    most.keys += keys;
+    most.bytes += keys * (Footprint::kKeyBytes + Footprint::kValueBytes);
+  }
+  TH_TRY(most.check(budget));
+  return sum;
+}
+
+Partial RunningPartial::listed() const {
+  Partial partial;
+  partial.only_ = tallies_;
+  return partial;
+}
+
+bool RunningPartial::abridged() const { return std::ranges::any_of(leaders_, &std::optional<Leaders>::has_value); }
+
+Abridgement RunningPartial::abridgement() const {
+  Abridgement all;
+  for (const std::optional<Leaders>& leaders : leaders_) {
+    auto& unlisted = all.unlisted.emplace_back();
+    if (leaders) unlisted = {leaders->ceiling(), leaders->added()};
+  }
+  return all;
+}
+
+bool RunningPartial::outgrown() const {
+  return std::ranges::any_of(leaders_, [](const std::optional<Leaders>& leaders) {
+    return leaders && leaders->added() > kMostGrowth * leaders->chosen_from();
+  });
+}
+
+bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
+  return std::ranges::any_of(tallies_->views(), [&](const abi::TallyView& tally) {
+    return tally.header.ranking == abi::Ranking::local && !Leaders::suits(tally) &&
+           tally.size() > std::max<std::uint64_t>(whole_keys / 4, abi::deepen(tally.header.keep, BasePartial::kDepth));
+  });
+}
+
+std::uint64_t RunningPartial::size_bytes() const {
+  std::uint64_t total = tallies_->bytes().capacity();
+  for (const abi::TallyView& tally : tallies_->views())
+    total += sizeof tally + sizeof leaders_[0] + tally.columns.size() * sizeof(abi::ColumnView);
+  for (const std::optional<Leaders>& leaders : leaders_) total += leaders ? leaders->size_bytes() : 0;
+  return total;
+}
+
+}  // namespace th

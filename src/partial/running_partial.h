@@ -1,0 +1,39 @@
+#pragma once
+
+#include "partial/leaders.h"
+#include "partial/partial.h"
+
+namespace th {
+
+// A host's partial over some rows, from which the partial over more rows follows, and from that the next. A large top
+// is abridged to its Leaders. Immutable and safe from any thread.
+class RunningPartial {
+ public:
+  // The depth (see Partial) of the outputs that it takes.
+  static constexpr std::uint32_t kDepth = abi::kListRows;
+
+  // Over no rows.
+  RunningPartial() = default;
+
+  // `guest_output` is untrusted. A top is abridged once it has more than `whole_keys`, or sooner if it is local. An
+  // error means only that the sum cannot be had this way: it is possible that a cap holds for the tallies themselves.
+  Result<RunningPartial> plus(Bytes guest_output, std::uint32_t whole_keys, const abi::Budget& budget) const;
+
+  // With the leaders alone of an abridged top.
+  Partial listed() const;
+  bool abridged() const;
+  // What listed() leaves out. The caller adds `whole`.
+  Abridgement abridgement() const;
+
+  // Whether leaders were chosen from too small a part of the rows to be of use for many more.
+  bool outgrown() const;
+  // Whether it holds a local top in full that a plain scan would have kept far smaller.
+  bool wasteful(std::uint32_t whole_keys) const;
+  std::uint64_t size_bytes() const;
+
+ private:
+  std::shared_ptr<const Tallies> tallies_;
+  std::vector<std::optional<Leaders>> leaders_;  // By tally.
+};
+
+}  // namespace th

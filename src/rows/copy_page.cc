@@ -1,0 +1,158 @@
+#include "rows/copy_page.h"
+
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+
+namespace th::rows {
+namespace {
+
+// Sorting a page costs about as much as filtering it a few dozen times.
+constexpr std::uint32_t kWishesBeforeSorting = 24;
+
+Packed allocate(Buffer& buffer, std::uint32_t rows, std::uint8_t width, std::int64_t base = 0) {
+  buffer = Buffer(std::size_t{rows} * width);
+  return {buffer.data(), base, width};
+}
+
+// As wide as the type's values can be, and no wider than a chunk has them.
+Packed allocate(Buffer& buffer, std::uint32_t rows, ColumnType type) {
+  if (type == ColumnType::int32) return allocate(buffer, rows, 4, std::numeric_limits<std::int32_t>::min());
+  return allocate(buffer, rows, type == ColumnType::boolean || type == ColumnType::string ? 1 : 8);
+}
+
+void store(const Packed& packed, const Buffer& buffer, std::size_t row, std::int64_t number) {
+  const std::uint64_t offset = Range{packed.base, number}.spread();
+  if (packed.width == 8) {
+    reinterpret_cast<std::uint64_t*>(buffer.data())[row] = offset;
+  } else if (packed.width == 4) {
+    reinterpret_cast<std::uint32_t*>(buffer.data())[row] = static_cast<std::uint32_t>(offset);
+  } else {
+    buffer.data()[row] = static_cast<std::byte>(offset);
+  }
+}
+
+// The rows by ascending value, sorted a byte at a time.
+std::vector<std::uint32_t> ascending(const Packed& values, std::uint32_t count) {
+  std::vector<std::int64_t> numbers(count);
+  for (std::uint32_t row = 0; row < count; ++row) numbers[row] = values[row];
+  const Range all = Range::of(numbers);
+  std::vector<std::uint32_t> rows(count);
+  std::vector<std::uint32_t> spare(count);
+  std::iota(rows.begin(), rows.end(), 0);
+  for (int shift = 0; std::cmp_less(shift, std::bit_width(all.spread())); shift += 8) {
+    const auto digit = [&](std::uint32_t row) { return (Range{all.min, numbers[row]}.spread() >> shift) & 0xff; };
+    std::array<std::uint32_t, 256> starts{};
+    for (std::uint32_t row = 0; row < count; ++row) ++starts[digit(row)];
+    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+    for (const std::uint32_t row : rows) spare[starts[digit(row)]++] = row;
+    rows.swap(spare);
+  }
+  return rows;
+}
+
+}  // namespace
+
+std::optional<std::size_t> CopyForm::slot_of(std::uint32_t position) const {
+  const auto found = std::ranges::find(positions, position);
+  return found != positions.end() ? std::optional<std::size_t>(found - positions.begin()) : std::nullopt;
+}
+
+CopyPage::CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_rows)
+    : views_(form->positions.size()),
+      zones_(capacity_rows / form->zone_rows + 1),
+      form_(std::move(form)),
+      buffers_(2 * views_.size()),
+      capacity_rows_(capacity_rows) {
+  for (std::size_t slot = 0; slot < views_.size(); ++slot) {
+    const Column& column = form_->shape->schema.columns[form_->positions[slot]];
+    views_[slot].values = allocate(buffers_[2 * slot], capacity_rows, column.type);
+    if (column.nullable) views_[slot].nulls = allocate(buffers_[2 * slot + 1], capacity_rows, 1);
+  }
+  charge();
+}
+
+CopyPage::CopyPage(const CopyPage& other, std::span<const std::uint32_t> rows)
+    : views_(other.views_.size()),
+      form_(other.form_),
+      buffers_(2 * views_.size()),
+      capacity_rows_(static_cast<std::uint32_t>(rows.size())),
+      rows_(capacity_rows_),
+      sorted_(views_.size()) {
+  std::vector<std::int64_t> numbers(rows.size());
+  const auto pick = [&](const Packed from, Buffer& buffer) {
+    if (from.width == 0) return from;
+    std::ranges::transform(rows, numbers.begin(), [from](std::uint32_t row) { return from[row]; });
+    return pack(numbers, buffer);
+  };
+  for (std::size_t slot = 0; slot < views_.size(); ++slot) {
+    views_[slot].values = pick(other.views_[slot].values, buffers_[2 * slot]);
+    views_[slot].nulls = pick(other.views_[slot].nulls, buffers_[2 * slot + 1]);
+  }
+  charge();
+}
+
+CopyPage::~CopyPage() { form_->room->used_bytes -= size_bytes_; }
+
+void CopyPage::charge() {
+  size_bytes_ = sizeof(CopyPage) + views_.size() * (sizeof(ColumnView) + 2 * sizeof(Buffer) + sizeof(Sorted)) +
+                (capacity_rows_ / form_->zone_rows + 1) * sizeof(Range) +
+                capacity_rows_ / kFenceRows * sizeof(std::int64_t);
+  for (const Buffer& buffer : buffers_) size_bytes_ += buffer.size_bytes();
+  form_->room->used_bytes += size_bytes_;
+}
+
+void CopyPage::append(const LooseRows& from, std::uint32_t row) {
+  for (std::size_t slot = 0; slot < views_.size(); ++slot) {
+    const ColumnView& view = views_[slot];
+    store(view.values, buffers_[2 * slot], rows_, from[slot].numbers[row]);
+    if (view.has_nulls()) store(view.nulls, buffers_[2 * slot + 1], rows_, from[slot].nulls[row]);
+  }
+  zones_[rows_++ / form_->zone_rows].include(from[0].numbers[row]);
+}
+
+std::shared_ptr<CopyPage> CopyPage::sealed() const {
+  std::vector<std::uint32_t> rows(rows_);
+  std::iota(rows.begin(), rows.end(), 0);
+  auto page = std::make_shared<CopyPage>(*this, rows);
+  page->zones_ = zones_;
+  return page;
+}
+
+std::shared_ptr<const CopyPage> CopyPage::sorted_by(std::size_t slot, bool& may_sort) const {
+  {
+    const std::lock_guard lock(mutex_);
+    Sorted& sorted = sorted_[slot];
+    if (sorted.page) return sorted.page;
+    if (++sorted.wishes < kWishesBeforeSorting || !may_sort) return nullptr;
+    sorted.wishes = 0;
+  }
+  // New rows need room more than this does.
+  if (!form_->room->fits(size_bytes_ + form_->room->most_bytes / 8)) return nullptr;
+  may_sort = false;
+  std::shared_ptr<const CopyPage> page = sort(slot);
+  const std::lock_guard lock(mutex_);
+  return sorted_[slot].page = std::move(page);
+}
+
+std::shared_ptr<const CopyPage> CopyPage::sort(std::size_t slot) const {
+  TH_PROBE("table_copy.page_sorted");
+  auto page = std::make_shared<CopyPage>(*this, ascending(views_[slot].values, rows_));
+  page->fences_.reserve(rows_ / kFenceRows + 1);
+  for (std::uint32_t row = 0; row < rows_; row += kFenceRows) page->fences_.push_back(page->views_[slot].values[row]);
+  return page;
+}
+
+void CopyPage::forget_sorted() const {
+  const std::lock_guard lock(mutex_);
+  std::ranges::fill(sorted_, Sorted());
+}
+
+Run CopyPage::around(Range values) const {
+  const auto below = static_cast<std::uint32_t>(std::ranges::lower_bound(fences_, values.min) - fences_.begin());
+  const auto within = static_cast<std::uint32_t>(std::ranges::upper_bound(fences_, values.max) - fences_.begin());
+  return {(std::max(below, 1U) - 1) * kFenceRows, std::min(within * kFenceRows, rows_)};
+}
+
+}  // namespace th::rows

@@ -1,0 +1,208 @@
+#include "rows/table_copy.h"
+
+#include <numeric>
+
+#include "base/check.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::size_t kTimely = 0;
+constexpr std::size_t kLate = 1;
+constexpr std::array<std::uint32_t, kCopyLanes> kZonesInAPage{32, 8};
+// A load reads this many ranges of the order column in turn, so that it holds few rows loose.
+constexpr std::uint64_t kLoadSteps = 64;
+// A row that is further behind than this many zones is late.
+constexpr std::uint32_t kTimelyZones = 2;
+
+// The rows in nearly ascending order: by bucket, of which there are about as many as rows.
+std::vector<std::uint32_t> nearly_ascending(std::span<const std::int64_t> orders) {
+  const Range all = Range::of(orders);
+  const int shift = static_cast<int>(std::bit_width(all.spread() / orders.size() / 2));
+  const auto bucket = [&](std::int64_t order) { return Range{all.min, order}.spread() >> shift; };
+  std::vector<std::uint32_t> starts(bucket(all.max) + 1);
+  for (const std::int64_t order : orders) ++starts[bucket(order)];
+  std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+  std::vector<std::uint32_t> rows(orders.size());
+  for (std::uint32_t row = 0; row < rows.size(); ++row) rows[starts[bucket(orders[row])]++] = row;
+  return rows;
+}
+
+void add_piece(std::vector<std::int64_t>& numbers, const Packed& values, const Piece& piece) {
+  const auto add = [&](std::uint32_t at) { numbers.push_back(values[piece.run.begin + at]); };
+  if (piece.mask != nullptr) return for_each_set(piece.run.size(), piece.mask, add);
+  for (std::uint32_t at = 0; at < piece.run.size(); ++at) add(at);
+}
+
+}  // namespace
+
+TableCopy::TableCopy(std::shared_ptr<const CopyForm> form, std::int64_t from, Sources sources)
+    : form_(std::move(form)), from_(from) {
+  version_ = {.form = form_, .sealed = std::make_shared<const std::vector<CopyVersion::Page>>(), .from = from};
+  version_.open[kLate].lane = kLate;
+  end_ = load(sources);
+  reckon_shares();
+  if (end_ != End::none) version_ = {};
+}
+
+RowSelector TableCopy::select(Range window) const {
+  const ColumnId order = form_->shape->schema.columns[form_->positions[0]].id;
+  return {form_->shape, form_->positions,
+          std::array{BoundFilter{order, abi::Compare::ge, std::vector{window.min}},
+                     BoundFilter{order, abi::Compare::le, std::vector{window.max}}}};
+}
+
+TableCopy::End TableCopy::load(Sources sources) {
+  const Range window{version_.from, Range::all().max};
+  Range rest;
+  for (const auto& [table, index] : sources) {
+    if (table == nullptr || table->layout->shape != form_->shape) return End::changed;
+    table->history.watch();
+    marks_.push_back({table->history.bookmark(window), index});
+    rest = rest | table->history.orders();
+  }
+  rest = rest & window;
+  LooseRows fresh(form_->positions.size());
+  for (const std::uint64_t stride = rest.spread() / kLoadSteps; !rest.empty();) {
+    const bool last = rest.spread() <= stride;
+    const Range step{rest.min, last ? rest.max : rest.min + static_cast<std::int64_t>(stride)};
+    rest = last ? Range() : Range{step.max + 1, rest.max};
+    RowSelector selector = select(step);
+    for (std::size_t at = 0; at < sources.size(); ++at) {
+      selector.open(*sources[at].table, nullptr);
+      if (const End end = collect(selector, marks_[at], fresh); end != End::none) return end;
+    }
+    if (const End end = take(fresh); end != End::none) return end;
+  }
+  return End::none;
+}
+
+TableCopy::End TableCopy::collect(RowSelector& selector, Mark& mark, LooseRows& into) {
+  while (true) {
+    const Result<Piece> piece = selector.next(kMaskRows);
+    if (!piece) return End::unsuitable;
+    if (piece->selected == 0) return End::none;
+    mark.taken += piece->selected;
+    for (std::size_t slot = 0; slot < into.size(); ++slot) {
+      const ColumnView& view = *selector.columns()[slot];
+      if (view.own_codes) {
+        unshared_ = form_->positions[slot];
+        return End::unsuitable;
+      }
+      add_piece(into[slot].numbers, view.values, *piece);
+      if (form_->shape->schema.columns[form_->positions[slot]].nullable)
+        add_piece(into[slot].nulls, view.nulls, *piece);
+    }
+    if (!form_->room->fits(into[0].numbers.size() * into.size() * sizeof(std::int64_t))) return End::too_large;
+  }
+}
+
+TableCopy::End TableCopy::take(LooseRows& fresh) {
+  if (fresh[0].numbers.empty()) return End::none;
+  for (const std::uint32_t row : nearly_ascending(fresh[0].numbers)) append(fresh, row);
+  for (ColumnValues& column : fresh) {
+    column.numbers.clear();
+    column.nulls.clear();
+  }
+  return form_->room->fits(0) ? End::none : End::too_large;
+}
+
+void TableCopy::append(const LooseRows& fresh, std::uint32_t row) {
+  const std::int64_t order = fresh[0].numbers[row];
+  CopyVersion::Page& open = version_.open[order < late_below_ ? kLate : kTimely];
+  if (!open.page) open.page = std::make_shared<CopyPage>(form_, kZonesInAPage[open.lane] * form_->zone_rows);
+  open.page->append(fresh, row);
+  open.order.include(order);
+  version_.order.include(order);
+  ++open.rows;
+  if (open.lane == kTimely && open.rows % form_->zone_rows == 0 && open.rows / form_->zone_rows >= kTimelyZones) {
+    // The least of three rows, so that one from the far future cannot make all others late.
+    const std::uint32_t middle = open.rows - kTimelyZones * form_->zone_rows;
+    const Packed& orders = open.page->column(0).values;
+    late_below_ = std::max(late_below_, std::min({orders[middle], orders[middle + 1], order}));
+  }
+  if (open.page->room() == 0) seal(open);
+}
+
+void TableCopy::seal(CopyVersion::Page& open) {
+  auto sealed = std::make_shared<std::vector<CopyVersion::Page>>(*version_.sealed);
+  sealed->push_back(open);
+  sealed->back().page = open.page->sealed();
+  version_.sealed = std::move(sealed);
+  open = {.first = open.first + open.rows, .lane = open.lane};
+  reckon_shares();
+}
+
+void TableCopy::reckon_shares() {
+  std::uint64_t total = 1;
+  for (const Mark& mark : marks_) total += mark.taken;
+  auto shares = std::make_shared<std::vector<float>>();
+  for (const Mark& mark : marks_) shares->push_back(static_cast<float>(mark.taken) / static_cast<float>(total));
+  version_.shares = std::move(shares);
+}
+
+bool TableCopy::disordered() const {
+  std::array<std::uint64_t, kCopyLanes> rows{};
+  for (const CopyVersion::Page& page : *version_.sealed) rows[page.lane] += page.rows;
+  return rows[kLate] > rows[kTimely] / 2 + std::uint64_t{kZonesInAPage[kTimely]} * form_->zone_rows;
+}
+
+TableCopy::End TableCopy::follow(const Source& source, Mark& mark, LooseRows& fresh) {
+  const TableVersion& table = *source.table;
+  if (!table.history.reaches(mark.rows) || table.layout->shape != form_->shape) return End::changed;
+  const Range window{version_.from, Range::all().max};
+  if (!follower_) follower_.emplace(select(window));
+  table.history.watch();
+  follower_->open(table, nullptr, &mark.rows);
+  const End end = collect(*follower_, mark, fresh);
+  mark = {table.history.bookmark(window), source.index, mark.taken};
+  return end;
+}
+
+std::optional<CopyVersion> TableCopy::catch_up(Sources sources) {
+  const std::lock_guard lock(mutex_);
+  if (end_ != End::none) return std::nullopt;
+  const auto sealed_before = version_.sealed->size();
+  LooseRows fresh;
+  End end = End::none;
+  for (std::size_t at = 0; at < sources.size() && end == End::none; ++at) {
+    const Source& source = sources[at];
+    if (source.table == nullptr || !source.table->history.same_table(marks_[at].rows)) {
+      end = End::changed;
+    } else if (source.index > marks_[at].index) {
+      fresh.resize(form_->positions.size());
+      end = follow(source, marks_[at], fresh);
+    }
+  }
+  if (end == End::none && !fresh.empty()) end = take(fresh);
+  if (end == End::none && version_.sealed->size() != sealed_before && disordered()) end = End::changed;
+  if (end == End::none) return version_;
+  TH_PROBE("table_copy.ended");
+  end_ = end;
+  version_ = {};
+  follower_.reset();
+  return std::nullopt;
+}
+
+std::int64_t TableCopy::newest() {
+  const std::lock_guard lock(mutex_);
+  return version_.order.max;
+}
+
+void TableCopy::trim(std::int64_t from) {
+  const std::lock_guard lock(mutex_);
+  if (end_ != End::none) return;
+  if (from > version_.from) {
+    TH_PROBE("table_copy.trimmed");
+    from_ = version_.from = from;
+    follower_.reset();
+    for (Mark& mark : marks_) mark.rows.order = mark.rows.order & Range{from, Range::all().max};
+    auto sealed = std::make_shared<std::vector<CopyVersion::Page>>(*version_.sealed);
+    std::erase_if(*sealed, [from](const CopyVersion::Page& page) { return page.order.max < from; });
+    version_.sealed = std::move(sealed);
+  }
+  if (form_->room->fits(form_->room->most_bytes / 8)) return;
+  for (const CopyVersion::Page& page : *version_.sealed) page.page->forget_sorted();
+}
+
+}  // namespace th::rows

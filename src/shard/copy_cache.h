@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+
+#include "partial/running_partial.h"
+#include "shard/copy_keeper.h"
+
+namespace th {
+
+// How a family of orders has fared. With too many setbacks it stays off copies for a while. Safe from any thread.
+struct Standing {
+  static constexpr std::uint32_t kMostSetbacks = 48;
+
+  // For an order that had to run again. Each that succeeds takes one off.
+  void set_back() { setbacks += 4; }
+  void give_up() { setbacks += 2 * kMostSetbacks; }
+
+  std::atomic<std::uint32_t> setbacks = 0;
+};
+
+// What one order made of a table copy. Immutable.
+struct CopyPartial {
+  RunningPartial partial;
+  rows::CopyBookmark mark;
+  std::uint64_t rows = 0;
+  // Set once its leaders have fallen short. Shared by all the partials that have the same ones.
+  std::shared_ptr<std::atomic<bool>> spoiled;
+};
+
+// How an order is to be run on a table copy.
+struct CopyPlan {
+  rows::Selection selection;
+  CopyKeeper::Copy copy;
+  std::shared_ptr<const CopyPartial> base;  // The function gets only the rows that are not in this.
+  Digest family{};
+  std::shared_ptr<Standing> standing;
+};
+
+// The partials of recent orders that ran on table copies. Orders are of one family if they differ only in their box
+// (rows/copy_scan.h). Each builds on the largest partial of its family that lies inside its box, and its own partial is
+// kept in turn if that saved too little. Loop thread only.
+class CopyCache {
+ public:
+  explicit CopyCache(Env& env);
+
+  // For an additive stage. Nothing if the order is to scan its partitions.
+  std::optional<CopyPlan> plan(const Job& job, const Targets& targets, std::span<const Feed::Shard> shards,
+                               const std::shared_ptr<const void>& pinned);
+  // After a planned order that succeeded.
+  void learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made);
+
+ private:
+  struct Entry {
+    rows::Box box;
+    std::uint64_t copy = 0;
+    std::uint64_t rows = 0;
+    Instant used;
+    std::uint64_t size_bytes = 0;
+    std::shared_ptr<const CopyPartial> partial;  // Null tells orders that contain the box to start afresh.
+  };
+  struct Family {
+    std::vector<Entry> entries;  // The most rows first.
+    std::shared_ptr<Standing> standing = std::make_shared<Standing>();
+    Instant asked;
+    std::uint32_t orders = 0;
+    std::uint32_t resting_orders = 0;
+  };
+
+  Family* admit(const Digest& name);
+  std::shared_ptr<const CopyPartial> find(Family& family, const rows::Box& box, std::uint64_t copy);
+  std::vector<Entry>::iterator drop(Family& family, std::vector<Entry>::iterator entry);
+  void drop_unused_since(Instant when);
+  void make_room();
+  void sweep();
+
+  Env& env_;
+  CopyKeeper keeper_;
+  std::map<Digest, Family> families_;
+  std::uint64_t size_bytes_ = 0;
+  Timer sweeper_;
+  prometheus::Counter& hits_;
+  prometheus::Counter& misses_;
+  prometheus::Gauge& size_gauge_;
+};
+
+}  // namespace th

@@ -1,0 +1,225 @@
+#include "shard/copy_keeper.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+
+namespace th {
+namespace {
+
+using rows::Range;
+
+constexpr Duration kSweepInterval = 10s;
+// When the partitions that a host leads change, the copy of the former ones makes room after this.
+constexpr Duration kForsakenAfter = 250ms;
+constexpr std::size_t kMostSubjects = 32;
+constexpr std::size_t kDemandsPerPrice = 8;
+// A copy that ends before it has served this many orders for each unit of its price was a loss.
+constexpr std::uint64_t kOrdersToPayOff = 8;
+constexpr std::uint32_t kMostRestOrders = 8192;
+
+// Reaches an eighth further back than asked, as windows vary.
+std::int64_t with_margin(std::int64_t from, std::int64_t newest) {
+  const std::uint64_t margin = from < newest ? Range{from, newest}.spread() / 8 : 0;
+  return from - static_cast<std::int64_t>(std::min(margin, Range{Range::all().min, from}.spread()));
+}
+
+// Guesses how many rows some partitions have in ranges of orders that start no lower than `from`.
+class Census {
+ public:
+  explicit Census(rows::TableCopy::Sources sources, std::int64_t from) {
+    for (const auto& [table, index] : sources) {
+      orders = orders | table->history.orders();
+      if (table->memory_order.max >= from) parts_.emplace_back(table->memory_order, table->memory_rows);
+      for (const rows::Segment& segment : table->layout->segments) {
+        if (segment.order.max >= from) parts_.emplace_back(segment.order, segment.rows);
+      }
+    }
+  }
+
+  double rows(Range window) const {
+    const auto length = [](Range range) { return static_cast<double>(range.spread()) + 1; };
+    double total = 0;
+    for (const auto& [order, rows] : parts_) {
+      if (order.overlaps(window)) total += rows * length(order & window) / length(order);
+    }
+    return total;
+  }
+
+  Range orders;
+
+ private:
+  std::vector<std::pair<Range, std::uint32_t>> parts_;
+};
+
+void include_all(std::vector<std::uint32_t>& positions, std::span<const std::uint32_t> more) {
+  for (const std::uint32_t position : more) {
+    if (!contains(positions, position)) positions.push_back(position);
+  }
+}
+
+}  // namespace
+
+std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> shards, TableId table) {
+  for (const Feed::Shard& shard : shards) rows::prefetch(shard.version, sizeof(PartitionVersion));
+  std::vector<rows::TableCopy::Source> sources;
+  sources.reserve(shards.size());
+  for (const Feed::Shard& shard : shards) sources.push_back({shard.version->find(table), shard.version->index()});
+  return sources;
+}
+
+CopyKeeper::CopyKeeper(Env& env)
+    : env_(env),
+      sweeper_(env.loop),
+      builds_(env.metrics.counter("table_copies_total", "Copies of a table's recent rows that were made")),
+      size_gauge_(env.metrics.gauge("table_copy_bytes", "Memory held by those copies")) {}
+
+CopyKeeper::Copy CopyKeeper::find(const Wish& wish) {
+  Subject* const subject = subject_of(wish);
+  if (subject == nullptr) return {};
+  if (subject->copy.rows && subject->copy.rows->end() != rows::TableCopy::End::none) {
+    bury(*subject, *std::exchange(subject->copy, {}).rows);
+  }
+  const std::int64_t from = wish.selection.box.order.min;
+  const rows::TableCopy* const copy = subject->copy.rows.get();
+  const auto is_copied = [&](std::uint32_t position) { return copy->form().slot_of(position).has_value(); };
+  if (copy == nullptr || from < copy->from() || !std::ranges::all_of(wish.selection.positions, is_copied)) {
+    note_unmet(*subject, wish);
+    return {};
+  }
+  ++subject->served;
+  subject->lowest[0] = std::min(subject->lowest[0], from);
+  return subject->copy;
+}
+
+CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
+  const auto partition_of = [&](const Feed::Shard& shard) { return wish.targets.partitions[shard.position]; };
+  const TableId table = wish.selection.fixed.table;
+  auto found = std::ranges::find_if(subjects_, [&](const Subject& subject) {
+    return subject.table == table && std::ranges::equal(subject.partitions, wish.shards, {}, {}, partition_of);
+  });
+  if (found == subjects_.end()) {
+    if (subjects_.empty()) sweeper_.start(kSweepInterval, [this] { sweep(); });
+    if (subjects_.size() >= kMostSubjects) {
+      if (subjects_.back().building) return nullptr;
+      subjects_.pop_back();
+    }
+    found = subjects_.insert(subjects_.begin(), {.table = table});
+    std::ranges::transform(wish.shards, std::back_inserter(found->partitions), partition_of);
+  }
+  subjects_.splice(subjects_.begin(), subjects_, found);
+  found->asked = env_.loop.now();
+  return &*found;
+}
+
+void CopyKeeper::Subject::rest() {
+  next_rest_orders = std::clamp(2 * next_rest_orders, 16U, kMostRestOrders);
+  resting_orders = next_rest_orders;
+}
+
+void CopyKeeper::bury(Subject& subject, const rows::TableCopy& ended) {
+  if (const auto position = ended.unshared()) return void(subject.unshared.insert(*position));
+  if (ended.end() != rows::TableCopy::End::changed || subject.served < subject.orders_to_pay_off) return subject.rest();
+  subject.next_rest_orders = 0;
+}
+
+void CopyKeeper::note_unmet(Subject& subject, const Wish& wish) {
+  if (subject.resting_orders > 0) return void(--subject.resting_orders);
+  const auto is_unshared = [&](std::uint32_t position) { return subject.unshared.contains(position); };
+  if (subject.building || std::ranges::any_of(wish.selection.positions, is_unshared)) return;
+  const std::uint32_t price = env_.limits.table_copy_price;
+  if (subject.demands.size() >= kDemandsPerPrice * price) subject.demands.pop_front();
+  subject.demands.push_back({wish.selection.box.order, wish.selection.positions});
+  if (subject.unmet++ % price != 0) return;
+
+  std::vector<rows::TableCopy::Source> sources = sources_of(wish.shards, subject.table);
+  if (std::ranges::any_of(sources, [](const auto& source) { return source.table == nullptr; })) return;
+  // The versions of the order that starts a copy must be watched already.
+  for (const auto& [table, index] : sources) table->history.watch();
+  if (subject.unmet == 1) return;
+  if (auto demand = worth_copying(subject, *sources[0].table->layout->shape, sources)) {
+    build(subject, wish, *std::move(demand), std::move(sources));
+  }
+}
+
+// The largest copy that fits, and whose price the demands that it meets have paid.
+std::optional<CopyKeeper::Demand> CopyKeeper::worth_copying(const Subject& subject, const rows::Shape& shape,
+                                                            rows::TableCopy::Sources sources) const {
+  std::vector<const Demand*> demands;
+  for (const Demand& demand : subject.demands) demands.push_back(&demand);
+  std::ranges::sort(demands, std::greater(), [](const Demand* demand) { return demand->window.min; });
+  Demand copy{Range{Range::all().max, Range::all().max}, {shape.order.value_or(0)}};
+  if (const auto& old = subject.copy.rows; old && old->form().shape.get() == &shape) {
+    copy = {{old->from(), Range::all().max}, old->form().positions};
+  }
+  const Census census(sources, std::min(copy.window.min, demands.back()->window.min));
+  std::optional<Demand> best;
+  double paid_rows = 0;
+  for (const Demand* demand : demands) {
+    if (std::ranges::any_of(demand->positions, [&](std::uint32_t position) { return position >= shape.columns(); })) {
+      continue;
+    }
+    paid_rows += census.rows(demand->window);
+    include_all(copy.positions, demand->positions);
+    copy.window.include(demand->window.min);
+    const double rows = census.rows(copy.window);
+    // Stored values take about four bytes. There must be room for the copy that it replaces, and for sorted pages.
+    const double bytes = rows * static_cast<double>(4 * copy.positions.size());
+    if (3 * bytes > static_cast<double>(env_.limits.table_copy_bytes)) break;
+    if (paid_rows > 0 && paid_rows >= rows * env_.limits.table_copy_price) best = copy;
+  }
+  if (best) best->window.min = with_margin(best->window.min, census.orders.max);
+  return best;
+}
+
+void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
+                       std::vector<rows::TableCopy::Source> sources) {
+  for (Subject& other : subjects_) {
+    if (other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter) other.copy = {};
+  }
+  subject.building = true;
+  subject.demands.clear();
+  room_->most_bytes = env_.limits.table_copy_bytes;
+  auto form = std::make_shared<const rows::CopyForm>(sources[0].table->layout->shape, std::move(demand.positions),
+                                                     std::clamp(env_.limits.memory_table_rows / 4, 1U, 512U), room_);
+  offload(
+      env_, Pool::storage,
+      [form = std::move(form), from = demand.window.min, sources = std::move(sources), pinned = wish.pinned] {
+        return std::make_shared<rows::TableCopy>(form, from, sources);
+      },
+      [this, &subject](std::shared_ptr<rows::TableCopy> made) {
+        builds_.Increment();
+        size_gauge_.Set(static_cast<double>(room_->used_bytes));
+        subject.building = false;
+        subject.served = 0;
+        subject.orders_to_pay_off = kOrdersToPayOff * env_.limits.table_copy_price;
+        if (made->end() != rows::TableCopy::End::none) return bury(subject, *made);
+        subject.lowest.fill(made->from());
+        subject.copy = {std::move(made), ++last_serial_};
+      });
+}
+
+void CopyKeeper::sweep() {
+  const Instant now = env_.loop.now();
+  std::erase_if(subjects_,
+                [&](const Subject& subject) { return !subject.building && now - subject.asked >= kSweepInterval; });
+  for (Subject& subject : subjects_) {
+    if (!subject.copy.rows) continue;
+    const std::int64_t lowest = std::ranges::min(subject.lowest);
+    if (lowest == Range::all().max) {
+      subject.copy = {};
+      continue;
+    }
+    env_.executor.post(Pool::storage,
+                       [copy = subject.copy.rows, lowest] { copy->trim(with_margin(lowest, copy->newest())); });
+    std::shift_right(subject.lowest.begin(), subject.lowest.end(), 1);
+    subject.lowest[0] = Range::all().max;
+  }
+  size_gauge_.Set(static_cast<double>(room_->used_bytes));
+  if (!subjects_.empty()) sweeper_.start(kSweepInterval, [this] { sweep(); });
+}
+
+}  // namespace th

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "rows/copy_scan.h"
+#include "shard/feed.h"
+
+namespace prometheus {
+class Counter;
+class Gauge;
+}  // namespace prometheus
+
+namespace th {
+
+std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> shards, TableId table);
+
+// Decides which table copies a host has. A copy is of exactly the partitions of some orders. It is made once orders
+// without it have read its rows several times over, and ends when none asks for it. Loop thread only.
+class CopyKeeper {
+ public:
+  struct Wish {
+    const rows::Selection& selection;
+    const Targets& targets;
+    std::span<const Feed::Shard> shards;
+    const std::shared_ptr<const void>& pinned;  // Keeps the shards' versions alive.
+  };
+  struct Copy {
+    std::shared_ptr<rows::TableCopy> rows;  // Null if there is none.
+    std::uint64_t serial = 0;
+  };
+
+  explicit CopyKeeper(Env& env);
+
+  // A copy with the selection's columns and orders.
+  Copy find(const Wish& wish);
+
+ private:
+  struct Demand {
+    rows::Range window;
+    std::vector<std::uint32_t> positions;
+  };
+  // One table in one set of partitions.
+  struct Subject {
+    TableId table;
+    std::vector<PartitionId> partitions;
+    Instant asked;
+    Copy copy;
+    bool building = false;
+    std::uint64_t served = 0;
+    std::uint64_t orders_to_pay_off = 0;
+    // The lowest order that the copy was asked for since the last sweep, and between earlier ones.
+    std::array<std::int64_t, 6> lowest{};
+
+    std::deque<Demand> demands;  // The latest that no copy met.
+    std::uint64_t unmet = 0;
+    std::uint32_t resting_orders = 0;
+    std::uint32_t next_rest_orders = 0;
+    std::set<std::uint32_t> unshared;  // Positions that no copy can have.
+
+    void rest();
+  };
+  using Subjects = std::list<Subject>;
+
+  Subject* subject_of(const Wish& wish);
+  static void bury(Subject& subject, const rows::TableCopy& ended);
+  void note_unmet(Subject& subject, const Wish& wish);
+  std::optional<Demand> worth_copying(const Subject& subject, const rows::Shape& shape,
+                                      rows::TableCopy::Sources sources) const;
+  void build(Subject& subject, const Wish& wish, Demand demand, std::vector<rows::TableCopy::Source> sources);
+  void sweep();
+
+  Env& env_;
+  const std::shared_ptr<rows::CopyRoom> room_ = std::make_shared<rows::CopyRoom>();
+  Subjects subjects_;  // The last asked for first.
+  std::uint64_t last_serial_ = 0;
+  Timer sweeper_;
+  prometheus::Counter& builds_;
+  prometheus::Gauge& size_gauge_;
+};
+
+}  // namespace th

@@ -1,0 +1,93 @@
+#include "shard/order_runner.h"
+
+#include "base/check.h"
+#include "base/metrics.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kRememberedCosts = 4096;
+
+bool is_additive(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage].additive; }
+
+}  // namespace
+
+OrderRunner::OrderRunner(Env& env, Scheduler& scheduler)
+    : env_(env),
+      scheduler_(scheduler),
+      partials_(env),
+      copies_(env),
+      on_copy_(env.metrics.counter("table_copy_orders_total", "Orders that ran on a copy of a table's recent rows")) {}
+
+void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
+  if (is_additive(setup)) {
+    if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
+      return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
+    }
+  }
+  run_on_partitions(std::move(setup), std::move(done));
+}
+
+Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
+  return std::chrono::ceil<Duration>(shard_costs_[{setup.job.flow, way}].get() * setup.shards.size());
+}
+
+void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (is_additive(setup)) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
+  const Way way = setup.order.targets.keys ? Way::keys : setup.reuse.base ? Way::beside_partial : Way::all_rows;
+  setup.expected = expected(setup, way);
+  auto on_outcome = [this, flow = setup.job.flow, way, reuse = setup.reuse,
+                     done = std::move(done)](OrderRun::Outcome outcome) mutable {
+    if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
+      shard_costs_[{flow, way}].add(CostEstimate::Cost(outcome.worked) / outcome.details.size());
+    }
+    if (outcome.disclosure && (reuse.base || reuse.keep)) {
+      std::uint64_t rows = 0;
+      for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
+      partials_.learn(reuse, outcome.fell_back, rows, std::move(outcome.made));
+      if (reuse.base && !outcome.fell_back) outcome.cached_rows = reuse.base->rows;
+    }
+    done(std::move(outcome));
+  };
+  OrderRun::start(env_, scheduler_, std::move(setup), std::move(on_outcome));
+}
+
+void OrderRunner::start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(OrderRun::Outcome)> done) {
+  struct Attempt {
+    OrderRun::Setup setup;
+    CopyPlan plan;
+    Fn<void(OrderRun::Outcome)> done;
+    std::optional<Result<CopyOutcome>> result;
+    Duration worked{};
+  };
+  const auto conclude = [this](Attempt& attempt, Result<CopyOutcome>& result) {
+    if (!result) {
+      TH_PROBE("copy_run.fell_back");
+      if (result.error().reason != "no_copy" && result.error().code != Code::deadline)
+        attempt.plan.standing->set_back();
+      return run_on_partitions(std::move(attempt.setup), std::move(attempt.done));
+    }
+    on_copy_.Increment();
+    shard_costs_[{attempt.setup.job.flow, Way::on_copy}].add(CostEstimate::Cost(attempt.worked) /
+                                                             result->details.size());
+    copies_.learn(attempt.plan, std::move(result->made));
+    attempt.done({.disclosure = std::move(result->disclosure),
+                  .details = std::move(result->details),
+                  .worked = attempt.worked,
+                  .cached_rows = attempt.plan.base ? attempt.plan.base->rows : 0,
+                  .on_copy = true});
+  };
+  const FlowId flow = setup.job.flow;
+  const Duration cost = expected(setup, Way::on_copy);
+  auto attempt = std::make_unique<Attempt>(std::move(setup), std::move(plan), std::move(done));
+  scheduler_.submit(flow, cost, Scheduler::Place::back,
+                    [&env = env_, conclude, attempt = std::move(attempt)]() mutable {
+                      const Instant start = env.loop.now();
+                      attempt->result = run_on_copy(env, attempt->setup, attempt->plan);
+                      attempt->worked = env.loop.now() - start;
+                      env.loop.post([conclude, attempt = std::move(attempt)] { conclude(*attempt, *attempt->result); });
+                    });
+}
+
+}  // namespace th

@@ -1,0 +1,155 @@
+#include "shard/order_runner.h"
+
+#include "shard/test_host.h"
+
+namespace th {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+constexpr std::uint32_t kRoutes = 5;
+constexpr std::uint32_t kMixed = 4;
+constexpr int kFilterKinds = 8;
+
+std::string random_filter(Host& host, std::int64_t kind) {
+  switch (kind) {
+    case 0:
+      return fmt::format(R"(,"least":{})", host.below(40) - 20);
+    case 1:
+      return fmt::format(R"(,"least":{},"most":{})", host.below(15) - 20, host.below(25) - 6);
+    case 2:
+      return fmt::format(R"(,"lowest_grade":{})", host.below(120) - 20);
+    case 3:
+      return fmt::format(R"(,"lightest":{})", static_cast<double>(host.below(16) - 10) / 4);
+    case 4:
+      return fmt::format(R"(,"label":"{}")", host.below(6));
+    case 5:
+      return fmt::format(R"(,"exact_grade":{})", host.below(2));
+    case 6:
+      return fmt::format(R"(,"label":"1","lowest_grade":{})", host.below(50));
+    default:
+      return "";
+  }
+}
+
+std::string random_window(Host& host) {
+  std::string text = fmt::format(R"("k":{})", host.random().chance(0.9) ? 2 : 40);
+  if (host.random().chance(0.98)) text += fmt::format(R"(,"from":{})", host.clock() - kSpan / 2 - host.below(kSpan));
+  if (host.random().chance(0.7)) text += fmt::format(R"(,"to":{})", host.clock() + 10 - host.below(30));
+  return text;
+}
+
+// Runs the job until it is served by a copy, and says whether it came to that.
+bool reaches_copy(Host& host, const Job& job, int orders = 60) {
+  for (int i = 0; i < orders; ++i) {
+    if (host.expect_same_with_runner(job, host.versions()).on_copy) return true;
+    host.world().run_for(5ms);
+  }
+  return false;
+}
+
+TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
+  const std::array probes{"table_copy.page_sorted", "table_copy.ended",         "table_copy.trimmed",
+                          "copy_cache.outgrown",    "running_partial.abridged", "copy_run.tallied_in_full"};
+  std::array<int, kRoutes> route_hits{};
+  std::array<int, kFilterKinds> filter_hits{};
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 120) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = host.random().one_of<std::uint32_t>({1, 4});
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 256, 24576});
+    if (host.random().chance(0.2)) limits.partial_cache_bytes = 256_KiB;
+    const double lateness = host.random().one_of({0.05, 0.5});
+    const double unrest = host.random().one_of({0.0, 0.01, 0.04});
+    const auto route = static_cast<std::uint32_t>(seed % kRoutes);
+    const std::array kinds{static_cast<std::int64_t>(seed % kFilterKinds), host.below(kFilterKinds)};
+    std::vector<Versions> recent{host.versions()};
+    for (int step = 0; step < 300; ++step) {
+      for (std::int64_t i = host.below(host.random().chance(0.02) ? 300 : 8); i > 0; --i)
+        host.insert(host.random().chance(lateness) ? host.below(kSpan) : 0);
+      if (host.random().chance(unrest)) host.disturb();
+      if (host.random().chance(0.02)) host.expire(host.clock() - 2 * kSpan);
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const std::int64_t kind = host.random().pick(kinds);
+      const Job job = Host::job_for(route, random_window(host) + random_filter(host, kind));
+      if (host.random().chance(0.3)) recent.clear();
+      recent.push_back(host.versions());
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
+      const int hit = outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+      route_hits[route] += hit;
+      filter_hits[kind] += hit;
+      if (host.random().chance(0.1)) host.expect_same_with_runner(job, recent.front(), recent);
+      EXPECT_LE(host.metric("partial_cache_bytes"), static_cast<double>(limits.partial_cache_bytes));
+    }
+  }
+  for (const int count : route_hits) EXPECT_GT(count, 200);
+  for (const int count : filter_hits) EXPECT_GT(count, 200);
+  for (const char* probe : probes) EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job job = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan / 2));
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (int step = 0; step < 100; ++step) {
+    for (int i = 0; i < 10; ++i) host.insert(1 + host.below(100));
+    host.expire(step);
+    ASSERT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy) << step;
+  }
+  host.expire(kSpan / 2 + 50);
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+}
+
+TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (const std::uint64_t rows : {kSpan * 2 / 3, kSpan / 6}) {
+    job.budget.rows = rows;
+    EXPECT_FALSE(reaches_copy(host, job, 10));
+    EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).disclosure.has_value(), rows > kSpan / 2);
+  }
+  job = Host::job_for(kMixed, R"("k":5)");
+  host.world().limits().whole_tally_keys = 32;
+  job.budget.keys = 200;
+  EXPECT_FALSE(reaches_copy(host, job, 10));
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
+}
+
+TEST(OrderRunner, AReceiptCountsEachPartition) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  job.wants_receipt = true;
+  const Versions versions = host.versions();
+  const OrderRun::Outcome outcome = host.expect_same_with_runner(job, versions);
+  for (std::size_t at = 0; at < versions.size(); ++at) {
+    EXPECT_EQ(outcome.details[at].rows, versions[at]->stored_rows());
+    EXPECT_EQ(outcome.details[at].index, versions[at]->index());
+  }
+}
+
+TEST(OrderRunner, HoldsNoCopyWhenIdleTurnedOffOrShortOfRoom) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  EXPECT_GT(host.metric("table_copy_bytes"), 0);
+  host.world().run_for(31s);
+  EXPECT_EQ(host.metric("table_copy_bytes"), 0);
+  EXPECT_EQ(host.metric("partial_cache_bytes"), 0);
+  for (const std::uint64_t bytes : {0, 20'000}) {
+    host.world().limits().table_copy_bytes = bytes;
+    EXPECT_FALSE(reaches_copy(host, job));
+  }
+}
+
+}  // namespace
+}  // namespace th

@@ -1,0 +1,206 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <fstream>
+#include <numeric>
+#include <sstream>
+
+#include "base/metrics.h"
+#include "partial/settle.h"
+#include "partition/test_rig.h"
+#include "shard/order_runner.h"
+
+namespace th::rig::shard {
+
+using Versions = std::vector<std::shared_ptr<const PartitionVersion>>;
+
+inline constexpr TableId kTable{1};
+inline constexpr std::uint32_t kPartitions = 3;
+inline constexpr std::int64_t kSpan = 2000;  // Of the order column: about a window, and how late a row may be.
+
+inline const Schema& schema() {
+  using enum ColumnType;
+  static const Schema kSchema{.columns = {{ColumnId(1), "account", int64},
+                                          {ColumnId(2), "id", int64},
+                                          {ColumnId(3), "order", int64},
+                                          {ColumnId(4), "amount", int64},
+                                          {ColumnId(5), "label", string},
+                                          {.id = ColumnId(6), .name = "grade", .type = int32, .nullable = true},
+                                          {ColumnId(7), "weight", float64}},
+                              .partition_by = ColumnId(1),
+                              .order_by = ColumnId(3),
+                              .primary_key = {ColumnId(1), ColumnId(2)}};
+  return kSchema;
+}
+
+inline const std::shared_ptr<const Program>& program() {
+  static const auto kProgram = [] {
+    std::ostringstream bytes;
+    bytes << std::ifstream(TH_ADDITIVE_NATIVE, std::ios::binary).rdbuf();
+    return Program::load(bytes.str()).value();
+  }();
+  return kProgram;
+}
+
+struct Seen {
+  Bytes partial;  // Or the reason of the error.
+  std::vector<std::uint64_t> rows;
+  bool operator==(const Seen&) const = default;
+};
+
+// One host's partitions, whose orders run with and without the cache.
+class Host {
+ public:
+  explicit Host(std::uint64_t seed)
+      : world_(seed), skewed_(random().chance(0.7)), refunds_(random().one_of({0.0, 0.1, 0.9})) {
+    world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
+    world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
+    if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
+    for (std::uint32_t i = 0; i < kPartitions; ++i) {
+      replicas_.emplace_back(env_, store_, std::to_string(i));
+      TH_CHECK(replicas_.back().apply(PutTable{kTable, 1, schema()}));
+    }
+    for (std::int64_t i = 0; i < kSpan; ++i) insert(0);
+  }
+
+  fake::Random& random() { return world_.random(); }
+  fake::World& world() { return world_; }
+  std::int64_t below(std::int64_t bound) { return static_cast<std::int64_t>(random().below(bound)); }
+  std::int64_t clock() const { return std::ssize(accounts_); }
+
+  void insert(std::int64_t late_by) {
+    accounts_.push_back(below(skewed_ ? 1 + below(1 + below(900)) : 900));
+    put(clock() - 1, clock() - late_by);
+  }
+
+  void expire(std::int64_t before) {
+    for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(ExpireRows{kTable, before}));
+  }
+
+  // Anything but an insert.
+  void disturb() {
+    const std::int64_t id = below(clock());
+    rig::Replica& replica = owner(id);
+    switch (below(5)) {
+      case 0:
+        return put(id, clock() - below(kSpan));
+      case 1:
+        return TH_CHECK(replica.apply(DeleteRows{.table = kTable, .partition_keys = std::vector{accounts_[id]}}));
+      case 2:
+        return TH_CHECK(replica.apply(ExpireRows{kTable, clock() - kSpan + below(kSpan / 4)}));
+      case 3:
+        return TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()));
+      default:
+        return void(replica.partition().compact(rows::Effort::purge));
+    }
+  }
+
+  Versions versions() {
+    Versions all;
+    for (rig::Replica& replica : replicas_) all.push_back(replica.partition().version());
+    return all;
+  }
+
+  static Job job_for(std::uint32_t route, const std::string& arguments) {
+    const abi::Budget budget = Limits().default_budget;
+    const abi::Manifest& manifest = program()->manifest();
+    const abi::Request request{.method = "POST", .path = manifest.routes[route].path, .body = "{" + arguments + "}"};
+    const auto plan = std::get<abi::Plan>(program()->handle(route, request, {budget, 1min}).value());
+    const abi::Stage& stage = manifest.stages[plan.stage];
+    TH_CHECK(stage.additive);
+    return {.stage = plan.stage,
+            .args = plan.args,
+            .inputs = {bind_scan(kTable, schema(), stage.inputs[0], plan.filters[0]).value()},
+            .budget = budget};
+  }
+
+  // Returns whether the order built on a cached partial.
+  bool expect_same_with_cache(const Job& job, const Versions& versions) {
+    OrderRun::Setup setup = setup_for(job, versions);
+    const Seen plain = seen(run(setup), job);
+    setup.reuse = cache_.plan(job, setup.order.targets, setup.shards);
+    const OrderRun::Outcome outcome = run(setup);
+    const Seen cached = seen(outcome, job);
+    EXPECT_EQ(cached, plain) << "stage " << job.stage << " at " << clock();
+    if (outcome.disclosure && (setup.reuse.base || setup.reuse.keep)) {
+      cache_.learn(setup.reuse, outcome.fell_back, std::accumulate(cached.rows.begin(), cached.rows.end(), 0UL),
+                   outcome.made);
+    }
+    fall_backs += outcome.fell_back ? 1 : 0;
+    return setup.reuse.base && !outcome.fell_back;
+  }
+  // Enough times for the cache to take it.
+  void warm(const Job& job) {
+    for (int i = 0; i < 4; ++i) expect_same_with_cache(job, versions());
+  }
+
+  // The way that a host would choose. It may answer from any versions that it was given since these were taken.
+  OrderRun::Outcome expect_same_with_runner(const Job& job, const Versions& versions,
+                                            std::span<const Versions> newer = {}) {
+    auto outcome = world_.await<OrderRun::Outcome>([&](auto done) { runner_.run(setup_for(job, versions), done); });
+    const auto in_all = [](Seen one) {
+      one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
+      return one;
+    };
+    const Seen got = in_all(seen(outcome, job));
+    const auto gives_it = [&](const Versions& some) { return in_all(seen(run(setup_for(job, some)), job)) == got; };
+    EXPECT_TRUE(gives_it(versions) || (outcome.on_copy && std::ranges::any_of(newer, gives_it)))
+        << "stage " << job.stage << " at " << clock();
+    return outcome;
+  }
+  double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
+
+  int fall_backs = 0;
+
+ private:
+  OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
+    OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
+    setup.expected = random().one_of<Duration>({1ms, 5ms});
+    for (std::uint32_t i = 0; i < versions.size(); ++i) {
+      setup.order.targets.partitions.emplace_back(i);
+      setup.shards.push_back({i, versions[i].get()});
+    }
+    setup.pinned = std::make_shared<Versions>(versions);
+    return setup;
+  }
+
+  rig::Replica& owner(std::int64_t id) { return replicas_[accounts_[id] % kPartitions]; }
+
+  void put(std::int64_t id, std::int64_t order) {
+    const std::int64_t amount = below(random().chance(0.01) ? 2000 : 20) * (random().chance(refunds_) ? -1 : 1);
+    rig::Row row{accounts_[id], id, order, amount, std::to_string(below(skewed_ ? 5 : 400))};
+    row.emplace_back();
+    if (id % 7 != 0) row.back() = (id * 37 + amount) % 100;
+    row.emplace_back(Real::of(id % 53 == 0 ? std::nan("") : static_cast<double>(amount % 9) / (id % 2 == 0 ? 4 : -4)));
+    TH_CHECK(owner(id).apply(WriteRows{{}, kTable, OnConflict::replace, rig::batch_of(schema(), {row})}));
+  }
+
+  OrderRun::Outcome run(const OrderRun::Setup& setup) {
+    std::optional<OrderRun::Outcome> outcome;
+    OrderRun::start(env_, scheduler_, setup, [&](OrderRun::Outcome done) { outcome = std::move(done); });
+    TH_CHECK(world_.run_until([&] { return outcome.has_value(); }));
+    return *std::move(outcome);
+  }
+
+  static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {
+    if (!outcome.disclosure) return {outcome.disclosure.error().reason};
+    Seen result{settle({&*outcome.disclosure, 1}, job.budget).value().partial};
+    for (const CoveredDetail& detail : outcome.details) result.rows.push_back(detail.rows);
+    return result;
+  }
+
+  fake::World world_;
+  Env& env_ = world_.boot(NodeId(1));
+  PartitionStore store_{env_};
+  Scheduler scheduler_{env_, Pool::scan};
+  PartialCache cache_{env_};
+  OrderRunner runner_{env_, scheduler_};
+  std::deque<rig::Replica> replicas_;
+  bool skewed_;
+  double refunds_;
+  std::vector<std::int64_t> accounts_;  // By id.
+};
+
+}  // namespace th::rig::shard
