@@ -132,10 +132,11 @@ def overload(cluster: Cluster) -> str:
 
 
 def steady(cluster: Cluster) -> str:
-    before = cluster.total("elections_total")
+    elections, hand_overs = cluster.total("elections_total"), cluster.total("hand_overs_total")
     report = cluster.drive("run", "--rate", cluster.args.peak, "--seconds", cluster.args.steady_seconds)
     return (
-        f"{cluster.total('elections_total') - before:.0f} elections in {cluster.args.steady_seconds} s, "
+        f"{cluster.total('elections_total') - elections:.0f} elections and "
+        f"{cluster.total('hand_overs_total') - hand_overs:.0f} hand-overs in {cluster.args.steady_seconds} s, "
         f"{1000 * report['cluster_cores'] / cluster.args.peak:.1f} ms of CPU a call, "
         f"p50 {report['overall']['latency']['p50_ms']:.1f} ms; {describe([report])}"
     )

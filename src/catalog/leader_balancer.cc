@@ -1,6 +1,7 @@
 #include "catalog/leader_balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <set>
 
@@ -8,7 +9,7 @@ namespace th {
 namespace {
 
 constexpr unsigned kLongestChain = 32;
-constexpr double kLeastStep = 0.01;  // Whoever takes over stays this far below the load that was relieved.
+constexpr double kLeastStep = 0.005;  // Whoever takes over stays this far below the load that was relieved.
 constexpr std::size_t kStepsPerPartition = 4;
 constexpr int kMostPasses = 8;
 constexpr int kBisections = 40;
@@ -152,14 +153,16 @@ class Leveler {
     return false;
   }
 
-  // Sheds as much of the excess as one hand-over can, to where it weighs least.
+  // Sheds an ordinary partition, or a lighter one if that is enough. Taking the heaviest would need fewer hand-overs,
+  // but would gather them on a few hosts, where an error in their weights adds up.
   bool shed_directly(Host& host, double limit) {
     const double excess = (host.load() - limit) / host.cost.slowness;
+    const double enough = std::min(excess, host.weight / static_cast<double>(host.led.size()));
     std::optional<std::pair<double, double>> best_cost;
     std::pair<std::size_t, Host*> best;
     for (const auto& [weight, partition] : host.led) {
       for (Host* taker : candidates_[partition]) {
-        const std::pair cost(-std::min(weight, excess), taker->load_with(weight));
+        const std::pair cost(std::abs(weight - enough), taker->load_with(weight));
         if (weight == 0 || taker == &host || cost.second > limit || (best_cost && cost >= *best_cost)) continue;
         best_cost = cost;
         best = {partition, taker};

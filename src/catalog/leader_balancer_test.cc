@@ -156,7 +156,7 @@ TEST(PlanningWithLoads, KeepsLeadersUntilReplicasMove) {
   catalog.nodes[NodeId(5)].state = NodeState::draining;
   catalog.placement = plan_placement(catalog, options);
   Placement partitions = partitions_of(catalog.placement);
-  const Leveled again = level_leaders(partitions, partition_leaders(catalog), *options.loads, {});
+  const Leveled again = level_leaders(partitions, partition_leaders(catalog, catalog.placement), *options.loads, {});
   EXPECT_LE(again.most_before, 1.1 * again.fair);
 }
 

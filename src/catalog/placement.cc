@@ -146,10 +146,9 @@ Nodes leaders_among(const Nodes& data, const Nodes& coordinators) {
 
 }  // namespace
 
-std::vector<NodeId> partition_leaders(const Catalog& catalog) {
+std::vector<NodeId> partition_leaders(const Catalog& catalog, const Placement& placement) {
   Nodes coordinators;
-  for (std::uint32_t i = 0; i < kResultGroups; ++i)
-    coordinators.push_back(catalog.placement[result_group(i).value].front());
+  for (std::uint32_t i = 0; i < kResultGroups; ++i) coordinators.push_back(placement[result_group(i).value].front());
   return leaders_among(nodes_in(catalog, NodeRole::data, {NodeState::active, NodeState::absent}), coordinators);
 }
 
@@ -182,14 +181,30 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   return placement;
 }
 
+bool moves_under_way(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.moving, [&](const auto& move) {
+    const auto is_up = [&](NodeId id) { return expected_up(catalog.nodes.at(id).state); };
+    const auto& [group, before] = move;
+    return has_quorum(catalog, before) && std::ranges::all_of(without(catalog.placement[group.value], before), is_up);
+  });
+}
+
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
-                 std::size_t most_per_node) {
+                 std::size_t most_per_node, const std::set<NodeId>& busy) {
   const auto is_down = [&](NodeId id) { return !expected_up(catalog.nodes.at(id).state); };
   std::map<NodeId, std::size_t> arriving;
+  std::set<NodeId> engaged;
+  const auto begin_move = [&](NodeId leader, const Nodes& newcomers) {
+    for (const NodeId id : newcomers) ++arriving[id];
+    engaged.insert(newcomers.begin(), newcomers.end());
+    if (!newcomers.empty()) engaged.insert(leader);
+  };
+  const auto is_taxed = [&](NodeId id) { return busy.contains(id) && engaged.contains(id); };
   for (const auto& [group, before] : catalog.moving) {
     // A move without a quorum is stuck, and must not hold up the others.
     if (contains(settled, group) || !has_quorum(catalog, before)) continue;
-    for (const NodeId id : without(catalog.placement[group.value], before)) ++arriving[id];
+    const Nodes newcomers = without(catalog.placement[group.value], before);
+    begin_move(std::ranges::any_of(newcomers, is_down) ? NodeId() : before.front(), newcomers);
   }
 
   Moves moves;
@@ -201,7 +216,9 @@ Moves next_moves(const Catalog& catalog, const Placement& target, const std::vec
       const Nodes newcomers = without(target[index], now);
       const auto cannot_take = [&](NodeId id) { return is_down(id) || arriving[id] >= most_per_node; };
       if (std::ranges::any_of(newcomers, cannot_take) || !has_quorum(catalog, now)) continue;
-      for (const NodeId id : newcomers) ++arriving[id];
+      if (!repairs && !newcomers.empty() && (is_taxed(now.front()) || std::ranges::any_of(newcomers, is_taxed)))
+        continue;
+      begin_move(now.front(), newcomers);
       moves[GroupId(index)] = target[index];
     }
   }

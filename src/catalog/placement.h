@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "catalog/commands.h"
 #include "catalog/leader_balancer.h"
 
@@ -15,12 +17,16 @@ struct PlanOptions {
 // again from the result changes nothing. It can take a second on a large cluster, so it belongs on a pool.
 Placement plan_placement(const Catalog& catalog, const PlanOptions& options);
 
-// The nodes that should lead partitions, as the catalog stands.
-std::vector<NodeId> partition_leaders(const Catalog& catalog);
+// The nodes that should lead partitions, in order, with the coordinators of this placement.
+std::vector<NodeId> partition_leaders(const Catalog& catalog, const Placement& placement);
 
 // The next steps from the catalog's placement towards `target`, repairs first, such that no node has more than
-// `most_per_node` replicas on their way to it. The `settled` groups have just arrived.
+// `most_per_node` replicas on their way to it. Repairs aside, a `busy` node takes part in one move at a time, as
+// its destination or as the group's leader. The `settled` groups have just arrived.
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
-                 std::size_t most_per_node);
+                 std::size_t most_per_node, const std::set<NodeId>& busy = {});
+
+// Whether some group is on the move and has the nodes that it needs to arrive.
+bool moves_under_way(const Catalog& catalog);
 
 }  // namespace th

@@ -1,7 +1,9 @@
 #include "cluster/governor.h"
 
+#include "base/check.h"
 #include "base/log.h"
 #include "catalog/placement.h"
+#include "catalog/stages.h"
 
 namespace th::cluster {
 namespace {
@@ -10,7 +12,9 @@ constexpr Duration kFencePatience = 1s;
 constexpr Duration kLeastGap = 20ms;
 constexpr Duration kMovingGap = 250ms;
 constexpr Duration kReplanInterval = 10min;  // Sizes drift.
+constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
 constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
+constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
 
 Bytes roster_of(const Catalog& catalog) {
   Bytes roster;
@@ -77,7 +81,7 @@ bool Governor::plan_due() {
   const Instant now = context_.env.loop.now();
   if (Bytes roster = roster_of(*context_.catalog); roster != roster_) {
     roster_ = std::move(roster);
-    target_.clear();
+    stages_.clear();
     ++plan_serial_;
     plan_at_ = now + kSweepsBeforePlan * context_.env.limits.sweep_interval;
   }
@@ -98,8 +102,10 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
+  advance();
   const Govern govern = decide(before, beats);
   if (govern.empty()) return end_round();
+  governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
 }
@@ -113,14 +119,15 @@ void Governor::weigh(const std::vector<Beat>& beats) {
   }
   std::optional<LeaderReview> review =
       leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow(), now);
-  if (!review || planning_ || plan_due() || target_ != context_.catalog->placement) return;
+  if (!review || planning_ || plan_due()) return;
+  if (stages_.size() != 1 || stages_.front() != context_.catalog->placement) return;
   planning_ = true;
   offload(
       context_.env, Pool::storage, [review = *std::move(review)] { return review.run(); },
       [this, serial = plan_serial_](const Moves& moves) {
         planning_ = false;
         if (serial != plan_serial_ || moves.empty()) return;
-        for (const auto& [group, members] : moves) target_[group.value] = members;
+        for (const auto& [group, members] : moves) stages_.front()[group.value] = members;
         leader_planner_.moved(moves, context_.env.loop.now());
         wake();
       });
@@ -129,15 +136,30 @@ void Governor::weigh(const std::vector<Beat>& beats) {
 void Governor::plan() {
   PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
   planning_ = true;
-  target_.clear();
+  stages_.clear();
   plan_at_ = context_.env.loop.now() + kReplanInterval;
   offload(
       context_.env, Pool::storage,
-      [catalog = context_.catalog.shared(), options = std::move(options)] { return plan_placement(*catalog, options); },
-      [this, serial = plan_serial_](Placement target) {
+      [catalog = context_.catalog.shared(), options = std::move(options)] {
+        return plan_stages(*catalog, plan_placement(*catalog, options), options.loads);
+      },
+      [this, serial = plan_serial_](std::deque<Placement> stages) {
         planning_ = false;
-        if (serial == plan_serial_) target_ = std::move(target);
+        if (serial == plan_serial_) stages_ = std::move(stages);
       });
+}
+
+// Groups that cannot move, for want of a quorum or of their destination, do not hold up the next stage.
+void Governor::advance() {
+  const Catalog& catalog = *context_.catalog;
+  const Instant now = context_.env.loop.now();
+  if (stages_.size() <= 1 || now < stage_lasts_until_) return;
+  if (moves_under_way(catalog) && now < governed_at_ + kStalledAfter) return;
+  if (!next_moves(catalog, stages_.front(), {}, context_.env.limits.moves_per_node).empty()) return;
+  TH_PROBE("cluster.next_stage");
+  const bool only_leaders_change = std::ranges::equal(stages_[0], stages_[1], std::ranges::is_permutation);
+  stages_.pop_front();
+  if (only_leaders_change) stage_lasts_until_ = now + kSweepsForNewLeaders * context_.env.limits.sweep_interval;
 }
 
 Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) const {
@@ -152,8 +174,12 @@ Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) c
         govern.settled.push_back(group);
     }
   }
-  if (govern.states.empty() && !target_.empty() && target_ != catalog.placement) {
-    govern.placed = next_moves(catalog, target_, govern.settled, context_.env.limits.moves_per_node);
+  if (govern.states.empty() && !stages_.empty() && stages_.front() != catalog.placement) {
+    std::set<NodeId> busy;
+    for (const Beat& beat : beats) {
+      if (beat.busy) busy.insert(beat.member.node);
+    }
+    govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, busy);
   }
   return govern;
 }

@@ -21,6 +21,7 @@ class Governor {
   void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples);
   void weigh(const std::vector<Beat>& beats);
   void plan();
+  void advance();
   Govern decide(const Catalog& before, const std::vector<Beat>& beats) const;
   void commit(const CatalogCommand& command);
   void end_round();
@@ -41,7 +42,9 @@ class Governor {
   Instant plan_at_;
   bool planning_ = false;
   std::uint64_t plan_serial_ = 0;
-  Placement target_;  // Empty while there is no plan for the present roster.
+  std::deque<Placement> stages_;  // The first is under way, or reached. None without a plan for the present roster.
+  Instant stage_lasts_until_;
+  Instant governed_at_;
 };
 
 }  // namespace th::cluster

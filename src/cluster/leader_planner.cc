@@ -35,7 +35,7 @@ constexpr Duration kLongestRest = 30min;
 Moves LeaderReview::run() const {
   Placement partitions(catalog->placement.begin() + kFirstPartitionGroup, catalog->placement.end());
   for (const auto& [partition, leader] : held) partitions[partition.value] = {leader};
-  std::vector<NodeId> leaders = partition_leaders(*catalog);
+  std::vector<NodeId> leaders = partition_leaders(*catalog, catalog->placement);
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
   const Caution& caution = measured ? kMeasured : kGuessed;
   const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
@@ -79,7 +79,7 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   const bool learnt = model_.observe(samples, catalog->partitions, kLearnFrom * least_load);
   windows_learnt_ += learnt ? 1 : 0;
   if (measured() ? !learnt || windows_learnt_ < next_review_at_ : learnt || !rows_changed_) return std::nullopt;
-  std::optional<Loads> known = loads();
+  std::optional<Loads> known = measured() ? model_.loads() : loads();
   if (!known) return std::nullopt;
 
   if (now > moved_at_ + kLongestRest) recent_moves_ = 0;
@@ -119,7 +119,12 @@ void LeaderPlanner::moved(const Moves& moves, Instant now) {
 bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }
 
 std::optional<Loads> LeaderPlanner::loads() const {
-  if (measured()) return model_.loads();
+  if (measured()) {
+    Loads loads = model_.loads();
+    // Differences between hosts count only once they have proved large enough to act on.
+    if (moved_at_ == Instant()) loads.hosts.clear();
+    return loads;
+  }
   const std::uint64_t rows = std::reduce(stored_rows_.begin(), stored_rows_.end());
   if (rows == 0 || rows < limits_->balance_from_rows * stored_rows_.size()) return std::nullopt;
   return guess_loads(stored_rows_);

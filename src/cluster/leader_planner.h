@@ -32,7 +32,7 @@ class LeaderPlanner {
   // A review's moves were adopted.
   void moved(const Moves& moves, Instant now);
 
-  // Empty while partitions cannot be told apart.
+  // For a plan that moves replicas. Empty while partitions cannot be told apart.
   std::optional<Loads> loads() const;
   const std::vector<std::uint64_t>& stored_bytes() const { return stored_bytes_; }
 

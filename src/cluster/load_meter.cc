@@ -15,6 +15,10 @@ void LoadMeter::record(PartitionId partition, std::uint64_t rows, std::uint64_t 
   sample.run_us += run_us;
 }
 
+Duration LoadMeter::worked() {
+  return (env_.loop.now().time_since_epoch() - env_.loop.rested() + scan_busy_()) / env_.executor.width(Pool::scan);
+}
+
 cluster::HostSample LoadMeter::take() {
   const auto since = [](auto& last, auto now) { return now - std::exchange(last, now); };
   const Duration span = since(taken_at_, env_.loop.now());

@@ -17,6 +17,9 @@ class LoadMeter {
   // A function ran over the partition.
   void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us);
 
+  // For how long the node has worked, by its loop and by its scans, divided by its cores.
+  Duration worked();
+
   // What has happened since the last time, in the partitions that are led here now.
   cluster::HostSample take();
 

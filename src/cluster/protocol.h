@@ -105,6 +105,7 @@ struct Beat {
   std::int64_t wall_us = 0;
   std::int64_t lag_us = 0;           // Of its loop and its log.
   std::vector<GroupId> settled;      // Moving groups that it leads, and that have arrived.
+  bool busy = false;                 // With calls, so that copying replicas would delay them.
   std::optional<HostSample> sample;  // If wanted.
   std::int64_t trip_us = 0;          // Its share of the round trip, filled in by the asker.
 };
@@ -139,6 +140,13 @@ struct Reclaim {
   static constexpr MessageKind kKind{222, Lane::calls};
   std::vector<GroupId> groups;
   bool newly_started = false;  // Then only a leader that is as new hands over.
+};
+
+// From a node that is about to lead these groups. See StateMachine::heat().
+struct AskHeat {
+  static constexpr MessageKind kKind{223, Lane::calls};
+  using Reply = std::map<GroupId, Bytes>;
+  std::vector<GroupId> groups;
 };
 
 // ---- Proposals

@@ -8,14 +8,17 @@ namespace th::cluster {
 namespace {
 
 constexpr std::size_t kGroupsAtOnce = 16;
-constexpr Duration kGap = 250ms;
+constexpr Duration kWarmAhead = 2s;
 constexpr int kMostPatience = 8;
 constexpr Duration kForgivenAfter = 2min;
 
 }  // namespace
 
 Reclaimer::Reclaimer(Context context)
-    : context_(context), started_at_(context.env.loop.now()), next_at_(started_at_ + context.env.limits.steady_after) {
+    : context_(context),
+      warmer_(context),
+      started_at_(context.env.loop.now()),
+      next_at_(started_at_ + context.env.limits.steady_after) {
   context.catalog.on_change([this] {
     away_.clear();
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
@@ -68,10 +71,9 @@ void Reclaimer::tick(bool willing) {
   const Instant now = context_.env.loop.now();
   willing_ = willing;
   if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
+  if (willing && now + kWarmAhead >= next_at_) warmer_.warm(away_);
   if (willing && newly_started()) return reclaim(away_.size());
-  if (now < next_at_ || away_.empty()) return;
-  next_at_ = now + kGap;
-  reclaim(kGroupsAtOnce);
+  if (now >= next_at_ && !warmer_.busy()) reclaim(kGroupsAtOnce);
 }
 
 void Reclaimer::reclaim(std::size_t most) {

@@ -2,12 +2,13 @@
 
 #include <set>
 
-#include "cluster/catalog_copy.h"
+#include "cluster/warmer.h"
 
 namespace th::cluster {
 
-// Asks for the leaderships that the placement gives to this node, a few at a time, once it has been steady for a
-// while. Each time it loses them again, the wait doubles. Nodes that started together do not wait. Loop thread only.
+// Asks for the leaderships that the placement gives to this node, in one quick run, once it has been steady for a
+// while and has warmed its caches. Each time it loses them again, the wait doubles. Nodes that started together do not
+// wait. Loop thread only.
 class Reclaimer {
  public:
   explicit Reclaimer(Context context);
@@ -22,6 +23,7 @@ class Reclaimer {
   void reclaim(std::size_t most);
 
   Context context_;
+  Warmer warmer_;
   std::set<GroupId> away_;       // Preferred here and led elsewhere.
   std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
   GroupId cursor_;

@@ -37,7 +37,12 @@ void publish(const Catalog& catalog, Metrics& metrics) {
 }  // namespace
 
 Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
-    : context_(context), meter_(meter), mover_(context, refresher), reclaimer_(context), timer_(context.env.loop) {
+    : context_(context),
+      meter_(meter),
+      mover_(context, refresher),
+      reclaimer_(context),
+      worked_(meter.worked()),
+      timer_(context.env.loop) {
   context.catalog.on_change([this] {
     update_lost();
     publish(*context_.catalog, context_.env.metrics);
@@ -52,7 +57,8 @@ Beat Steward::hear(const News& news) {
   Beat beat{.member = context_.replicas.self(),
             .version = context_.catalog->version,
             .wall_us = loop.wall_us(),
-            .lag_us = (loop_lag_ + log_lag_).count()};
+            .lag_us = (loop_lag_ + log_lag_).count(),
+            .busy = work_a_tick_ > kTick / 2};
   if (!news.bulletin || beat.version < news.version) return beat;
 
   bulletin_ = news.bulletin;
@@ -75,6 +81,8 @@ void Steward::tick() {
   reclaimer_.tick(willing_);
   if (bulletin() != nullptr) mover_.tick();
   probe_log();
+  const Duration worked = meter_.worked();
+  add_sample(work_a_tick_, worked - std::exchange(worked_, worked));
   timer_.start(kTick, [this, due = context_.env.loop.now() + kTick] {
     add_sample(loop_lag_, context_.env.loop.now() - due);
     tick();

@@ -47,6 +47,8 @@ class Steward {
   // Moving averages.
   Duration loop_lag_{0};
   Duration log_lag_{0};
+  Duration work_a_tick_{0};
+  Duration worked_;
   bool probing_ = false;
   Timer timer_;
 };

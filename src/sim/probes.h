@@ -48,6 +48,8 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "cluster.formation_resumed",
     "cluster.leaders_moved_by_load",
     "cluster.leaders_moved_by_rows",
+    "cluster.next_stage",
+    "cluster.warmed_to_lead",
     "proposer.lost_message",
     "proposer.resent",
     "call_forwarded_again",
