@@ -17,6 +17,8 @@ RESTART_S = 12  # about how long a node takes to go, come back and lead again
 DOWN_S = 1
 PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
 CALM_S, STORM_S = 6, 15
+STUTTER_S = 0.12
+BETWEEN_STAGES_S = 8  # longer than any pause in the moves of one resize
 NORMAL_TENTHS = 30  # in a row; longer than a pause, so that its end counts too
 
 
@@ -83,6 +85,58 @@ def rolling(cluster: Cluster) -> str:
         return node
 
     return restart_under_load(cluster, len(cluster.node_ids()), stop)
+
+
+def slow_node(cluster: Cluster) -> str:
+    """Lets a node run for only a fifth of the time, in stops too short to be taken for its death."""
+    node = cluster.node_ids()[-1]
+
+    def leaderships() -> int:
+        return sum(partition["leader"] == node for partition in cluster.status()["partitions"])
+
+    def stutter(until_s: float) -> None:
+        while load.elapsed_s() < until_s:
+            cluster.send_signal(node, signal.SIGSTOP)
+            try:
+                time.sleep(STUTTER_S)
+            finally:
+                cluster.send_signal(node, signal.SIGCONT)
+            time.sleep(STUTTER_S / 4)
+
+    led = [leaderships()]
+    with cluster.under_load("--rate", cluster.args.peak, "--seconds", 70, "--timeline") as load:
+        load.sleep_until(PAUSE_AT_S)
+        for turn in range(1, 5):
+            stutter(PAUSE_AT_S + 5 * turn)
+            led.append(leaderships())
+    return f"led {', '.join(map(str, led))} at steps of 5 s, and {leaderships()} after 40 s; {describe([load.report])}"
+
+
+def resize(cluster: Cluster) -> str:
+    """Doubles the nodes, then drains the new ones at once. They stay in the cluster's folder, so this runs last."""
+    old = cluster.node_ids()
+
+    def grow() -> None:
+        cluster.cli("cluster", "up", "--nodes", 2 * cluster.args.nodes)
+        calm_since = time.monotonic()
+        while time.monotonic() - calm_since < BETWEEN_STAGES_S:
+            time.sleep(1)
+            if cluster.total("moving_groups"):
+                calm_since = time.monotonic()
+
+    def shrink() -> None:
+        cluster.cli("drain", *(node for node in cluster.node_ids() if node not in old))
+
+    def run(change: Callable[[], None]) -> str:
+        with cluster.under_load("--rate", cluster.args.peak, "--seconds", seconds, "--timeline") as load:
+            load.sleep_until(CALM_S)
+            change()
+            took_s = load.elapsed_s() - CALM_S
+        outlasted = " (beyond the load: raise --resize-seconds)" if CALM_S + took_s > seconds else ""
+        return f"{change.__name__} {took_s:.0f} s{outlasted}, {describe([load.report])}"
+
+    seconds = cluster.args.resize_seconds
+    return f"{run(grow)}; {run(shrink)}"
 
 
 def pause(cluster: Cluster) -> str:
@@ -161,4 +215,6 @@ def network(cluster: Cluster) -> str:
     return ", ".join(map(measure, "ABCD"))
 
 
-SCENARIOS = {each.__name__: each for each in (steady, network, deploys, overload, pause, kills, rolling)}
+SCENARIOS = {
+    each.__name__: each for each in (steady, network, deploys, overload, pause, slow_node, kills, rolling, resize)
+}

@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=names, default=names)
     parser.add_argument("--kills", type=int, default=20)
     parser.add_argument("--steady-seconds", type=int, default=600)
+    parser.add_argument("--resize-seconds", type=int, default=120, help="of load, for growing and again for shrinking")
     add_cluster_options(parser)
     args = parser.parse_args()
     resolve_cluster_options(args)
@@ -35,7 +36,7 @@ def main() -> None:
     driver, lines = build_driver(), []
     try:
         with tempfile.TemporaryDirectory(prefix="tallybench-", dir=args.scratch) as scratch:
-            if names := [name for name in args.only if name in peak_scenarios.SCENARIOS]:
+            if names := [name for name in peak_scenarios.SCENARIOS if name in args.only]:
                 with ledger_cluster(args, driver, args.dir or Path(scratch, "cluster"), args.ledger) as cluster:
                     cluster.warm_up(args.peak)
                     for name in names:

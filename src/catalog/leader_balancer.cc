@@ -11,7 +11,7 @@ namespace {
 constexpr unsigned kLongestChain = 32;
 constexpr double kLeastStep = 0.005;  // Whoever takes over stays this far below the load that was relieved.
 constexpr std::size_t kStepsPerPartition = 4;
-constexpr int kMostPasses = 8;
+constexpr int kMostPasses = 12;
 constexpr int kBisections = 40;
 
 class Leveler {
@@ -36,9 +36,9 @@ class Leveler {
     const double goal = std::max(leveling.over_fair * leveled.fair, leveling.of_busiest * heaviest_alone());
     // Relieving the others may make room for a host that was stuck.
     for (int passes = 0; passes < kMostPasses; ++passes) {
-      const double before = most();
+      const std::vector<Host*> before = leader_;
       make_pass(goal, leveling.of_busiest);
-      if (most() >= before) break;
+      if (leader_ == before) break;
     }
     for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
       std::vector<NodeId>& members = partitions_[partition];
