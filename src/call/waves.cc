@@ -96,14 +96,14 @@ void Waves::schedule_wave() {
 
 void Waves::add_poll(std::int64_t reached) {
   const auto stops = paths_.tour(reached, env_.loop.now());
-  const PollId id = stops.empty() ? PollId() : witnesses_.open_poll();
-  for (const auto& [relay, members] : stops) poll(relay, {env_.self, id, {members.begin(), members.end()}});
+  const Witnesses::Opened opened = stops.empty() ? Witnesses::Opened() : witnesses_.open_poll();
+  for (const auto& [relay, members] : stops) poll(relay, {env_.self, opened.id, {members.begin(), members.end()}});
   for (const NodeId node : outgoing_) {
     for (Order& order : hosts_[node].outbox.orders) {
       if (order.legs.empty() || !order.witnessed) continue;
       const auto ask = asks_.find(order.id);
-      order.witnessed = id && ask != asks_.end();
-      if (order.witnessed) ask->second.poll = id;
+      order.witnessed = opened.id && ask != asks_.end();
+      if (order.witnessed) ask->second.poll = opened;
     }
   }
 }
@@ -117,7 +117,10 @@ void Waves::send_wave() {
   }
   if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
-  const Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
+  Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
+  // Work that would only queue on the hosts may as well wait here, and save them messages.
+  if (relayed > 0)
+    gap = std::max(gap, std::min((hosts_busy_until_ - env_.loop.now()) / 2, env_.limits.longest_wave_gap));
   const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
   next_wave_ = env_.loop.now() + gap;
   for (const NodeId node : outgoing_) {
@@ -140,6 +143,8 @@ void Waves::on_replies(NodeId from, Replies replies) {
   hosts_[from].heard = env_.loop.now();
   if (replies.busy) paths_.spare(from, env_.loop.now());
   for (const Backlog& backlog : replies.backlogs) {
+    hosts_busy_until_ =
+        std::max(hosts_busy_until_, env_.loop.now() + std::min<Duration>(Duration(backlog.wait_us), 1s));
     for (auto& listener : backlog_listeners_) listener(backlog);
   }
   for (Testimony& testimony : replies.testimonies) {
@@ -156,7 +161,7 @@ void Waves::on_report(NodeId from, Report report) {
   const auto ask = close_ask(report.id, from);
   if (!ask) {
     TH_PROBE("late_report_dropped");
-  } else if (ask->poll) {
+  } else if (ask->poll.id) {
     asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
     witnesses_.hold(std::move(report), ask->poll);
   } else {
@@ -166,7 +171,7 @@ void Waves::on_report(NodeId from, Report report) {
 
 void Waves::on_witnessed(Report report, bool passed) {
   const auto ask = close_ask(report.id, NodeId{});
-  if (ask) passed ? ask->asker->on_report(ask->tag, std::move(report)) : ask->asker->on_lost(ask->tag);
+  if (ask) ask->asker->on_report(ask->tag, passed ? std::move(report) : Report{.declined = std::move(report.declined)});
 }
 
 void Waves::watch() {

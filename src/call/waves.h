@@ -69,7 +69,7 @@ class Waves {
     NodeId host;  // None while its report waits for the witnesses.
     Asker* asker;
     std::uint32_t tag;
-    PollId poll;
+    Witnesses::Opened poll;
   };
 
   AskId open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag);
@@ -100,6 +100,7 @@ class Waves {
   bool wave_scheduled_ = false;
   Instant next_wave_;
   Duration least_hold_{};
+  Instant hosts_busy_until_;
   Timer wave_timer_;
   Timer watch_timer_;
   prometheus::Counter& waves_;

@@ -29,14 +29,20 @@ void Witnesses::take(const Testimony& testimony) {
   for (KnownTerms::Entry& entry : terms->entries) {
     Slot& slot = slot_of(entry.partition);
     const bool leads = !entry.voters.empty();
-    if (leads && std::pair(entry.term, testimony.poll) > std::pair(slot.term, slot.led)) {
-      if (std::exchange(slot.term, entry.term) != entry.term) slot.confirmed = {};
+    if (leads && std::pair(entry.term, testimony.poll) > std::pair(slot.latest.term, slot.led)) {
+      if (entry.term != slot.latest.term) slot.former = std::exchange(slot.latest, {entry.term});
       slot.led = testimony.poll;
       slot.voters = std::move(entry.voters);
     }
     note(slot, {terms->witness, entry.term, testimony.poll});
     count(slot);
   }
+}
+
+void Witnesses::hold(Report report, Opened poll) {
+  const Instant overdue_at =
+      std::min(env_.loop.now() + env_.limits.fence_patience, poll.at + env_.limits.give_up_host_after);
+  held_.push_back({std::move(report), poll.id, overdue_at});
 }
 
 void Witnesses::note(Slot& slot, Word word) {
@@ -51,11 +57,11 @@ void Witnesses::note(Slot& slot, Word word) {
 void Witnesses::count(Slot& slot) {
   for (const Word& candidate : slot.words) {
     const PollId poll = std::min(candidate.poll, slot.led);
-    if (poll <= slot.confirmed) continue;
+    if (poll <= slot.latest.confirmed) continue;
     const auto agrees = [&](const Word& word) {
-      return word.poll >= poll && word.term <= slot.term && contains(slot.voters, word.witness);
+      return word.poll >= poll && word.term <= slot.latest.term && contains(slot.voters, word.witness);
     };
-    if (2 * std::ranges::count_if(slot.words, agrees) > std::ssize(slot.voters)) slot.confirmed = poll;
+    if (2 * std::ranges::count_if(slot.words, agrees) > std::ssize(slot.voters)) slot.latest.confirmed = poll;
   }
 }
 
@@ -63,8 +69,9 @@ std::optional<bool> Witnesses::judge(Held& held, Instant now) {
   for (; held.passed < held.report.covered.size() && !planted(PlantedFault::no_fence); ++held.passed) {
     const Covered& covered = held.report.covered[held.passed];
     const Slot& slot = slot_of(covered.partition);
-    if (slot.term == covered.epoch && slot.confirmed >= held.poll) continue;
-    if (slot.term <= covered.epoch && now - held.since < env_.limits.fence_patience) return std::nullopt;
+    const Reign& reign = slot.latest.term == covered.epoch ? slot.latest : slot.former;
+    if (reign.term == covered.epoch && reign.confirmed >= held.poll) continue;
+    if (slot.latest.term <= covered.epoch && now < held.overdue_at) return std::nullopt;
     return false;
   }
   return true;

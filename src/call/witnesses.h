@@ -20,10 +20,14 @@ class Witnesses {
   // `release` gets each report back, and whether it passed. It may call hold().
   Witnesses(Env& env, Fn<void(Report, bool passed)> release);
 
-  PollId open_poll() { return last_poll_ = last_poll_.next(); }
+  struct Opened {
+    PollId id;
+    Instant at;
+  };
+  Opened open_poll() { return {last_poll_ = last_poll_.next(), env_.loop.now()}; }
   void take(const Testimony& testimony);
-  void hold(Report report, PollId poll) { held_.push_back({std::move(report), poll, env_.loop.now()}); }
-  // Releases the reports that are decided, and those that have waited for Limits::fence_patience.
+  void hold(Report report, Opened poll);
+  // Releases the reports that are decided, and those whose witnesses are overdue.
   void review();
 
  private:
@@ -32,17 +36,21 @@ class Witnesses {
     Term term;
     PollId poll;
   };
+  struct Reign {
+    Term term;
+    PollId confirmed;  // The latest poll that showed the term to be current.
+  };
   struct Slot {
-    Term term;         // The latest in which a node said that it leads.
-    PollId confirmed;  // The latest poll that showed that term to be current.
-    PollId led;        // The latest poll in which that leader named its voters.
+    Reign latest;  // In which a node said that it leads.
+    Reign former;  // For reports that were slower than a hand-over.
+    PollId led;    // The latest poll in which the latest leader named its voters.
     std::vector<Member> voters;
     std::vector<Word> words;  // The latest of each witness.
   };
   struct Held {
     Report report;
     PollId poll;
-    Instant since;
+    Instant overdue_at;
     std::size_t passed = 0;  // Of its covered partitions.
   };
 

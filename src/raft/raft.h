@@ -105,6 +105,8 @@ class Raft {
   LogIndex propose(Bytes command);
   // A read that starts now must wait for this entry.
   LogIndex read_index() const { return std::max(commit_, term_start_); }
+  // Enough for a read that must see only what leaders have applied, as none applies an entry before its own sync.
+  LogIndex applicable_read_index() const { return std::max(std::min(commit_, durable_), term_start_); }
   bool may_change_members() const { return leading() && commit_ >= std::max(term_start_, log_.configuration().index); }
   // The voters differ by one at most, and still include this replica.
   void change_members(const Membership& members);

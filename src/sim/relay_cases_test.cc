@@ -97,6 +97,33 @@ TEST_P(Relays, LosingAHostBehindARelayBetweenTopKRoundsKeepsTheAnswerExact) {
   EXPECT_GT(probe_counts()["relay.question_failed"], failures);
 }
 
+// The old leader hears nothing of consensus and its timers stand, so it scans as if it still led.
+TEST_P(Relays, WitnessesExposeADeposedLeader) {
+  const NodeId old = bed.leader(kGroup);
+  drop("blind", [](const Packet& it) { return is<cluster::Leaders>(it) && is_gateway(it.to); });
+  drop("deaf", [](const Packet& it) { return is<cluster::Sweep>(it) && is_gateway(it.to); });
+  drop("strand", [old](const Packet& it) { return it.lane == Lane::consensus && (it.from == old || it.to == old); });
+  bed.host(old).freeze_clock();
+  ASSERT_TRUE(world.run_until([&] { return bed.leader(kGroup) && bed.leader(kGroup) != old; }));
+  write(bed.leader(kGroup));
+  const std::uint64_t failed = probe_counts()["witnesses.failed"];
+  std::vector<Expected> replies(8);
+  for (Expected& reply : replies) reply = send(stage.callers.prepare({}));
+  world.run_for(600ms);
+  lift("blind");
+  for (const Expected& reply : replies) EXPECT_THAT(await(reply), HasStatus(200));
+  EXPECT_GT(probe_counts()["witnesses.failed"], failed);
+}
+
+TEST_P(Relays, ALeadersSlowDiskHoldsUpNoCall) {
+  write();
+  const NodeId leader = bed.leader(kGroup);
+  bed.host(leader).stall(Pool::log);
+  stage.writers.insert({account_in(kPartition)});
+  world.run_for(100ms);
+  EXPECT_THAT(call({}, 100ms), HasStatus(200));
+}
+
 class NoRelays : public Script {};
 
 TEST_P(NoRelays, AHostThatItsCoordinatorCannotReachIsAskedThroughAnother) {
