@@ -1,7 +1,8 @@
 // The CPU that hosts spend on the wide calls of examples/risk, with and without their caches. One thread plays all the
 // hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
 // calls also run without the caches, and must give the same answer.
-//   order_bench [calls] [wide calls a second] [hosts] [table_copy_bytes]
+//   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes]
+// With fewer hosts played, the times are scaled up from all but the hottest, and the later rounds mean nothing.
 
 #include <ctime>
 #include <fstream>
@@ -45,10 +46,11 @@ struct Spent {
 
 class Bench {
  public:
-  Bench(std::uint32_t hosts, std::optional<std::uint64_t> copy_bytes) {
+  Bench(std::uint32_t hosts, std::uint32_t played, std::optional<std::uint64_t> copy_bytes) : hosts_(hosts) {
     if (copy_bytes) world_.limits().table_copy_bytes = *copy_bytes;
-    for (std::uint32_t host = 0; host < hosts; ++host) runners_.emplace_back(env_, scheduler_);
+    for (std::uint32_t host = 0; host < played; ++host) runners_.emplace_back(env_, scheduler_);
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
+      if (i % hosts % (hosts / played) != 0 || i % hosts / (hosts / played) >= played) continue;
       ledgers_.emplace_back(i + 1);
       TH_CHECK(replicas_.emplace_back(env_, store_, std::to_string(i)).apply(PutTable{kTable, 1, Ledger::schema()}));
     }
@@ -85,16 +87,15 @@ class Bench {
   }
 
   Bytes call(const Job& job, bool cached, Spent& spent) {
-    const auto hosts = static_cast<std::uint32_t>(runners_.size());
     std::vector<Disclosure> replies;
-    for (std::uint32_t host = 0; host < hosts; ++host) {
-      OrderRun::Setup setup{.order = {.sources = hosts},
+    for (std::uint32_t host = 0; host < runners_.size(); ++host) {
+      OrderRun::Setup setup{.order = {.sources = hosts_},
                             .job = job,
                             .program = program_,
                             .pinned = versions_,
                             .deadline = env_.loop.now() + 1min,
                             .worth_a_worker = 1min};
-      for (std::uint32_t i = host; i < Ledger::kPartitions; i += hosts) {
+      for (std::uint32_t i = host; i < ledgers_.size(); i += runners_.size()) {
         setup.shards.push_back({setup.shards.size(), (*versions_)[i].get()});
         setup.order.targets.partitions.emplace_back(i);
       }
@@ -104,10 +105,11 @@ class Bench {
         OrderRun::start(env_, scheduler_, std::move(setup), done);
       });
       const double took_ms = thread_ms() - start_ms;
-      spent.ms += took_ms;
+      const double weight = host == 0 ? 1 : (hosts_ - 1.0) / static_cast<double>(runners_.size() - 1);
+      spent.ms += weight * took_ms;
       if (host == 0) spent.hottest_ms += took_ms;
-      for (const CoveredDetail& detail : outcome.details) spent.rows += static_cast<double>(detail.rows);
-      spent.rows -= static_cast<double>(outcome.cached_rows);
+      for (const CoveredDetail& detail : outcome.details) spent.rows += weight * static_cast<double>(detail.rows);
+      spent.rows -= weight * static_cast<double>(outcome.cached_rows);
       replies.push_back(std::move(outcome.disclosure).value());
     }
     const double start_ms = thread_ms();
@@ -124,7 +126,7 @@ class Bench {
   void write(std::int64_t ledger_us) {
     now_us_ += ledger_us;
     versions_ = std::make_shared<Versions>();
-    for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
+    for (std::uint32_t i = 0; i < ledgers_.size(); ++i) {
       while (ledgers_[i].before(now_us_))
         TH_CHECK(replicas_[i].apply(WriteRows{.table = kTable, .rows = ledgers_[i].next_batch(2000, now_us_)}));
       versions_->push_back(replicas_[i].partition().version());
@@ -132,6 +134,7 @@ class Bench {
   }
 
   static inline const abi::Budget kBudget = Limits().default_budget;
+  const std::uint32_t hosts_;
   fake::World world_;
   Env& env_ = world_.boot(NodeId(1));
   PartitionStore store_{env_};
@@ -188,6 +191,7 @@ void measure(Bench& bench, int calls, int rate) {
 
 int main(int count, char** arguments) {
   const auto argument = [&](int at, int usual) { return at < count ? std::stoi(arguments[at]) : usual; };
-  th::Bench bench(argument(3, 12), count > 4 ? std::optional(std::stoull(arguments[4])) : std::nullopt);
+  const int hosts = argument(3, 12);
+  th::Bench bench(hosts, argument(4, hosts), count > 5 ? std::optional(std::stoull(arguments[5])) : std::nullopt);
   th::measure(bench, argument(1, 4000), argument(2, 800));
 }

@@ -11,9 +11,10 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMostLeaders = 24576;
-constexpr std::size_t kLeastBuckets = 256;
+constexpr std::size_t kLeastBuckets = 512;
 constexpr std::size_t kMostBuckets = 4096;
-constexpr std::size_t kRowsInABucket = 16;
+constexpr std::size_t kRowsInABucket = 8;
+constexpr std::size_t kBatchRows = 256;
 constexpr int kMostEvictions = 64;
 
 // The hash is fixed. Keys that are chosen to collide only raise the ceiling.
@@ -27,6 +28,15 @@ struct Spot {
 
   std::uint64_t hash;
 };
+
+void unpack(const abi::Ints& ints, std::size_t first, std::span<std::int64_t> out) {
+  if (ints.width() == sizeof(std::int64_t)) {
+    return void(std::memcpy(out.data(), &ints.bytes()[first * sizeof(std::int64_t)], out.size_bytes()));
+  }
+  ints.visit([&](auto value) {
+    for (std::size_t i = 0; i < out.size(); ++i) out[i] = static_cast<std::int64_t>(value(first + i));
+  });
+}
 
 // Calls visit(key, value) for each row.
 template <class Visit>
@@ -115,32 +125,46 @@ std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> key
   return roster;
 }
 
+// In two loops, as loads would otherwise wait for each store whose address depends on another load.
 bool Leaders::add(const abi::TallyView& tally) {
   const std::int64_t* const keys = roster_->keys.data();
   const std::size_t places = roster_->keys.size();
   const std::size_t buckets = cells_.size() - places;
   auto* const cells = reinterpret_cast<std::uint64_t*>(cells_.data());  // These may wrap around.
   std::int64_t magnitudes = 0;
-  each_row(tally, [=, &magnitudes](std::int64_t key, std::int64_t value) {
-    // No branch: whether a key leads is a coin toss.
-    const Spot spot(key);
-    const std::size_t first = spot.first(places);
-    const std::size_t second = spot.second(places);
-    const std::size_t place = __builtin_unpredictable(keys[first] == key) ? first : second;
-    const std::int64_t leads = -static_cast<std::int64_t>(keys[place] == key);
-    const std::size_t bucket = places + spot.bucket(buckets);
-    cells[bucket ^ ((bucket ^ place) & leads)] += static_cast<std::uint64_t>(value & (leads | ~(value >> 63)));
-    magnitudes |= value ^ (value >> 63);
-  });
+  std::array<std::int64_t, kBatchRows> batch_keys;
+  std::array<std::int64_t, kBatchRows> values;
+  std::array<std::uint32_t, kBatchRows> targets;
+  for (std::size_t first = 0; first < tally.size(); first += kBatchRows) {
+    const std::size_t count = std::min(kBatchRows, tally.size() - first);
+    unpack(tally.keys, first, std::span(batch_keys).first(count));
+    unpack(tally.columns[0].values, first, std::span(values).first(count));
+    for (std::size_t i = 0; i < count; ++i) {
+      // No branch: whether a key leads is a coin toss.
+      const std::int64_t key = batch_keys[i];
+      const Spot spot(key);
+      const std::size_t place =
+          __builtin_unpredictable(keys[spot.first(places)] == key) ? spot.first(places) : spot.second(places);
+      const std::int64_t leads = -static_cast<std::int64_t>(keys[place] == key);
+      const std::size_t bucket = places + spot.bucket(buckets);
+      targets[i] = static_cast<std::uint32_t>(bucket ^ ((bucket ^ place) & leads));
+      magnitudes |= values[i] ^ (values[i] >> 63);
+      values[i] &= leads | ~(values[i] >> 63);
+    }
+    for (std::size_t i = 0; i < count; ++i) cells[targets[i]] += static_cast<std::uint64_t>(values[i]);
+  }
   added_ += tally.size();
   most_total_ += (Int128{magnitudes} + 1) * tally.size();
   return most_total_ <= INT64_MAX;
 }
 
 std::int64_t Leaders::ceiling() const {
-  std::int64_t highest = 0;
-  for (const std::int64_t bound : std::span(cells_).subspan(roster_->keys.size())) highest = std::max(highest, bound);
-  return highest;
+  std::array<std::int64_t, 4> highest{};
+  for (std::size_t at = roster_->keys.size(); at < cells_.size(); at += highest.size()) {
+    for (std::size_t lane = 0; lane < highest.size(); ++lane)
+      highest[lane] = std::max(highest[lane], cells_[at + lane]);
+  }
+  return std::ranges::max(highest);
 }
 
 void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {

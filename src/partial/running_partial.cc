@@ -9,10 +9,12 @@
 namespace th {
 namespace {
 
-// Leaders serve until they have seen this many times the rows that they were chosen from.
-constexpr std::uint64_t kMostGrowth = 4;
+// Leaders that were chosen from few keys serve until they have seen this many times as many.
+constexpr std::uint64_t kMostGrowth = 6;
 // A local top need only beat its ceiling with the help of all hosts, so it is abridged this much sooner.
 constexpr std::uint32_t kLocalSooner = 16;
+
+constexpr std::uint64_t kFewKeys = 256;
 
 auto unfit() { return fail(Code::failed, "partials_differ", "an output does not fit a cached partial"); }
 
@@ -105,10 +107,17 @@ Abridgement RunningPartial::abridgement() const {
   return all;
 }
 
-bool RunningPartial::outgrown() const {
-  return std::ranges::any_of(leaders_, [](const std::optional<Leaders>& leaders) {
-    return leaders && leaders->added() > kMostGrowth * leaders->chosen_from();
+bool RunningPartial::outgrown(std::uint32_t whole_keys) const {
+  return std::ranges::any_of(leaders_, [=](const std::optional<Leaders>& leaders) {
+    return leaders && leaders->chosen_from() < whole_keys / 2 &&
+           leaders->added() > kMostGrowth * leaders->chosen_from();
   });
+}
+
+std::uint64_t RunningPartial::best_step_rows(std::uint32_t whole_keys) const {
+  // Each step copies what is listed.
+  if (tallies_ && Footprint::of(tallies_->views()).keys > whole_keys / 8 + kFewKeys) return UINT64_MAX;
+  return abridged() ? whole_keys / 2 + kFewKeys : whole_keys + kFewKeys;
 }
 
 bool RunningPartial::wasteful(std::uint32_t whole_keys) const {

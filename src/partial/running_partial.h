@@ -26,7 +26,10 @@ class RunningPartial {
   Abridgement abridgement() const;
 
   // Whether leaders were chosen from too small a part of the rows to be of use for many more.
-  bool outgrown() const;
+  bool outgrown(std::uint32_t whole_keys) const;
+  // About how many rows the next output should be of: enough to choose leaders from, and few enough for the CPU's
+  // cache.
+  std::uint64_t best_step_rows(std::uint32_t whole_keys) const;
   // Whether it holds a local top in full that a plain scan would have kept far smaller.
   bool wasteful(std::uint32_t whole_keys) const;
   std::uint64_t size_bytes() const;

@@ -73,24 +73,43 @@ CopyPage::CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_
   charge();
 }
 
-CopyPage::CopyPage(const CopyPage& other, std::span<const std::uint32_t> rows)
-    : views_(other.views_.size()),
-      form_(other.form_),
-      buffers_(2 * views_.size()),
-      capacity_rows_(static_cast<std::uint32_t>(rows.size())),
-      rows_(capacity_rows_),
-      sorted_(views_.size()) {
-  std::vector<std::int64_t> numbers(rows.size());
-  const auto pick = [&](const Packed from, Buffer& buffer) {
-    if (from.width == 0) return from;
-    std::ranges::transform(rows, numbers.begin(), [from](std::uint32_t row) { return from[row]; });
-    return pack(numbers, buffer);
-  };
+template <class Read>
+void CopyPage::fill(Read read) {
+  views_.resize(form_->positions.size());
+  buffers_.resize(2 * views_.size());
+  sorted_.resize(views_.size());
+  capacity_rows_ = rows_;
+  std::vector<std::int64_t> numbers(rows_);
   for (std::size_t slot = 0; slot < views_.size(); ++slot) {
-    views_[slot].values = pick(other.views_[slot].values, buffers_[2 * slot]);
-    views_[slot].nulls = pick(other.views_[slot].nulls, buffers_[2 * slot + 1]);
+    read(&ColumnView::values, slot, numbers.data());
+    views_[slot].values = pack(numbers, buffers_[2 * slot]);
+    if (!form_->shape->schema.columns[form_->positions[slot]].nullable) continue;
+    read(&ColumnView::nulls, slot, numbers.data());
+    views_[slot].nulls = pack(numbers, buffers_[2 * slot + 1]);
   }
   charge();
+}
+
+CopyPage::CopyPage(std::span<const CopyPage* const> parts) : form_(parts[0]->form_) {
+  for (const CopyPage* part : parts) {
+    rows_ += part->rows_;
+    zones_.insert(zones_.end(), part->zones_.begin(), part->zones_.begin() + part->rows_ / form_->zone_rows);
+  }
+  fill([&](Packed ColumnView::* which, std::size_t slot, std::int64_t* numbers) {
+    for (const CopyPage* part : parts) {
+      const Packed from = part->views_[slot].*which;
+      for (std::uint32_t row = 0, rows = part->rows_; row < rows; ++row) *numbers++ = from[row];
+    }
+  });
+}
+
+CopyPage::CopyPage(const CopyPage& other, std::size_t slot) : form_(other.form_), rows_(other.rows_) {
+  const std::vector<std::uint32_t> rows = ascending(other.views_[slot].values, rows_);
+  fill([&](Packed ColumnView::* which, std::size_t each, std::int64_t* numbers) {
+    std::ranges::transform(rows, numbers, [from = other.views_[each].*which](std::uint32_t row) { return from[row]; });
+  });
+  fences_.reserve(rows_ / kFenceRows + 1);
+  for (std::uint32_t row = 0; row < rows_; row += kFenceRows) fences_.push_back(views_[slot].values[row]);
 }
 
 CopyPage::~CopyPage() { form_->room->used_bytes -= size_bytes_; }
@@ -112,14 +131,6 @@ void CopyPage::append(const LooseRows& from, std::uint32_t row) {
   zones_[rows_++ / form_->zone_rows].include(from[0].numbers[row]);
 }
 
-std::shared_ptr<CopyPage> CopyPage::sealed() const {
-  std::vector<std::uint32_t> rows(rows_);
-  std::iota(rows.begin(), rows.end(), 0);
-  auto page = std::make_shared<CopyPage>(*this, rows);
-  page->zones_ = zones_;
-  return page;
-}
-
 std::shared_ptr<const CopyPage> CopyPage::sorted_by(std::size_t slot, bool& may_sort) const {
   {
     const std::lock_guard lock(mutex_);
@@ -131,17 +142,10 @@ std::shared_ptr<const CopyPage> CopyPage::sorted_by(std::size_t slot, bool& may_
   // New rows need room more than this does.
   if (!form_->room->fits(size_bytes_ + form_->room->most_bytes / 8)) return nullptr;
   may_sort = false;
-  std::shared_ptr<const CopyPage> page = sort(slot);
+  TH_PROBE("table_copy.page_sorted");
+  auto page = std::make_shared<const CopyPage>(*this, slot);
   const std::lock_guard lock(mutex_);
   return sorted_[slot].page = std::move(page);
-}
-
-std::shared_ptr<const CopyPage> CopyPage::sort(std::size_t slot) const {
-  TH_PROBE("table_copy.page_sorted");
-  auto page = std::make_shared<CopyPage>(*this, ascending(views_[slot].values, rows_));
-  page->fences_.reserve(rows_ / kFenceRows + 1);
-  for (std::uint32_t row = 0; row < rows_; row += kFenceRows) page->fences_.push_back(page->views_[slot].values[row]);
-  return page;
 }
 
 void CopyPage::forget_sorted() const {

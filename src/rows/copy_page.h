@@ -34,12 +34,14 @@ using LooseRows = std::vector<ColumnValues>;
 class CopyPage {
  public:
   // A page that is sorted by value knows the value of one row in this many.
-  static constexpr std::uint32_t kFenceRows = 64;
+  static constexpr std::uint32_t kFenceRows = 128;
 
   // Open and empty.
   CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_rows);
-  // Sealed, with these rows of another.
-  CopyPage(const CopyPage& other, std::span<const std::uint32_t> rows);
+  // Sealed, with the rows of others. All but the last of those end with a full zone.
+  explicit CopyPage(std::span<const CopyPage* const> parts);
+  // Sealed, with the rows of another in order of a column's values.
+  CopyPage(const CopyPage& other, std::size_t slot);
   CopyPage(const CopyPage&) = delete;
   CopyPage& operator=(const CopyPage&) = delete;
   ~CopyPage();
@@ -51,7 +53,6 @@ class CopyPage {
   // For the appending thread.
   std::uint32_t room() const { return capacity_rows_ - rows_; }
   void append(const LooseRows& from, std::uint32_t row);
-  std::shared_ptr<CopyPage> sealed() const;
 
   // Of a sealed page: its rows in order of a column's values. That is made once it has been asked for often enough, if
   // there is room and `may_sort`, which is then cleared. Until then it is null.
@@ -67,14 +68,16 @@ class CopyPage {
   };
 
   void charge();
-  std::shared_ptr<const CopyPage> sort(std::size_t slot) const;
+  // `read(part, slot, numbers)` gives the values or the nulls of all its rows.
+  template <class Read>
+  void fill(Read read);
 
   std::vector<ColumnView> views_;
   std::vector<std::int64_t> fences_;
   std::vector<Range> zones_;
   std::shared_ptr<const CopyForm> form_;
   std::vector<Buffer> buffers_;  // For each slot the values, then the nulls.
-  std::uint32_t capacity_rows_;
+  std::uint32_t capacity_rows_ = 0;
   std::uint32_t rows_ = 0;
   std::uint64_t size_bytes_ = 0;
   mutable std::mutex mutex_;

@@ -145,10 +145,10 @@ void CopyScan::fetch(const Stretch& stretch) const {
   if (!is_all(stretch.box.order)) stretch.page->column(0).values.prefetch(run);
 }
 
-Result<std::uint32_t> CopyScan::next(std::span<std::byte> buffer) {
+Result<std::uint32_t> CopyScan::next(std::span<std::byte> buffer, std::uint64_t enough_rows) {
   TH_TRY(writer_.begin(buffer));
-  const std::uint32_t enough_rows = writer_.room() - writer_.room() / 4;
-  while (writer_.rows() < enough_rows && next_stretch_ < stretches_.size()) read_piece(stretches_[next_stretch_]);
+  enough_rows = std::min<std::uint64_t>(enough_rows, writer_.room() - writer_.room() / 4);
+  while (writer_.rows() < enough_rows && !ended()) read_piece(stretches_[next_stretch_]);
   return writer_.finish();
 }
 

@@ -40,8 +40,9 @@ class CopyScan {
   // It is from this copy, no newer, and inside the selection's box.
   CopyScan(const CopyVersion& copy, const Selection& selection, const CopyBookmark* except);
 
-  // Writes the next chunk and returns its rows; 0 only at the end.
-  Result<std::uint32_t> next(std::span<std::byte> buffer);
+  // Writes the next chunk and returns its rows; 0 only at the end. It stops early once it has `enough_rows`.
+  Result<std::uint32_t> next(std::span<std::byte> buffer, std::uint64_t enough_rows);
+  bool ended() const { return next_stretch_ == stretches_.size(); }
 
  private:
   struct Stretch {

@@ -9,7 +9,10 @@ namespace {
 
 constexpr std::size_t kTimely = 0;
 constexpr std::size_t kLate = 1;
-constexpr std::array<std::uint32_t, kCopyLanes> kZonesInAPage{32, 8};
+// An open page is wide and unsorted, so it is small. Sealed ones are merged, as a scan pays for each that it visits.
+constexpr std::uint32_t kZonesInAnOpenPage = 4;
+constexpr std::uint32_t kZonesInALargePage = 64;
+constexpr std::size_t kMergedAtOnce = 4;
 // A load reads this many ranges of the order column in turn, so that it holds few rows loose.
 constexpr std::uint64_t kLoadSteps = 64;
 // A row that is further behind than this many zones is late.
@@ -28,6 +31,27 @@ std::vector<std::uint32_t> nearly_ascending(std::span<const std::int64_t> orders
   return rows;
 }
 
+// Makes one of the last page and those before it in its lane, if enough of them are of its size.
+bool merge_last(std::vector<CopyVersion::Page>& pages, std::uint32_t zone_rows) {
+  const CopyVersion::Page last = pages.back();
+  if (last.rows % zone_rows != 0 || last.rows >= kZonesInALargePage * zone_rows) return false;
+  CopyVersion::Page merged{.first = last.first + last.rows, .lane = last.lane};
+  std::vector<const CopyPage*> parts;
+  for (auto page = pages.rbegin(); page != pages.rend() && parts.size() < kMergedAtOnce; ++page) {
+    if (page->lane != last.lane) continue;
+    if (page->rows != last.rows || page->first + page->rows != merged.first) break;
+    parts.insert(parts.begin(), page->page.get());
+    merged.order = merged.order | page->order;
+    merged.first = page->first;
+    merged.rows += page->rows;
+  }
+  if (parts.size() < kMergedAtOnce) return false;
+  merged.page = std::make_shared<CopyPage>(parts);
+  std::erase_if(pages, [&](const auto& page) { return page.lane == merged.lane && page.first >= merged.first; });
+  pages.push_back(std::move(merged));
+  return true;
+}
+
 void add_piece(std::vector<std::int64_t>& numbers, const Packed& values, const Piece& piece) {
   const auto add = [&](std::uint32_t at) { numbers.push_back(values[piece.run.begin + at]); };
   if (piece.mask != nullptr) return for_each_set(piece.run.size(), piece.mask, add);
@@ -40,7 +64,12 @@ TableCopy::TableCopy(std::shared_ptr<const CopyForm> form, std::int64_t from, So
     : form_(std::move(form)), from_(from) {
   version_ = {.form = form_, .sealed = std::make_shared<const std::vector<CopyVersion::Page>>(), .from = from};
   version_.open[kLate].lane = kLate;
+  open_zones_ = kZonesInALargePage;
   end_ = load(sources);
+  open_zones_ = kZonesInAnOpenPage;
+  for (CopyVersion::Page& open : version_.open) {
+    if (open.rows > 0) seal(open);
+  }
   reckon_shares();
   if (end_ != End::none) version_ = {};
 }
@@ -110,7 +139,7 @@ TableCopy::End TableCopy::take(LooseRows& fresh) {
 void TableCopy::append(const LooseRows& fresh, std::uint32_t row) {
   const std::int64_t order = fresh[0].numbers[row];
   CopyVersion::Page& open = version_.open[order < late_below_ ? kLate : kTimely];
-  if (!open.page) open.page = std::make_shared<CopyPage>(form_, kZonesInAPage[open.lane] * form_->zone_rows);
+  if (!open.page) open.page = std::make_shared<CopyPage>(form_, open_zones_ * form_->zone_rows);
   open.page->append(fresh, row);
   open.order.include(order);
   version_.order.include(order);
@@ -127,7 +156,8 @@ void TableCopy::append(const LooseRows& fresh, std::uint32_t row) {
 void TableCopy::seal(CopyVersion::Page& open) {
   auto sealed = std::make_shared<std::vector<CopyVersion::Page>>(*version_.sealed);
   sealed->push_back(open);
-  sealed->back().page = open.page->sealed();
+  sealed->back().page = std::make_shared<CopyPage>(std::array<const CopyPage*, 1>{open.page.get()});
+  while (merge_last(*sealed, form_->zone_rows)) TH_PROBE("table_copy.pages_merged");
   version_.sealed = std::move(sealed);
   open = {.first = open.first + open.rows, .lane = open.lane};
   reckon_shares();
@@ -144,7 +174,7 @@ void TableCopy::reckon_shares() {
 bool TableCopy::disordered() const {
   std::array<std::uint64_t, kCopyLanes> rows{};
   for (const CopyVersion::Page& page : *version_.sealed) rows[page.lane] += page.rows;
-  return rows[kLate] > rows[kTimely] / 2 + std::uint64_t{kZonesInAPage[kTimely]} * form_->zone_rows;
+  return rows[kLate] > rows[kTimely] / 2 + std::uint64_t{kZonesInALargePage} * form_->zone_rows;
 }
 
 TableCopy::End TableCopy::follow(const Source& source, Mark& mark, LooseRows& fresh) {

@@ -93,6 +93,7 @@ class TableCopy {
   CopyVersion version_;
   std::vector<Mark> marks_;  // By source.
   std::optional<RowSelector> follower_;
+  std::uint32_t open_zones_ = 0;  // Of the next page to be opened.
   std::int64_t late_below_ = Range::all().min;
 };
 

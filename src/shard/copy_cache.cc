@@ -104,7 +104,7 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
   if (made->mark.box.order.empty() || (plan.base && made->rows - plan.base->rows <= made->rows / kReadOneIn)) return;
 
   Entry entry{made->mark.box, plan.copy.serial, made->rows, env_.loop.now(), kEntryOverheadBytes};
-  if (!made->partial.outgrown()) {
+  if (!made->partial.outgrown(env_.limits.whole_tally_keys)) {
     entry.size_bytes += made->partial.size_bytes();
     entry.partial = std::move(made);
   }

@@ -6,20 +6,26 @@
 namespace th {
 namespace {
 
-// One invocation over one version of a copy.
+// Invocations, one after another, over the rows of one scan.
 class CopyFeed final : RowSource {
  public:
   CopyFeed(Env& env, const rows::CopyVersion& copy, const rows::Selection& selection, const rows::CopyBookmark* except,
            std::uint32_t depth)
       : env_(env), scan_(copy, selection, except), depth_(depth), began_(env.loop.now()) {}
 
-  Result<Bytes> run(const Program& program, const Job& job, Instant deadline) {
-    if (began_ >= deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
-    Bytes output = TH_TRY(program.run_partitions(job.stage, job.args, *this, {job.budget, deadline - began_}));
+  // Over the next rows: about `most_rows` of them.
+  Result<Bytes> run(const Program& program, const Job& job, Instant deadline, std::uint64_t most_rows = UINT64_MAX) {
+    const Instant now = env_.loop.now();
+    if (now >= deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+    rows_due_ = most_rows;
+    opened_ = false;
+    drained_ = false;
+    Bytes output = TH_TRY(program.run_partitions(job.stage, job.args, *this, {job.budget, deadline - now}));
     if (!drained_) return fail(Code::failed, "function_trapped", "it left rows unread");
     return output;
   }
 
+  bool ended() const { return scan_.ended(); }
   std::uint64_t rows() const { return rows_; }
 
  private:
@@ -31,7 +37,8 @@ class CopyFeed final : RowSource {
     if (rows_ > 0 && env_.loop.now() - began_ > env_.limits.scan_slice) {
       return fail(Code::budget, "slice", "too slow for one worker");
     }
-    const std::uint32_t rows = TH_TRY(scan_.next(buffer));
+    const std::uint32_t rows = TH_TRY(scan_.next(buffer, rows_due_));
+    rows_due_ -= std::min<std::uint64_t>(rows_due_, rows);
     rows_ += rows;
     drained_ = rows == 0;
     return rows;
@@ -42,6 +49,7 @@ class CopyFeed final : RowSource {
   const std::uint32_t depth_;
   const Instant began_;
   std::uint64_t rows_ = 0;
+  std::uint64_t rows_due_ = 0;  // To the current invocation.
   bool opened_ = false;
   bool drained_ = false;
 };
@@ -87,16 +95,21 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   const CopyPartial none;
   const CopyPartial& base = plan.base ? *plan.base : none;
   CopyFeed feed(env, *copy, plan.selection, plan.base ? &base.mark : nullptr, RunningPartial::kDepth);
-  Bytes output = TH_TRY(feed.run(*setup.program, job, setup.deadline));
+  const auto step = [&,
+                     whole_keys = env.limits.whole_tally_keys](const RunningPartial& from) -> Result<RunningPartial> {
+    Bytes output = TH_TRY(feed.run(*setup.program, job, setup.deadline, from.best_step_rows(whole_keys)));
+    return from.plus(std::move(output), whole_keys, job.budget);
+  };
+  RunningPartial partial = TH_TRY(step(base.partial));
+  while (!feed.ended()) partial = TH_TRY(step(partial));
   // No partition can be over the cap while all of them together are not.
   const std::uint64_t rows = base.rows + feed.rows();
   if (rows > job.budget.rows) return fail(Code::budget, "rows", "a partition may have too many rows");
 
   // It has nothing beyond the newest row, so it also fits later orders that end between there and its own end.
   box.order.max = std::min(box.order.max, copy->order.max);
-  auto made = std::make_shared<CopyPartial>(
-      TH_TRY(base.partial.plus(std::move(output), env.limits.whole_tally_keys, job.budget)),
-      rows::CopyBookmark{box, copy->position()}, rows, base.spoiled);
+  auto made =
+      std::make_shared<CopyPartial>(std::move(partial), rows::CopyBookmark{box, copy->position()}, rows, base.spoiled);
   if (!base.partial.abridged()) made->spoiled = std::make_shared<std::atomic<bool>>();
   const auto shares = copy->shares;
   Abridgement abridgement;

@@ -49,8 +49,9 @@ bool reaches_copy(Host& host, const Job& job, int orders = 60) {
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
-  const std::array probes{"table_copy.page_sorted", "table_copy.ended",         "table_copy.trimmed",
-                          "copy_cache.outgrown",    "running_partial.abridged", "copy_run.tallied_in_full"};
+  const std::array probes{"table_copy.page_sorted",  "table_copy.pages_merged", "table_copy.ended",
+                          "table_copy.trimmed",      "copy_cache.outgrown",     "running_partial.abridged",
+                          "copy_run.tallied_in_full"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
   const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)

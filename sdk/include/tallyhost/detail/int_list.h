@@ -21,7 +21,7 @@ class IntList {
   // The caller fills the `count` places.
   std::int64_t* extend(std::size_t count) {
     if (size_ + count > capacity_) {
-      capacity_ = 2 * (size_ + count);
+      capacity_ = 4 * (size_ + count);
       auto larger = std::make_unique_for_overwrite<std::int64_t[]>(capacity_);
       std::copy_n(values_.get(), size_, larger.get());
       values_ = std::move(larger);
