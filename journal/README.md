@@ -7,6 +7,7 @@ outline that was written before the code.
 | Calls | Decides |
 |---|---|
 | [waves.md](waves.md) | how calls share their messages to hosts |
+| [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
 | [overload.md](overload.md) | surviving clients that retry at once |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses |

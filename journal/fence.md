@@ -1,7 +1,8 @@
 # The fence
 
 A leader must show that it still leads before its rows count. The starting design named three ways. The quorum round is
-shipped, leases were built and measured, and witnesses were worked out from message counts.
+shipped, and leases were built and measured. Witnesses were first judged from message counts, as below, and later
+[built for relayed waves](relays.md#2-three-fences).
 
 Figures are from `replica_bench` on simulated nodes: 1,200 groups on neighbours in a ring, Poisson fences over all that a
 node leads, 0.1-0.5 ms a hop. Messages are those that one node sends in a second; 80 of them are heartbeats. CPU is the

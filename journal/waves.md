@@ -42,11 +42,10 @@ again, and lost its elections: 1,153 calls/s on time. Hosts reported no backlog,
 After that, six gateways answered 4,011 on time out of 6,000 offered. Loaded gateways were also judged slow beside the idle
 hosts and lost their result groups to the others, so nodes are now compared within their role.
 
-## 4. The relay tree was not built
+## 4. Direct fan-out ends before 1,000 nodes
 
 Direct fan-out misses the target at 1,000 nodes: 879 calls/s on time out of 2,000. Each gateway pays for every host in every wave,
-and for every host in every call. A tree that merges on the way up removes both, and is the next step. It needs relays that keep and
-answer for top-K tallies, and a gate that can drop a relay's reply whole; there was no time to build and prove that.
+and for every host in every call. A tree that merges on the way up removes both, and was [built next](relays.md).
 
 ## 5. An ask has one owner
 

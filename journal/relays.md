@@ -1,0 +1,63 @@
+# Relays, witnesses and the tail on 300 machines
+
+With [direct fan-out](waves.md), a gateway paid for every host in every wave and in every call. That forced waves 40 ms apart on 300
+machines (p99 265 ms), and 1,000 nodes served 879 calls/s of 2,000.
+
+Runs here: 300 one-core hosts, three gateways of eight cores, `full`, 20,000 rows/s of writes, 12-14 s each, one run a line. All
+are from one set of machines, so they compare with each other but not with those in waves.md.
+
+## 1. What a relay does
+
+| Option | Outcome |
+|---|---|
+| Pass messages on, merge nothing | Not built. It saves the gateway's writes, but leaves its 3.5 µs for each host of each call |
+| Relays that retry by themselves | Not built. It would be a second gate to prove. A relay asks once and reports what it got |
+| Fixed relays | Not built. 18 hosts at 50 waves/s are 1,800 messages a second, about a quarter of a core, on a host that must also scan |
+| Members take turns of 250 ms, and a host with a backlog is passed over | **Built** |
+
+Top-K was the hard part, since a key that only some of a cell's hosts have told is not exact for the cell. [top-k.md](top-k.md) has that.
+
+## 2. Three fences
+
+At 48645c4, 2,000 calls/s. The rounds and the bound were switched on by a three-line patch that kept waves from polling. The bound
+skips the majority altogether. It is unsafe, and is the best that a lease could do.
+
+| Fan-out and fence | p50, ms | p99, ms | Median host, cores | Its consensus writes/s | A gateway, cores |
+|---|---|---|---|---|---|
+| Direct, rounds, waves 40 ms apart | 74 | 162 | 0.17 | 341 | 1.28 |
+| Relays, rounds, 21 ms apart | 64 | 202 | 0.21 | 355 | 0.77 |
+| Relays, witnesses | 56 | 173 | 0.20 | 249 | 0.71 |
+| Relays, no majority (the bound) | 40 | 137 | 0.18 | 248 | 0.64 |
+| Relays, witnesses, 12 ms apart | 39 | 165 | 0.21 | 250 | 0.83 |
+
+Single runs of one variant differ by 30% at p99, so only the medians and the CPU say much. Relays alone did not help the tail, and
+cost the hosts a fifth more; they halve the gateway's work, which is what allows shorter gaps and more hosts. Witnesses took back the
+fence's messages. [fence.md](fence.md) had guessed that they were worth 2-4% of a core and nothing else. That missed the wait: on a
+busy host each leg of a round also waits up to 8 ms for the write budget, and a call pays the worst of 300.
+
+Failover is the same under rounds and witnesses, as both wait for the same election. Both stay, since a narrow call does not visit
+the followers.
+
+## 3. The next bottlenecks
+
+| Commit | Change | At 2,000 calls/s: p50, p99 | Highest rate tried: on time |
+|---|---|---|---|
+| 48645c4 | relays and witnesses | 56, 173 | 6,000: 99.6%; the hottest partition's host was full |
+| c55934a | top-K in one round, leaders by load, one eager follower | 40, 121; 36, 107; 40, 147 | 7,000: 96.6% while 367 leaders moved, then 100% |
+
+**Hand-overs failed whole cells.** A report that was slower than a hand-over met a newer term at the coordinator, and all 18 hosts
+behind its relay ran again, although its own poll had confirmed it. Witnesses now remember the term before the latest.
+
+**The tail was not where it was looked for.** A probe that scans no rows still took 85-190 ms about once a second, each time for
+another host.
+
+| Guess | Test | Verdict |
+|---|---|---|
+| The virtual machines stall | a real-time thread on each, for 22 s | one stall over 20 ms in all 304 |
+| The loops are starved | their lag | 6 of 608,639 samples over 50 ms |
+| Lost packets, or BBR | `ss` | the few retransmissions were all duplicates |
+| Writes | the same calls without them | p99 93 ms, against 107-147 |
+| Slow syncs | count them by host | 248 over 20 ms in four minutes, and the hosts with the most were those that the probe had named |
+
+A leader applies an entry only after its own sync, but two followers can commit it sooner, and the fence waited for all that was
+committed. Only what a leader has applied can have been acknowledged, so a partition's fence now waits for no more than that.
