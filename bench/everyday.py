@@ -97,7 +97,8 @@ class Trial:
         # A child's own peak would include the memory that this process had when it forked.
         command = ["time", "-f", "%M", "-o", self.folder / "peak", self.args.build / "bin/tallyhost", *arguments]
         command += [] if local else ["--dir", self.home]
-        done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+        environment = os.environ | {"XDG_CACHE_HOME": str(self.folder)}
+        done = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True, check=False)
         if done.returncode:
             raise SystemExit(f"{arguments} failed: {done.stderr}")
 
@@ -148,7 +149,8 @@ def time_services(trial: Trial) -> None:
             trial.run("table", "put", "activity", ROOT / "examples/risk/activity.json")
         trial.command(f"`deploy`, {name}", "deploy", wasm)
     trial.command("`deploy`, the same file again", "deploy", wasm)
-    trial.command("`test`, sensors", "test", ROOT / "examples/sensors", "sites", local=True)
+    for name in ("`test`, sensors", "`test`, the same source again"):
+        trial.command(name, "test", ROOT / "examples/sensors", "sites", local=True)
 
 
 def time_calls(trial: Trial, client: tallyhost.Client) -> None:
