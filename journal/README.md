@@ -31,6 +31,7 @@ outline that was written before the code.
 |---|---|
 | [log.md](log.md) | atomic batches, dropping segments, and the proof of a whole disk |
 | [replication.md](replication.md) | heartbeats, snapshots and cutting the log |
+| [small-writes.md](small-writes.md) | spare followers, shared syncs and batched applying |
 | [failover.md](failover.md) | fitting an election inside a call's deadline |
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |

@@ -8,3 +8,10 @@
 
 The simulator and the cluster's tests found two more, in how a group changes its members: an idle group did not store
 that its last configuration was committed, and a learner was promoted before a dead voter had been removed.
+
+The first row is held by `ARemovedReplicaFollowsATombstoneToTheNewMembers`, the second by `R11_AFloorThatNoLogReachesIsLowered`,
+and the third by `ADeposedLeaderAcceptsItsRemovalDespiteALaterConfigurationOfItsOwn`.
+
+`ALogThatStandsCostsLessThanTheDeadline` found that a result group's leader with a stalled log kept its calls for 2 s. The first
+fix resigned only if both followers were willing to lead, and failed the same test when one had just been judged slow. See
+[failover](failover.md#a-zone-slow-disks-and-short-stalls).

@@ -34,7 +34,8 @@ applied the stored result, missed it in its unfenced look-up, and so counted as 
 **A replica in doubt never heard of the new voters.** It had missed a move, so it asked only the old voters, of which one had
 been drained and the other wiped and declared lost. The new voter asked it for votes all the while, and was ignored. 1 of
 8,000 seeds. A replica in doubt now also asks whoever makes contact. So does one that reviews its floor, which at
-first forgot its callers with each new round of questions (1 of 4,000 seeds of moves and lost disks). `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`.
+first forgot its callers with each new round of questions (1 of 4,000 seeds of moves and lost disks). `AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls`,
+`AReviewOfTheFloorRemembersWhoCalled`.
 
 **A new leader undid a finished move.** Its copy of the catalog was a second old, which counted as recent. It put a drained
 node back among the voters just as that node was marked removed and switched off, and after a power loss the group waited for
@@ -52,7 +53,8 @@ not remove it.
 
 **A replica waited 40 s for a snapshot from a node that had left.** The time allowed for opening a snapshot doubled with each
 timeout, whichever source had been silent, and the replica's old member list still named a node that was switched off. 2 of
-100,000 seeds. Each source now has its own count. Both seeds pass with this change alone; no scripted test holds it.
+100,000 seeds. Each source now has its own count. Both seeds pass with this change alone.
+`R4_ASourceThatIsGoneDoesNotLengthenTheWaitForAnother`.
 
 **Not a bug: clients that ignored `Retry-After`.** In 2 of 100,000 seeds, with 36 nodes and room for two calls on the only
 coordinator, the final audit retried every 200 ms and was rightly refused for that. After an `overloaded` refusal it now waits as long as it is told, with

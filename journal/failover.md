@@ -33,3 +33,34 @@ alone protect a leader from one paused follower, but not from a pause of the who
 
 **Slow disks.** A replica does not campaign while it has unsynced state, and the wait doubles with each election that it
 starts and does not win. Pre-votes keep their pace of 100-200 ms, so a healed cut is noticed quickly.
+
+## A zone, slow disks and short stalls
+
+On 300 machines the loss of a zone cost 3-4 s of calls, and elections were the suspect. They are not. With 1-4 ms a hop and up
+to 3 ms a sync, `tallysim --zone-loss 300` has every group led 60 ms after a kill and 280 ms after a power loss. No call failed,
+the slowest took 310 and 576 ms, and the busiest host sent 15-30% more messages in that second. On 24 real processes, killing or
+pausing eight missed no call at 150 calls/s, and the next second's p99 was back to normal. The simulator charges nothing for work,
+so what remains is presumably the survivors' extra load on cold caches. That was not confirmed.
+
+`replica_bench faults` gives the longest time for which some group passes no fence, as the median and the worst of 30 seeds:
+
+| Fault, under writes | Before, ms | After, ms |
+|---|---|---|
+| Kill | 20, 40 | 20, 40 |
+| Pause | 270, 300 | 280, 300 |
+| A log that stands for 1.5 s | 8, 8 | 8, 8 |
+| A pause of 230-300 ms, and a peer's log stands | 280, 510 | 270, 480 |
+| Kill, with syncs of up to 150 ms everywhere | 990, 1,380 | 570, 770 |
+
+Once, with no fault injected, one host's partitions had no answering leader for a second. The cause is still unknown. These
+ways for one slow disk to cost that much were found and closed:
+
+- **An election slower than its retry timer started over**, and threw away the votes under way. Votes now count during the next
+  pre-vote, and the timer starts when the requests leave.
+- **A result group's leader whose log stood** held its calls for 2 s, and so did a new leader before its first commit. They now
+  resign once a majority has synced more than they have for 250 ms. That evidence keeps a disk that all nodes share from causing elections.
+- **A hand-over to a node whose log stood** deposed the leader and elected no one. Such a node now declines.
+- **A fence waits for the apply thread**, which on one core also served the followers, one task at a time, and whose reads
+  could wait for the file system's journal to note their time. Followers now have a task of their own, and files are opened with `O_NOATIME`.
+
+A leader whose own apply waits for a read still holds its fences for that long.

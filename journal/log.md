@@ -22,5 +22,10 @@ replayed batch without syncing again.
 restarted process would replay them, find nothing to sync, and build on bytes that the next power loss removes. The fake
 disk behaves the same way, and `AFailedSyncHaltsAndWhatIsThenReplayedIsDurable` holds the case.
 
-**Nothing is allocated ahead.** Filling a 16 MiB segment with zeros would make the first syncs faster and cost every idle
+**The scrub drops a damaged segment and does not mend it.** A running node holds in memory all that the segment said, so
+checkpoints replace it through the path that cuts the log anyway. Found only at the next start, the same damage makes the node a
+new member, which copies every group. An entry that must be read back from the damaged part first still halts the node.
+
+**Segments are not allocated whole.** Filling a 16 MiB segment with zeros would make the first syncs faster and cost every idle
 node that space. Segments grow by appending until the first is dropped, and spares go a minute after the last drop.
+[Later](small-writes.md), up to 256 KiB of zeros were put ahead of the end.

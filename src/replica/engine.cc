@@ -73,7 +73,7 @@ void Replicas::Parts::receive(NodeId from, Cargo cargo, Done<> done) {
 
 void Replicas::Parts::deliver(Peer& from, std::string_view items, bool for_earlier_disk) {
   for (abi::Reader reader(items); !reader.rest().empty();) {
-    const auto item = reader.get<Item>();
+    auto item = reader.get<Item>();
     if (!reader.ok()) return log::warn("node {} sent a Raft message that this release cannot read", from.member.node);
     // A new disk promises nothing in the name of an old one, but it may know that the sender was removed.
     if (for_earlier_disk && !std::holds_alternative<raft::Inquiry>(item.body)) continue;
@@ -82,8 +82,12 @@ void Replicas::Parts::deliver(Peer& from, std::string_view items, bool for_earli
     if (!replica) continue;
     raft::Raft& raft = replica->raft;
     // A log that cannot be written must not pile up in memory. The leader sends the entries again.
-    const bool append = std::holds_alternative<raft::Append>(item.body);
+    auto* const append = std::get_if<raft::Append>(&item.body);
     if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) continue;
+    // Standing would depose the leader at once, and replace it only after this node's sync.
+    if (append && append->take_over && log_is_late()) append->take_over = false;
+    if (std::holds_alternative<raft::TakeOver>(item.body) && store.sync_delay_exceeds(env.limits.suspect_after))
+      continue;
     raft.receive(from.member, item.term, item.body);
     if (!raft.leader().node && !from.suspected && from.claims({item.group, raft.term()})) {
       raft.follow(from.member, raft.term());
@@ -156,6 +160,8 @@ void Replicas::Parts::announce(Replica& replica, LeaderHint hint) {
   });
 }
 
+bool Replicas::Parts::log_is_late() const { return store.sync_delay_exceeds(env.limits.heartbeat_interval); }
+
 void Replicas::Parts::announce_condition() {
   const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
   const bool fit = willing && !stuck && !disk_full();
@@ -170,6 +176,7 @@ void Replicas::Parts::tick() {
   const Instant next_suspicion = peers.judge(lateness > env.limits.heartbeat_interval / 2 ? lateness : 0us);
   announce_condition();
   steward.tick();
+  if (log_is_late()) steward.make_way_for_quicker_logs();
   if (now >= beat_at) {
     beat_at = now + env.limits.heartbeat_interval;
     peers.beat();

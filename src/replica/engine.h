@@ -45,6 +45,7 @@ struct Replicas::Parts {
   void end_turn();
   void review(Replica& replica);
   void announce(Replica& replica, LeaderHint hint);
+  bool log_is_late() const;
   void tick();
   void check_room();
   void export_gauges();

@@ -62,6 +62,8 @@ struct Replica : std::enable_shared_from_this<Replica> {
   Term led_term;
   Instant leading_since;
   Instant leaderless_since;
+  LogIndex outrun_at;  // Since `outrun_since`, a majority has synced more than this leader, which has synced this much.
+  Instant outrun_since;
   Instant transfer_deadline = Instant::min();
   std::vector<Member> wanted_voters;
 };

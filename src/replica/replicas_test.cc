@@ -174,6 +174,43 @@ TEST(Leadership, IsHandedOverWithoutFailingAProposal) {
   EXPECT_TRUE(outcome->has_value());
 }
 
+TEST(Leadership, IsNotTakenOverByANodeWhoseLogStands) {
+  Nodes nodes;
+  for (const GroupId group : {nth(0), nth(1)}) nodes.found(group, {A, B, C});
+  nodes.world.run_for(1s);
+  nodes.world.host(B).stall(Pool::log);
+  ASSERT_TRUE(nodes.write("one", nth(0)));
+  nodes.world.run_for(300ms);
+  for (const GroupId group : {nth(0), nth(1)}) nodes[A].transfer(group, B);
+  nodes.world.run_for(50ms);
+  for (const GroupId group : {nth(0), nth(1)}) EXPECT_TRUE(nodes.fence(A, group).passed);
+}
+
+TEST(Leadership, PassesOnFromANewLeaderWhoseLogStands) {
+  Nodes nodes;
+  nodes.found(kGroup, {A, B, C});
+  nodes[A].transfer(kGroup, B);
+  ASSERT_TRUE(nodes.world.run_until([&] { return nodes[B].leads(kGroup); }));
+  nodes.world.host(B).stall(Pool::log);
+  const auto serving = [&] { return nodes.leader() && nodes[nodes.leader()].status(kGroup)->caught_up; };
+  EXPECT_TRUE(nodes.world.run_until(serving, 450ms));
+  EXPECT_NE(nodes.leader(), B);
+}
+
+TEST(Leadership, OfAResultGroupStaysWhenAllLogsStand) {
+  Nodes nodes;
+  nodes.found(result_group(0), {A, B, C});
+  for (const NodeId node : {A, B, C}) nodes.world.host(node).stall(Pool::log);
+  nodes[A].propose(result_group(0), "x", [](const auto&) {});
+  nodes.world.run_for(1s);
+  for (const NodeId node : {C, B, A}) {
+    nodes.world.host(node).stall(Pool::log, false);
+    nodes.world.run_for(60ms);
+  }
+  EXPECT_TRUE(nodes[A].leads(result_group(0)));
+  EXPECT_EQ(nodes.elections(), 1);
+}
+
 TEST(Leadership, LeavesAndAvoidsAnUnwillingNode) {
   Nodes nodes;
   nodes.found(kGroup, {A, B, C});

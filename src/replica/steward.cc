@@ -228,6 +228,25 @@ void Steward::look_after(Replica& replica) {
   step_towards_wanted(replica);
 }
 
+// Calls wait for the log of a result group's leader, and of any leader that has yet to commit its first entry. Those
+// cannot wait until it counts as stuck.
+void Steward::make_way_for_quicker_logs() {
+  const Instant now = env_.loop.now();
+  for (const auto& [id, replica] : groups_.all()) {
+    raft::Raft& raft = replica->raft;
+    if (!raft.leading() || (kind_of(id) != GroupKind::results && raft.commit() == raft.read_index())) continue;
+    const auto ahead = std::ranges::count_if(raft.followers(), [&](const raft::Follower& follower) {
+      return follower.match > raft.durable() && raft.members().has_voter(follower.member);
+    });
+    if (static_cast<std::size_t>(ahead) < raft.members().majority()) continue;
+    if (std::exchange(replica->outrun_at, raft.durable()) != raft.durable()) replica->outrun_since = now;
+    if (now - replica->outrun_since < env_.limits.suspect_after) continue;
+    TH_PROBE("replica.outrun");
+    raft.resign();
+    groups_.touch(*replica);
+  }
+}
+
 void Steward::tick() {
   if (!willing_ || peers_.any_gone_or_dissenting()) {
     for (const auto& [id, replica] : groups_.all()) {

@@ -26,6 +26,8 @@ class Steward {
   // Whether the leader hears from this follower, and could soon count on it.
   bool keeps_up(Replica& replica, Member member);
   void tick();
+  // Call it every heartbeat while a sync is late.
+  void make_way_for_quicker_logs();
 
  private:
   Duration turn_to_stand(const Replica& replica) const;

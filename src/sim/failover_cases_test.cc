@@ -42,6 +42,11 @@ TEST_P(Failover, ACutCostsLessThanTheDeadline) {
   expect_calls_on_time([&](NodeId node) { net.isolate(node); }, [&](NodeId /*node*/) { net.heal(); });
 }
 
+TEST_P(Failover, ALogThatStandsCostsLessThanTheDeadline) {
+  expect_calls_on_time([&](NodeId node) { bed.host(node).stall(Pool::log); },
+                       [&](NodeId node) { bed.host(node).stall(Pool::log, false); });
+}
+
 using Repair = Script;
 
 TEST_P(Repair, LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority) {

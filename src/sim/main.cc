@@ -20,6 +20,7 @@ struct Options {
   bool show_counts = false;
   bool require_probes = false;
   std::vector<std::uint32_t> idle_sizes;
+  std::uint32_t zone_loss_hosts = 0;
 };
 
 bool parse_range(std::string_view text, SweepOptions& sweep) {
@@ -38,6 +39,8 @@ void declare_options(CLI::App& app, Options& options) {
   });
   mode->add_option("--idle", options.idle_sizes, "Report the idle traffic of clusters with these many nodes")
       ->check(CLI::Range(3, 2000));
+  mode->add_option("--zone-loss", options.zone_loss_hosts, "Report what losing a third of this many hosts costs")
+      ->check(CLI::Range(6, 2000));
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
   app.add_option("--max-failures", options.sweep.most_failures, "Stop after this many")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", options.verbose, "With --seed: print faults, requests and the nodes' logs");
@@ -102,6 +105,20 @@ bool report_idle(const std::vector<std::uint32_t>& sizes) {
   return true;
 }
 
+bool report_zone_loss(std::uint32_t hosts) {
+  for (const bool power_loss : {false, true}) {
+    const Result<ZoneLoss> loss = measure_zone_loss(hosts, power_loss);
+    if (!loss) {
+      fmt::print("FAILED: {}\n", loss.error().detail);
+      return false;
+    }
+    fmt::print("{}: all groups led after {} ms; slowest call {} ms, {} failed; most messages a second {}, from {}\n",
+               power_loss ? "without power" : "killed", loss->until_led / 1ms, loss->slowest_call / 1ms,
+               loss->failed_calls, loss->messages_after, loss->messages_before);
+  }
+  return true;
+}
+
 }  // namespace
 }  // namespace th::sim
 
@@ -113,5 +130,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI11_PARSE(app, argc, argv);
   if (options.seed) return run_one(*options.seed, options) ? 0 : 1;
   if (!options.seeds.empty()) return run_many(options) ? 0 : 1;
+  if (options.zone_loss_hosts != 0) return report_zone_loss(options.zone_loss_hosts) ? 0 : 1;
   return report_idle(options.idle_sizes) ? 0 : 1;
 }
