@@ -12,6 +12,7 @@ outline that was written before the code.
 | [overload.md](overload.md) | surviving clients that retry at once |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies |
+| [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds |
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
 | [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |

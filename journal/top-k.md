@@ -17,7 +17,7 @@ that says nothing. We did not build it. Ours uses no lower bounds: the bar is th
 
 ## Measurements
 
-`top_k_bench`: 3 million rows with log-normal amounts, five seeds each. KiB are means a call, and the coordinator's include its questions.
+`top_k_bench shapes`: 3 million rows with log-normal amounts, five seeds each. KiB are means a call, and the coordinator's include its questions.
 
 | Hosts | Merchants | Zipf | Refunds | k | Extra rounds | Whole tallies, KiB | Coordinator, KiB | Between hosts, KiB |
 |---|---|---|---|---|---|---|---|---|

@@ -78,8 +78,8 @@ std::optional<Expected> Expected::in(std::string_view forecast, std::uint32_t po
   return Expected{std::move(*lead), *std::move(keys)};
 }
 
-Int128 Expected::threshold(Int128 winners, std::uint32_t more_percent) const {
-  const std::uint32_t percent = std::min(lead.percent, kMostPercent) + more_percent;
+Int128 Expected::threshold(Int128 winners, std::uint32_t percent) const {
+  percent = std::min(percent, kMostPercent);
   const double share = static_cast<double>(std::min(lead.bar_share, Lead::kWhole)) / Lead::kWhole * percent / 100;
   return static_cast<Int128>(static_cast<double>(std::clamp<Int128>(winners, 0, kLargestValue)) * share);
 }

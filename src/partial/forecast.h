@@ -24,14 +24,15 @@ Depth first_depth(std::uint32_t keep, std::uint64_t bytes_per_key, std::uint32_t
 // sum for those keys, so the thresholds add up to the same part of the bar whatever the window, the filter or the
 // sizes of the hosts.
 struct Expected {
-  // A relay's threshold is this much more of the bar than its hosts', or every key that they tell would need a hint.
+  // A relay's threshold is this much of the bar above its hosts' ceilings, or every key that they tell would need a
+  // hint.
   static constexpr std::uint32_t kRelayPercent = 10;
 
   // Nothing if the forecast is damaged, has no such tally, or was made for fewer winners.
   static std::optional<Expected> in(std::string_view forecast, std::uint32_t position, const abi::TallyHeader& header);
 
   // `winners` is a source's sum for the last call's winners.
-  Int128 threshold(Int128 winners, std::uint32_t more_percent = 0) const;
+  Int128 threshold(Int128 winners, std::uint32_t percent) const;
 
   disclosure::Lead lead;
   abi::TallyView keys;

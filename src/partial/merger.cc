@@ -142,7 +142,7 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
       if (found.rows[i] < expected->lead.winners) winners += known.scores()[found.numbers[i]];
       telling.tell(found.numbers[i]);
     }
-    threshold = expected->threshold(winners, Expected::kRelayPercent);
+    threshold = telling.bounds().untold + expected->threshold(winners, Expected::kRelayPercent);
     depth = {depth.least / 4, std::max(depth.most, depth.whole)};
   }
   disclosure::Rest rest = telling.tell_above(threshold, depth);

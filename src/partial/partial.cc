@@ -55,7 +55,7 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
   for (std::size_t i = 0; i < found.rows.size(); ++i) {
     if (found.numbers[i] < expected.lead.winners) winners += score(found.rows[i]);
   }
-  const Int128 threshold = expected.threshold(winners);
+  const Int128 threshold = expected.threshold(winners, expected.lead.percent);
   const std::size_t above = std::ranges::lower_bound(rows, threshold, std::greater(), score) - rows.begin();
   cut(tally, rows, std::clamp(above, depth.least, depth.most), rest);
   if (rest.keys == 0) return rows;
