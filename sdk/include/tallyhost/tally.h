@@ -104,15 +104,15 @@ class Tally : protected Map<Key, Value> {
     return self;
   }
 
-  Front front_;
-
- private:
   auto spill() {
     return [this](std::int64_t key, std::int64_t amount) {
       Base::operator[](detail::from_ordered<Key>(key)).add_rows(amount, amount);
     };
   }
 
+  Front front_;
+
+ private:
   template <class K, class V>
   bool add_in_front(const Slice<K> keys, const Slice<V> values) {
     const auto amount = [values](std::size_t i) { return amount_of(values[i]); };

@@ -46,7 +46,10 @@ class Ranked : public Tally<Key, Value, Front> {
 
   void write(Writer& out, const abi::TallyHeader& header) {
     if constexpr (Ranked::kLoneSum) {
-      if (!row_keys_.empty()) return write_rows(out, ranked(header));
+      if (!row_keys_.empty() && list_tallied()) {
+        out.tally(ranked(header), 1, row_keys_.size(), row_keys_.pieces(), {});
+        return out.column(abi::Merge::sum, row_keys_.size(), row_amounts_.pieces());
+      }
     }
     Tally<Key, Value, Front>::write(out, ranked(header));
   }
@@ -109,18 +112,24 @@ class Ranked : public Tally<Key, Value, Front> {
     }
   }
 
-  void write_rows(Writer& out, const abi::TallyHeader& header) {
-    const std::size_t mapped = this->size();
-    const std::size_t rows = mapped + row_keys_.size();
-    if (mapped == 0) {
-      out.tally(header, 1, rows, row_keys_.ints(), {});
-      return out.column(abi::Merge::sum, rows, row_amounts_.ints());
+  // Adds the keys that were tallied one by one to the list. If a sum is too wide for that, it tallies the list instead.
+  bool list_tallied() {
+    const std::size_t tallied = this->size();
+    if (std::ranges::any_of(this->values_, [](const Value& value) { return value.cell().carry != 0; })) {
+      for (std::size_t piece = 0; piece < row_keys_.pieces().pieces.size(); ++piece) {
+        const std::int64_t* amount = row_amounts_.pieces().pieces[piece].data();
+        for (const std::int64_t key : row_keys_.pieces().pieces[piece]) this->spill()(key, *amount++);
+      }
+      return false;
     }
-    out.tally(header, 1, rows, [&](std::size_t i) { return i < mapped ? this->index_.key(i) : row_keys_[i - mapped]; },
-              {});
-    out.column(abi::Merge::sum, rows, [&](std::size_t i) {
-      return i < mapped ? this->values_[i].cell() : abi::Wide{row_amounts_[i - mapped]};
-    });
+    if (tallied == 0) return true;
+    std::int64_t* const keys = row_keys_.extend(tallied);
+    std::int64_t* const amounts = row_amounts_.extend(tallied);
+    for (std::size_t row = 0; row < tallied; ++row) {
+      keys[row] = this->index_.key(row);
+      amounts[row] = this->values_[row].cell().low;
+    }
+    return true;
   }
 
   IntList row_keys_;

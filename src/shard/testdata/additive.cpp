@@ -94,6 +94,9 @@ struct Mixed : Window {
       out.busiest.add(accounts, amounts);
       for (std::size_t row = 0; row < accounts.size(); ++row) {
         if (!grades[row]) out.by_account[accounts[row] + 1] += 3;
+        if (amounts[row] > 1980) {
+          for (int times = 0; times < 2; ++times) out.by_account[7] += INT64_MAX;
+        }
         out.grades += grades[row].value_or(1000);
         out.weights += weights[row];
       }

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <type_traits>
 #include <vector>
@@ -109,6 +110,11 @@ class Ints {
   std::uint8_t width_ = 1;
 };
 
+// Eight-byte integers that lie in several places. A view.
+struct IntPieces {
+  std::span<const std::span<const std::int64_t>> pieces;
+};
+
 enum class Merge : std::uint8_t { sum, min, max };
 
 // Byte keys are compared whole and ordered as unsigned bytes.
@@ -167,8 +173,8 @@ struct Magnitudes {
 };
 
 // Streams a partial to `Sink`, a function of a string_view. Call tally() for each tally, then column() for each of its
-// columns. Values come from functions of an index, which return an int64 or a Wide, or from Ints. Knowing their
-// Magnitudes saves a pass.
+// columns. Values come from functions of an index, which return an int64 or a Wide, or from Ints or IntPieces. Knowing
+// their Magnitudes saves a pass.
 template <class Sink>
 class PartialWriter {
  public:
@@ -215,6 +221,11 @@ class PartialWriter {
   void ints(std::size_t count, const Ints& values, std::optional<Magnitudes> /*known*/) {
     small(values.width(), count);
     sink_(values.bytes());
+  }
+
+  void ints(std::size_t count, IntPieces values, std::optional<Magnitudes> /*known*/) {
+    small(sizeof(std::int64_t), count);
+    for (const auto piece : values.pieces) sink_({reinterpret_cast<const char*>(piece.data()), piece.size_bytes()});
   }
 
   template <class Get>
