@@ -73,7 +73,13 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
                                                    const Samples& samples, const std::vector<NodeId>& slow,
                                                    Instant now) {
   // A window with a change of leaders has only part of their work, and that on cold caches.
-  calm_windows_ = note_sizes(*catalog, samples) || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
+  const bool leaders_changed = note_sizes(*catalog, samples);
+  std::vector<NodeId> able;
+  for (const auto& [node, host] : samples) {
+    if (!contains(slow, node)) able.push_back(node);
+  }
+  const bool nodes_changed = std::exchange(able_, able) != able;
+  calm_windows_ = leaders_changed || nodes_changed || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
   if (calm_windows_ == 0) return std::nullopt;
   const double least_load = static_cast<double>(limits_->balance_above_percent) / 100;
   const bool learnt = model_.observe(samples, catalog->partitions, kLearnFrom * least_load);
@@ -85,16 +91,16 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   if (now > moved_at_ + kLongestRest) recent_moves_ = 0;
   LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, kExtraGain * recent_moves_};
   for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
-    if (leaders_[id.value] == catalog->placement[group_of(id).value].front()) continue;
+    const NodeId preferred = catalog->placement[group_of(id).value].front();
+    if (leaders_[id.value] == preferred) continue;
     if (calm_windows_ < kWindowsToWaitForReturn) return std::nullopt;
     review.held[id] = leaders_[id.value];
+    std::erase(able, preferred);  // It looks idle, but has its own partitions coming.
   }
+  review.able = std::move(able);
   std::erase_if(rests_, [&](const auto& rest) { return rest.second.until + kLongestRest < now; });
   for (const auto& [id, rest] : rests_) {
     if (now < rest.until) review.held[id] = leaders_[id.value];
-  }
-  for (const auto& [node, host] : samples) {
-    if (!contains(slow, node)) review.able.push_back(node);
   }
   rows_changed_ = false;
   return review;

@@ -51,10 +51,11 @@ class LeaderPlanner {
   std::vector<std::uint64_t> stored_rows_;  // By PartitionId, as are the next two.
   std::vector<std::uint64_t> stored_bytes_;
   std::vector<NodeId> leaders_;
+  std::vector<NodeId> able_;
   std::map<PartitionId, Rest> rests_;
   unsigned recent_moves_ = 0;  // Reviews that moved leaders, with no long quiet since.
   Instant moved_at_;
-  unsigned calm_windows_ = 0;  // Since a leader last changed.
+  unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.
   unsigned windows_learnt_ = 0;
   unsigned next_review_at_ = 0;  // Of `windows_learnt_`.
   bool rows_changed_ = false;    // Since the last guess.

@@ -36,6 +36,7 @@ class Plant {
   double busy = 0.3;             // The scans of a host with the mean number of plain partitions.
   double stored = 0;
   NodeId down;
+  bool down_answers = false;
 
   void vary_speeds() {
     for (auto& [id, factor] : slowness) factor = std::uniform_real_distribution(1.0, 2.0)(random_);
@@ -82,7 +83,7 @@ class Plant {
     Samples samples;
     std::map<NodeId, double> moods;
     for (const auto& [id, factor] : slowness) {
-      if (id == down) continue;
+      if (id == down && !down_answers) continue;
       samples[id] = {limits_.load_window.count(), 1, std::lround(0.1 * noise() * span_us)};
       moods[id] = noise();
     }
@@ -193,6 +194,17 @@ TEST(PlanningLeaders, WaitsOutARestartButRelievesTheStandInsOfANodeThatStaysAway
   EXPECT_EQ(plant.run(28s), 0);
   EXPECT_GT(plant.run(12s), 0);
   EXPECT_LT(plant.most_busy(), 0.9 * piled_up);
+  plant.down = {};
+  EXPECT_EQ(plant.led_by(NodeId(5)), 100);
+}
+
+TEST(PlanningLeaders, ANodeThatHasYetToTakeItsPartitionsBackGetsNoOthers) {
+  Plant plant(12, 1200, 0);
+  plant.busy = 0.5;
+  plant.run(1min);
+  plant.down = NodeId(5);
+  plant.down_answers = true;
+  plant.run(2min);
   plant.down = {};
   EXPECT_EQ(plant.led_by(NodeId(5)), 100);
 }
