@@ -2,7 +2,6 @@
 // hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
 // calls also run without the caches, and must give the same answer.
 //   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes]
-// With no calls, it times waves of orders with and without a shared scan.
 // With fewer hosts played, the times are scaled up from all but the hottest, and the later rounds mean nothing.
 
 #include <ctime>
@@ -64,10 +63,10 @@ class Bench {
     world_.run_for(time);
   }
 
-  Job draw(std::uint32_t route, std::size_t filter, double earlier_share = 0.05) {
+  Job draw(std::uint32_t route, std::size_t filter) {
     fake::Random& random = world_.random();
     const abi::Stage& stage = program_->manifest().stages[route];
-    const std::int64_t to = now_us_ - (random.chance(earlier_share) ? 2 * Ledger::kHourUs : 0);
+    const std::int64_t to = now_us_ - (random.chance(0.05) ? 2 * Ledger::kHourUs : 0);
     const auto from = to - Ledger::kHourUs / 2 - static_cast<std::int64_t>(random.below(Ledger::kHourUs));
     std::vector<abi::Filter> filters{{"ts", abi::Compare::ge, std::vector{from}},
                                      {"ts", abi::Compare::lt, std::vector{to}}};
@@ -90,7 +89,16 @@ class Bench {
   Bytes call(const Job& job, bool cached, Spent& spent) {
     std::vector<Disclosure> replies;
     for (std::uint32_t host = 0; host < runners_.size(); ++host) {
-      OrderRun::Setup setup = setup_for(job, host);
+      OrderRun::Setup setup{.order = {.sources = hosts_},
+                            .job = job,
+                            .program = program_,
+                            .pinned = versions_,
+                            .deadline = env_.loop.now() + 1min,
+                            .worth_a_worker = 1min};
+      for (std::uint32_t i = host; i < ledgers_.size(); i += runners_.size()) {
+        setup.shards.push_back({setup.shards.size(), (*versions_)[i].get()});
+        setup.order.targets.partitions.emplace_back(i);
+      }
       const double start_ms = thread_ms();
       auto outcome = world_.await<OrderRun::Outcome>([&](auto done) {
         if (cached) return runners_[host].run(std::move(setup), done);
@@ -112,49 +120,9 @@ class Bench {
     return std::move(settled.partial);
   }
 
-  // The CPU of a wave's orders, with no cache. They run host by host, and must give the same with a shared scan.
-  std::pair<double, double> wave(std::span<const Job> jobs, bool shared_first) {
-    std::array<double, 2> spent_ms{};
-    std::array<std::vector<Disclosure>, 2> kept;
-    std::vector<ScanSpec> specs;
-    for (const Job& job : jobs) specs.push_back(job.inputs[0]);
-    for (const bool share : {shared_first, !shared_first}) {
-      for (std::uint32_t host = 0; host < runners_.size(); ++host) {
-        const double start_ms = thread_ms();
-        auto shared = share ? rows::SharedScan::of(specs, (*versions_)[0]->find(kTable)->layout->shape) : nullptr;
-        for (const Job& job : jobs) {
-          OrderRun::Setup setup = setup_for(job, host);
-          setup.shared = shared;
-          auto outcome = world_.await<OrderRun::Outcome>(
-              [&](auto done) { OrderRun::start(env_, scheduler_, std::move(setup), done); });
-          kept[share].push_back(std::move(outcome.disclosure).value());
-        }
-        shared = nullptr;
-        spent_ms[share] += (thread_ms() - start_ms) * hosts_ / static_cast<double>(runners_.size());
-      }
-    }
-    const auto settled = [](const Disclosure& one) { return settle({&one, 1}, kBudget).value().partial; };
-    TH_CHECK(std::ranges::equal(kept[0], kept[1], {}, settled, settled));
-    return {spent_ms[0], spent_ms[1]};
-  }
-
   fake::Random& random() { return world_.random(); }
 
  private:
-  OrderRun::Setup setup_for(const Job& job, std::uint32_t host) const {
-    OrderRun::Setup setup{.order = {.sources = hosts_},
-                          .job = job,
-                          .program = program_,
-                          .pinned = versions_,
-                          .deadline = env_.loop.now() + 1min,
-                          .worth_a_worker = 1min};
-    for (std::uint32_t i = host; i < ledgers_.size(); i += runners_.size()) {
-      setup.shards.push_back({setup.shards.size(), (*versions_)[i].get()});
-      setup.order.targets.partitions.emplace_back(i);
-    }
-    return setup;
-  }
-
   void write(std::int64_t ledger_us) {
     now_us_ += ledger_us;
     versions_ = std::make_shared<Versions>();
@@ -178,27 +146,6 @@ class Bench {
   std::shared_ptr<Versions> versions_;
   std::int64_t now_us_ = Ledger::kStartUs;
 };
-
-void measure_waves(Bench& bench) {
-  fmt::print("orders a wave   apart ms  shared ms\n");
-  for (const int size : {2, 4, 8, 16, 32}) {
-    const int waves = 384 / size;
-    double apart_ms = 0;
-    double shared_ms = 0;
-    for (int wave = -2; wave < waves; ++wave) {
-      bench.pass(25ms);
-      std::vector<Job> jobs;
-      for (int i = 0; i < size; ++i) {
-        jobs.push_back(bench.draw(bench.random().one_of<std::uint32_t>({0, 0, 1, 2}),
-                                  bench.random().one_of<std::size_t>({0, 0, 0, 1, 2, 3}), 0));
-      }
-      const auto [apart, shared] = bench.wave(jobs, wave % 2 == 0);
-      apart_ms += wave >= 0 ? apart : 0;
-      shared_ms += wave >= 0 ? shared : 0;
-    }
-    fmt::print("{:13} {:10.2f} {:10.2f}\n", size, apart_ms / waves / size, shared_ms / waves / size);
-  }
-}
 
 void measure(Bench& bench, int calls, int rate) {
   const int plain_one_in = 1 + calls / 400;
@@ -246,6 +193,5 @@ int main(int count, char** arguments) {
   const auto argument = [&](int at, int usual) { return at < count ? std::stoi(arguments[at]) : usual; };
   const int hosts = argument(3, 12);
   th::Bench bench(hosts, argument(4, hosts), count > 5 ? std::optional(std::stoull(arguments[5])) : std::nullopt);
-  if (argument(1, 1) == 0) return th::measure_waves(bench), 0;
   th::measure(bench, argument(1, 4000), argument(2, 800));
 }

@@ -59,7 +59,7 @@ class OrderRun::Slice final : RowSource {
   void close_shard() {
     if (!std::exchange(open_, false)) return;
     const Instant start = std::exchange(now_, run_.env_.loop.now());
-    run_.details_[shard_] = {setup_.shards[shard_].version->index(), shared_rows_.value_or(feed_.rows()),
+    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows(),
                              static_cast<std::uint64_t>((now_ - start).count())};
   }
 
@@ -75,12 +75,6 @@ class OrderRun::Slice final : RowSource {
       if (!setup_.program->manifest().stages[setup_.job.stage].combine || !claim()) return false;
     }
     const auto& base = setup_.reuse.base;
-    if (setup_.shared && !base) {
-      if (!reader_) reader_.emplace(*setup_.shared, setup_.job.inputs[0]);
-      const rows::TableVersion* const table = setup_.shards[shard_].version->find(setup_.job.inputs[0].table);
-      shared_rows_ = table != nullptr && reader_->open(*table) ? std::optional<std::uint64_t>(0) : std::nullopt;
-      if (shared_rows_) return true;
-    }
     const auto counted = base ? std::span(base->parts).subspan(shard_) : std::span<const Feed::Counted>();
     if (shard_ >= prefetched_)
       prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets, counted);
@@ -93,17 +87,12 @@ class OrderRun::Slice final : RowSource {
 
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (fresh_instance_ || !open_) return 0;
-    if (!shared_rows_) return feed_.next_chunk(input, buffer);
-    const std::uint32_t rows = TH_TRY(reader_->next(buffer));
-    if ((*shared_rows_ += rows) <= setup_.job.budget.rows) return rows;
-    return fail(Code::budget, "rows", "more than {} rows match in one partition", setup_.job.budget.rows);
+    return feed_.next_chunk(input, buffer);
   }
 
   OrderRun& run_;
   const Setup& setup_;
   Feed feed_;
-  std::optional<rows::SharedReader> reader_;
-  std::optional<std::uint64_t> shared_rows_;  // Set while the reader has the partition.
   const Instant began_;
   Instant now_;  // As of the last partition's end.
   std::size_t shard_ = 0;

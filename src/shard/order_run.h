@@ -6,7 +6,6 @@
 
 #include "partial/partial.h"
 #include "partition/partition.h"
-#include "rows/shared_scan.h"
 #include "sandbox/program.h"
 #include "shard/feed.h"
 #include "shard/partial_cache.h"
@@ -30,8 +29,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration expected;        // Of one worker doing it all.
     Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
     Reuse reuse;
-    std::shared_ptr<rows::SharedScan> shared;  // With the other orders of its wave, if any.
-    bool fell_back = false;                    // From a way of using the cache that did not work out.
+    bool fell_back = false;  // From a way of using the cache that did not work out.
   };
 
   struct Outcome {

@@ -26,18 +26,6 @@ struct ShardHost::FencedWave {
 
   std::vector<std::uint32_t> slots;  // By partition: its entry, counted from 1.
   std::vector<Entry> entries;
-  std::shared_ptr<rows::SharedScan> shared;  // By its orders of one input and no keys.
-
-  void share(std::span<const Order> orders) {
-    std::vector<ScanSpec> specs;
-    for (const Order& order : orders) {
-      if (order.targets.keys) continue;
-      if (auto job = decode<Job>(order.job); job && job->inputs.size() == 1) specs.push_back(job->inputs[0]);
-    }
-    if (specs.size() < 2 || !entries[0].version) return;
-    if (const auto* table = entries[0].version->find(specs[0].table))
-      shared = rows::SharedScan::of(specs, table->layout->shape);
-  }
 };
 
 ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, LoadMeter& meter)
@@ -114,7 +102,6 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
       // A replica that is being repaired may have gone back since the fence.
       if (entry.version && entry.version->index() < outcomes[i].index) entry.version = nullptr;
     }
-    wave->share(orders);
     for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
   };
   replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority);
@@ -166,15 +153,13 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     complete(report, std::move(outcome), deadline, wants_receipt);
     reply(coordinator, std::move(report));
   };
-  auto shared = !accepted.order.targets.keys && accepted.job.inputs.size() == 1 ? accepted.wave->shared : nullptr;
   runner_.run({.order = std::move(accepted.order),
                .job = std::move(accepted.job),
                .program = std::move(program),
                .shards = std::move(shards),
                .pinned = std::move(accepted.wave),
                .deadline = deadline,
-               .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
-               .shared = std::move(shared)},
+               .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
               std::move(on_outcome));
 }
 
