@@ -92,6 +92,18 @@ class Cluster:
         finally:
             subprocess.run([self.tallyhost, "cluster", "down", "--dir", self.folder], check=False)
 
+    @contextlib.contextmanager
+    def restarted_with(self, *limits: str) -> Iterator[None]:
+        """The folder would remember the limits, so its settings are put back afterwards."""
+        settings = (self.folder / "settings.json").read_bytes()
+        self.cli("cluster", "down")
+        try:
+            self.cli("cluster", "up", *(f"--set={limit}" for limit in limits))
+            self.await_settled()
+            yield
+        finally:
+            (self.folder / "settings.json").write_bytes(settings)
+
     def cli(self, *arguments: object) -> None:
         execute(self.tallyhost, *arguments, "--dir", self.folder, cores=self.args.server_cores)
 

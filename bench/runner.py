@@ -1,6 +1,7 @@
 """Runs the benchmark on Tallyhost, its peers or both, and prints one table. Further options go to tallybench."""
 
 import argparse
+import contextlib
 import json
 import shlex
 import signal
@@ -17,6 +18,10 @@ TRAFFIC = {name: ["--class", name] for name in ("mix", "A", "B", "C", "D")} | {
     "mix-whales": ["--class", "mix", "--whales"],
 }
 WARM_UP_RATE = 200
+FIRST_RATE = 2000
+QUICK_HOLD_S, QUICK_PEER_S = 8, 3
+QUICK_SEARCH = ["--probe", 2, "--precision", 0.1, "--unchecked-probes", "--check", 1000, "--exact", 100]
+CACHES_OFF = ["partial_cache_bytes=0", "forecast_bytes=0"]
 PEERS = ["tarantool", "clickhouse", "duckdb"]
 
 
@@ -38,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--rate", default="2000", help="calls a second, or a schedule (default: 2000)")
     load.add_argument("--goodput", action="store_true", help="search for the highest rate that holds")
+    load.add_argument("--quick", action="store_true", help="a coarse search with short holds, and short runs of peers")
+    parser.add_argument("--caches", nargs="+", choices=["on", "off"], default=["on"], help="work shared between calls")
     parser.add_argument("--seconds", type=float, help="length of a run (default: 10, and 60 to hold a goodput)")
     parser.add_argument("--idle", action="store_true", help="first time single calls on the idle cluster")
     parser.add_argument("--peers", nargs="+", choices=PEERS, default=PEERS)
@@ -49,7 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     return args
 
 
-def product_line(traffic: str, report: dict[str, Any]) -> Line:
+def product_line(system: str, traffic: str, report: dict[str, Any]) -> Line:
     overall, latency = report["overall"], report["overall"]["latency"]
     checked = sum(tally["exact"] + tally["bounds"] for tally in report["check"]["classes"].values())
     note = (
@@ -57,32 +64,45 @@ def product_line(traffic: str, report: dict[str, Any]) -> Line:
         f"{overall['rows_matched']:,} rows a call, write p99 {report['writes']['latency']['p99_ms']:.1f} ms"
     )
     rate, cores = report.get("goodput", overall["on_time_s"]), report["cluster_cores"]
-    return Line("tallyhost", traffic, rate, latency["p50_ms"], latency["p99_ms"], cores, checked, note)
+    return Line(system, traffic, rate, latency["p50_ms"], latency["p99_ms"], cores, checked, note)
+
+
+def load_options(args: argparse.Namespace, start_rate: float) -> list[object]:
+    if args.quick:
+        return ["goodput", "--hold", args.seconds or QUICK_HOLD_S, "--start", round(start_rate), *QUICK_SEARCH]
+    if args.goodput:
+        return ["goodput", "--hold", args.seconds or 60]
+    return ["run", "--rate", args.rate, "--seconds", args.seconds or 10]
 
 
 def run_product(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) -> list[Line]:
-    mode = ["run", "--rate", args.rate, "--seconds", args.seconds or 10]
-    if args.goodput:
-        mode = ["goodput", "--hold", args.seconds or 60]
-    with ledger_cluster(args, driver, args.dir or scratch / "cluster", args.ledger) as cluster:
-
-        def drive(name: str, *arguments: object) -> Any:
-            report = cluster.drive(*arguments)
-            (out / f"tallyhost-{name}.json").write_text(json.dumps(report))
-            return report
-
-        if args.goodput:
-            cluster.warm_up(WARM_UP_RATE)
-        if args.idle:
-            drive("idle", "idle")
-        return [product_line(name, drive(name, *mode, *TRAFFIC[name], *args.driver_options)) for name in args.classes]
+    lines: list[Line] = []
+    for caches in args.caches:
+        system = "tallyhost" if caches == "on" else "tallyhost-uncached"
+        folder = args.dir or scratch / "cluster"
+        with ledger_cluster(args, driver, folder, args.ledger) as cluster, contextlib.ExitStack() as stack:
+            if caches == "off":
+                stack.enter_context(cluster.restarted_with(*CACHES_OFF))
+            if args.goodput or args.quick:
+                cluster.warm_up(WARM_UP_RATE)
+            if args.idle:
+                (out / f"{system}-idle.json").write_text(json.dumps(cluster.drive("idle")))
+            start_rate = float(FIRST_RATE)
+            for name in args.classes:
+                report = cluster.drive(*load_options(args, start_rate), *TRAFFIC[name], *args.driver_options)
+                (out / f"{system}-{name}.json").write_text(json.dumps(report))
+                lines.append(product_line(system, name, report))
+                if name == "mix":
+                    start_rate = max(lines[-1].calls_s, WARM_UP_RATE)
+    return lines
 
 
 def run_peers(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) -> list[Line]:
     install.ensure_debian_peers(args.peers)
     python = install.ensure_peer_python()
     execute(driver, "export", scratch / "export", *args.ledger)
-    options = ["--classes", *args.classes, "--seconds", args.seconds or 10, "--base-port", args.base_port]
+    seconds = args.seconds or (QUICK_PEER_S if args.quick else 10)
+    options = ["--classes", *args.classes, "--seconds", seconds, "--base-port", args.base_port]
     options += ["--server-cores", *args.server_cores, "--client-cores", *args.driver_cores]
     lines = []
     for peer in args.peers:

@@ -20,6 +20,7 @@ outline that was written before the code.
 | User code | Decides |
 |---|---|
 | [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
+| [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
 | [activation.md](activation.md) | warming a new version without waiting for dead nodes |
 
 | Rows | Decides |

@@ -36,6 +36,7 @@ struct RunOptions {
   size_t threads = 2;
   double write_rate = 20'000;
   int64_t write_body_rows = 100;
+  bool checked = true;
   int min_exact = 100;  // a class; calls after the timed part make up what it lacked
 };
 
@@ -43,6 +44,7 @@ struct GoodputOptions {
   double start_rate = 500;
   double step = 2;  // between probes, until one has passed and one has failed
   double probe_s = 5;
+  bool check_probes = true;
   double hold_s = 60;
   double precision = 0.05;
 };

@@ -15,13 +15,15 @@ constexpr size_t kProbeExact = 10;
 
 class Search {
  public:
-  Search(Setup& setup, RunOptions run) : setup_(&setup), run_(std::move(run)) {}
+  Search(Setup& setup, RunOptions run, bool check_probes)
+      : setup_(&setup), run_(std::move(run)), check_probes_(check_probes) {}
 
   bool passes(double rate, double length_s, bool probe) {
     RunOptions run = run_;
     run.traffic.seed += trials_.size();
     run.schedule = {{rate, std::llround(length_s * kSecondUs)}};
     if (probe) {
+      run.checked = check_probes_;
       run.min_exact = 0;
       run.check.sample = kProbeSample;
       run.check.exact = kProbeExact;
@@ -49,6 +51,7 @@ class Search {
  private:
   Setup* setup_;
   RunOptions run_;
+  bool check_probes_;
   Json last_ = Json::object();
   Json trials_ = Json::array();
 };
@@ -56,7 +59,7 @@ class Search {
 }  // namespace
 
 Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options) {
-  Search search(setup, std::move(run));
+  Search search(setup, std::move(run), options.check_probes);
   double good = 0;
   double bad = 0;
   for (double rate = options.start_rate; rate >= kMinRate && rate <= kMaxRate && !search.is_void();) {

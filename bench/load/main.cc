@@ -173,6 +173,7 @@ void add_goodput(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--start", args.goodput.start_rate, "Rate of the first probe")->check(CLI::Range(5.0, 1e6));
   command.add_option("--step", args.goodput.step, "Factor between the first probes")->check(CLI::Range(1.1, 10.0));
   command.add_option("--probe", args.goodput.probe_s, "Seconds a probe")->check(CLI::Range(0.1, 600.0));
+  command.add_flag("!--unchecked-probes", args.goodput.check_probes, "Check only the answers of holds");
   command.add_option("--hold", args.goodput.hold_s, "Seconds to hold the result")->check(CLI::Range(0.1, 86'400.0));
   command.add_option("--precision", args.goodput.precision)->check(CLI::Range(0.005, 1.0));
   command.callback([&] {

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSpan = 250ms;
 constexpr Duration kRefusing = 400ms;  // How long after a refusal a flow counts as overloaded.
 constexpr Duration kLessonLife = 2s;
+constexpr Duration kSettling = 2s;
 constexpr double kSurgeFactor = 2;
 constexpr double kPlannedPercent = 90;   // Of a deadline.
 constexpr double kTellingPercent = 10;   // Calls behind a shorter wait say little about those behind a long one.
@@ -69,6 +70,8 @@ void Admission::note_backlog(const Backlog& backlog) {
   flow.queued.note(env_.loop.now(), Duration(std::max(backlog.wait_us, backlog.queued_us)));
 }
 
+void Admission::note_new_group() { no_surge_until_ = env_.loop.now() + kSettling; }
+
 Result<> Admission::check_room(std::size_t running_calls) const {
   if (running_calls < env_.limits.running_calls) return {};
   count(Cause::running_calls);
@@ -105,7 +108,7 @@ Result<Admission::Pass> Admission::admit(const Applicant& call) {
 Result<Duration> Admission::check_load(Flow& flow, const Applicant& call) {
   TH_TRY(check_room(call.running_calls));
   const Instant now = env_.loop.now();
-  const bool surge = offered_.rate_s(now) > kSurgeFactor * admitted_.rate_s(now);
+  const bool surge = now >= no_surge_until_ && offered_.rate_s(now) > kSurgeFactor * admitted_.rate_s(now);
   const Duration wait = (surge ? flow.queued : flow.lasting).wait(now);
   if (wait > Duration{} && percent_of(wait, call.time_left) > allowed_percent(flow, surge)) {
     count(Cause::backlog);
@@ -126,7 +129,8 @@ double Admission::allowed_percent(const Flow& flow, bool surge) {
   const double limit = surge ? low : std::clamp(kPlannedPercent - other, low, high);
   if (now >= flow.refusing_until) return limit;
   const double shed = flow.refused.count(now) / (flow.offered.count(now) + kFewCalls);
-  const double drawn = low * static_cast<double>(20 + env_.loop.random() % 51) / 100;
+  const double luck = static_cast<double>(env_.loop.random() % 101) / 100;
+  const double drawn = limit * (surge ? std::lerp(0.2, 0.7, luck) : std::lerp(0.7, 1.0, luck));
   return std::lerp(limit, drawn, std::min(shed / kHeavyShedding, 1.0));
 }
 

@@ -23,8 +23,9 @@ namespace th {
 // - At the usual rate of calls, as after a failover, it drains by itself. A call may wait for all the time that recent
 //   calls of its flow did not need for other things.
 // - In a surge it grows while reports travel, so the limit is lower.
-// - While the flow is refusing calls, each draws a limit that is the lower the more were refused. With one limit for
-//   all, the flow would take every call and then none.
+//
+// While the flow is refusing calls, each draws a lower limit. With one limit for all, the flow would take every call
+// and then none.
 class Admission {
  public:
   struct Applicant {
@@ -44,6 +45,8 @@ class Admission {
   explicit Admission(Env& env);
 
   void note_backlog(const Backlog& backlog);
+  // This node has begun to lead another result group, so more calls here are no sign of more calls on the hosts.
+  void note_new_group();
   // For a retry that only waits for a running call.
   Result<> check_room(std::size_t running_calls) const;
   // Whether it is an early retry while the flow turns new calls away.
@@ -101,6 +104,7 @@ class Admission {
   EarlyRetries early_retries_;
   Fading offered_{std::chrono::milliseconds(100)};
   Fading admitted_{std::chrono::seconds(2)};
+  Instant no_surge_until_;
   std::map<FlowId, Flow> flows_;
   std::array<prometheus::Counter*, 4> refusals_{};  // By cause.
 };

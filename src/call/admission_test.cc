@@ -77,6 +77,11 @@ TEST_F(AdmissionTest, InASurgeAQueueCountsInFullAtOnce) {
   EXPECT_EQ(offer(100, 1ms, 20ms, 400ms), 0);
 }
 
+TEST_F(AdmissionTest, TakingOverAnotherCoordinatorsCallsIsNoSurge) {
+  admission.note_new_group();
+  EXPECT_EQ(offer(3000, 1ms, 400ms, 2s), 3000);
+}
+
 TEST_F(AdmissionTest, OneRefusalDoesNotBringOthers) {
   run_at_usual_rate();
   report(300ms);

@@ -48,6 +48,7 @@ void Coordinator::open_term(GroupId group) {
   Terms& terms = terms_[group];
   if (!parts_.replicas.leads(group) || terms.open == parts_.replicas.hint(group).term) return;
   if (std::exchange(terms.fencing, true)) return;
+  admission_.note_new_group();
   parts_.replicas.fence({group}, env_.limits.fence_patience, [&terms](const std::vector<Fenced>& fence) {
     terms.fencing = false;
     if (fence[0].passed) terms.open = fence[0].hint.term;
