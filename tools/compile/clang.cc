@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <ranges>
@@ -60,8 +61,10 @@ Result<> run_clang(const std::string& clang, std::string_view flags, const fs::p
   posix_spawn_file_actions_destroy(&actions);
   if (refusal != 0) return fail(Code::io, "no_compiler", "cannot run {}: {}", clang, std::strerror(refusal));
   int status = 0;
-  if (waitpid(child, &status, 0) != child || status != 0) return fail(Code::io, "compiler_failed", "{} failed", clang);
-  return {};
+  if (waitpid(child, &status, 0) == child && status == 0) return {};
+  const bool killed = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  return fail(Code::io, "compiler_failed", "{} {}", clang,
+              killed ? "was killed, perhaps for lack of memory" : "failed");
 }
 
 Result<> write_sources(const Sources& sources, const fs::path& work) {
