@@ -51,6 +51,16 @@ def result(op, at, *rows):
     return answered(census(op, None, k=2), at, answer, **headers)
 
 
+def window(op, at, shops, *rows, **filters):
+    exchange = result(op, at, *rows)
+    tops = {"top": [{"shop": shop, "sum": total} for shop, total in shops], "top_accounts": []}
+    for account in sorted({each["account"] for each in rows}):
+        total = sum(each["amount"] for each in rows if each["account"] == account)
+        tops["top_accounts"].append({"account": account, "sum": total})
+    request = census(op, None, 2, "window", **filters)
+    return dataclasses.replace(exchange, request=request, answer=json.dumps(json.loads(exchange.answer) | tops))
+
+
 def again(first, at, request=None):
     headers = first.headers | {"idempotent-replayed": "true"}
     return dataclasses.replace(first, request=request or first.request, sent=at, done=at + 0.5, headers=headers)
@@ -87,6 +97,9 @@ CORRECT = {
     "after it applies": result("late", 14, A, B, C, D),
     "and again": result("later", 15, A, B, C, D),
     "retried write": answered(insert("w3", D), 16, {"inserted": 1, "duplicates": 0}),
+    "late ids": window("w-late", 17, [(992, 10), (64, -1)], C, D, **{"from": 2}),
+    "high amounts": window("w-high", 18, [(1000, 100)], A, **{"from": 0, "to": 2, "least": -94}),
+    "one bucket": window("w-one", 19, [(992, 10)], C, **{"from": 0, "bucket": 47}),
     "expired": refused(CALL.request, 70, 410, "expired"),
     "last rows": listing(1, 101, A, C),
     "other last rows": listing(2, 102, B, D),
@@ -124,6 +137,10 @@ DOCTORED = {
     "a partition twice": ("P4", edited("last call", **counted([A, B, C, D, B, D]))),
     "a missing partition": ("P4", edited("last call", **counted([A, C]))),
     "a write from the future": ("P4", {"call": result("call", 5, A, B, C, D)}),
+    "a row that a filter excludes": ("P4", edited("high amounts", accounts=counted([A, B])["accounts"])),
+    "a row missed by a window": ("P4", edited("late ids", accounts=counted([C])["accounts"])),
+    "a wrong winner in a window": ("top-K", edited("late ids", top=[{"shop": 992, "sum": 10}])),
+    "a wrong top of accounts": ("top-K", edited("late ids", top_accounts=[{"account": 1, "sum": 10}])),
     "a short receipt": ("P4 receipt", edited("receipt", partitions=[entry(0, 2)])),
     "two leaders": ("P4 receipt", edited("last rows", node=3)),
     "a wrong winner": ("top-K", edited("last call", top=[{"bucket": 0, "sum": 100}, {"bucket": 47, "sum": 10}])),
@@ -150,6 +167,19 @@ def test_a_correct_record_passes_and_touches_every_promise():
 def test_a_doctored_record_is_caught(name):
     promise, changes = DOCTORED[name]
     assert promise in verdict_on(changes).violations
+
+
+@pytest.mark.parametrize(("amount", "shown", "broken"), [(5, [A], {"P2"}), (-99, [A], {"P2"}), (-99, [], set())])
+def test_a_window_must_show_a_replace(amount, shown, broken):
+    new = {**A, "mark": 7, "amount": amount}
+    changes = {
+        "replace": answered(insert("w4", new), 30, {"replaced": 1}),
+        "read": window("w-next", 31, [(1000, 100)][: len(shown)], *shown, **{"from": 0, "to": 2, "least": 0}),
+        "expired": None,
+        "last rows": listing(1, 101, new, C),
+        "last call": result("last", 103, new, B, C, D),
+    }
+    assert set(verdict_on(changes).violations) == broken
 
 
 @pytest.mark.parametrize("events", [EVENTS[:2], [*EVENTS, {"event": "crash", "at": 50, "why": "status -6"}]])

@@ -28,6 +28,9 @@ def check(path: Path) -> int:
 def run_local(options: argparse.Namespace) -> int:
     if not 3 <= options.replicas <= options.nodes <= 100:
         raise SetupError("it takes at least 3 replicas, as many nodes, and at most 100 nodes")
+    limits = dict(setting.partition("=")[::2] for setting in options.set)
+    if "result_retention" in limits:
+        raise SetupError("the run sets result_retention itself")
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="faultrun-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
@@ -44,6 +47,7 @@ def run_local(options: argparse.Namespace) -> int:
         seed=options.seed,
         rate=options.rate,
         load=options.load,
+        limits=limits,
     ).record(folder / "record.jsonl.gz")
     status = check(folder / "record.jsonl.gz")
     if status == 0:
@@ -85,6 +89,7 @@ def parser() -> argparse.ArgumentParser:
     local.add_argument("--replicas", type=int, default=3, help="[3]")
     local.add_argument("--seed", type=int, default=random.randrange(10**6), help="draws the faults [new each run]")
     local.add_argument("--load", type=int, default=0, help="further calls a second from tallybench [0]")
+    local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a limit of every node")
     local.add_argument("--build", type=Path, default=Path("build"), help="holds bin/ and services/ [build]")
     local.add_argument("--dir", type=Path, help="an empty folder for data, logs and the record [a temporary one]")
     local.set_defaults(run=run_local)

@@ -5,16 +5,17 @@ import json
 import random
 
 from .client import Client
-from .record import Exchange, Request
+from .record import IDS_A_SECOND, Exchange, Request
 
 SERVICE = "faultrun"
 ATTEMPTS = 8
 REMEMBERED_CALLS = 700
+TOPS = (1, 3, 3, 3, 10)
 
 
-def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "combined") -> Request:
-    """Without accounts it visits every partition."""
-    body = {"tag": op, "k": k} | ({} if accounts is None else {"accounts": accounts})
+def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "combined", **filters: int) -> Request:
+    """Without accounts it visits every partition. Only the route `window` takes filters."""
+    body = {"tag": op, "k": k, **filters} | ({} if accounts is None else {"accounts": accounts})
     return Request("call", op, "POST", f"/services/{SERVICE}/{route}", json.dumps(body, separators=(",", ":")), op)
 
 
@@ -75,3 +76,31 @@ class Caller:
             self._client.once(self._other_body(request))
         elif call_id:
             self._client.once(Request("lookup", call_id, "GET", f"/v1/calls/{call_id}"))
+
+
+class Browser(Caller):
+    """Its calls filter recent rows and resemble each other, so that hosts reuse their work and forecasts apply."""
+
+    def _new_call(self) -> Request:
+        self._count += 1
+        draw = self._random
+        now_s = self._client.record.now()
+        back_s = draw.uniform(12, 13) if draw.random() < 0.9 else draw.uniform(0, 60)
+        filters = {"from": int((now_s - back_s) * IDS_A_SECOND)}
+        if draw.random() < 0.4:
+            filters["to"] = int((now_s + draw.uniform(-1, 1)) * IDS_A_SECOND)
+        if draw.random() < 0.6:
+            filters["least"] = draw.randint(-900, 500)
+        if draw.random() < 0.1:
+            filters["bucket"] = draw.randrange(2)
+        request = census(f"{self._name}-{self._count}", self._some_accounts(), draw.choice(TOPS), "window", **filters)
+        return dataclasses.replace(request, receipt=draw.random() < 0.15)
+
+    def _some_accounts(self) -> list[int] | None:
+        """Mostly all. Of the lists, half are one of two that all browsers use."""
+        draw = self._random.random()
+        if draw < 0.7:
+            return None
+        if draw < 0.85:
+            return self._accounts[:: self._random.choice((2, 7))]
+        return self._random.sample(self._accounts, self._random.randint(1, len(self._accounts)))

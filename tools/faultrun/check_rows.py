@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from .history import Fingerprint, History, Row, Write, by_op, ranking
+from .history import Fingerprint, History, Row, Write, by_op
 from .record import Exchange, Record
 from .verdict import Verdict
+from .views import WholeAccounts, Window
 
 
 @dataclass
@@ -49,35 +50,38 @@ def check_reads(record: Record, history: History, verdict: Verdict) -> None:
 
 
 def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verdict) -> dict[int, list[int]]:
-    """Gives the states that it may have shown of each account. Only an empty account leaves more than one."""
+    """Gives the states that it may have shown of each account. If several, the read selects the same rows of each."""
     exchange = read.exchange
     answer = json.loads(exchange.answer)
     is_call = exchange.request.kind == "call"
     asked = set(asked_accounts(exchange, history) if is_call else [account_of(exchange)])
+    arguments = json.loads(exchange.request.body) if is_call else {}
+    view = Window(history, arguments) if "from" in arguments else WholeAccounts(history)
     states: dict[int, list[int]] = {}
     stale, wrong = [], []
     for number, fingerprint in shown(exchange, answer, history).items():
         if number not in asked:
             wrong.append(f"account {number} was not asked for")
             continue
-        account = history.accounts[number]
-        possible = account.possible(read.began, exchange.done)
-        where = f"account {number} of partition {history.homes[number]}"
-        if matching := [state for state in possible if account.fingerprints[state] == fingerprint]:
+        possible = history.accounts[number].possible(read.began, exchange.done)
+        allowed = view.fingerprints(number, possible)
+        if matching := [state for state, each in zip(possible, allowed, strict=True) if each == fingerprint]:
             states[number] = matching
-        elif fingerprint != (0, 0) and fingerprint in account.fingerprints[: possible.start]:
-            stale.append(f"{where} is in state {account.fingerprints.index(fingerprint)}, before {possible.start}")
+            continue
+        where = f"account {number} of partition {history.homes[number]}"
+        if fingerprint != (0, 0) and fingerprint in (earlier := view.fingerprints(number, range(possible.start))):
+            stale.append(f"{where} is in state {earlier.index(fingerprint)}, before {possible.start}")
         else:
-            wrong.append(f"{where} shows {fingerprint}, not one of {[account.fingerprints[at] for at in possible]}")
+            wrong.append(f"{where} shows {fingerprint}, not one of {allowed}")
     verdict.expect("P2", not stale, lambda: f"{exchange}: {stale}")
     verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
     behind = [account for account, matching in states.items() if matching[-1] < seen[account]]
     verdict.expect("P2 order", not behind, lambda: f"{exchange}: accounts {behind} went back")
     if is_call and not stale and not wrong:
-        exact = ranking(sum(history.accounts[account].digits[matching[0]] for account, matching in states.items()))
-        exact = exact[: json.loads(exchange.request.body)["k"]]
-        top = [(entry["bucket"], entry["sum"]) for entry in answer["top"]]
-        verdict.expect("top-K", top == exact, lambda: f"{exchange}: {top}, not {exact}")
+        rankings = view.rankings({account: matching[0] for account, matching in states.items()})
+        exact = [ranked[: arguments["k"]] for ranked in rankings.values()]
+        tops = [[(entry[key], entry["sum"]) for entry in answer[name]] for name, key in rankings]
+        verdict.expect("top-K", tops == exact, lambda: f"{exchange}: {tops}, not {exact}")
     return states
 
 

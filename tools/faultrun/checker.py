@@ -6,6 +6,7 @@ import itertools
 from .check_calls import CallChecker
 from .check_rows import account_of, check_last_rows, check_reads, check_writes
 from .history import History
+from .meter import totals
 from .record import Exchange, Record
 from .verdict import Verdict
 
@@ -18,6 +19,7 @@ FINAL = {
     "receipt": {(404, "not_found"), (410, "expired")},
     "misuse": {(422, "key_reused"), (409, "conflict")},
 }
+ROUTED_AFTER_S = 2  # The first part of a cut is spent on noticing it.
 
 
 def judge(record: Record) -> Verdict:
@@ -96,6 +98,15 @@ def summary(record: Record) -> str:
     )
     gap_s, at = max(((later - earlier, earlier) for earlier, later in itertools.pairwise(wide)), default=(0, 0))
     lines.append(f"longest time without a new result over all partitions: {gap_s:.1f} s, from {at:.1f} s")
+    lines.append(f"the nodes counted at least: {', '.join(f'{name} {n}' for name, n in totals(record).items())}")
+    for cut in record.named("lone_cut"):
+        calls = [
+            call
+            for call in record.of_kind("call")
+            if cut["since"] + ROUTED_AFTER_S < call.sent < call.done < cut["at"] and call.url not in cut["urls"]
+        ]
+        refused = sum(call.inconclusive() for call in calls)
+        lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls via other nodes failed")
     if healed := [event["after_s"] for event in record.named("healed")]:
         lines.append(f"slowest of {len(healed)} recoveries: {max(healed):.1f} s")
     for over in record.named("faults_over"):

@@ -85,6 +85,12 @@ class Client:
             exchange = self.once(request, url, payload)
         return exchange
 
+    def metrics(self, url: str) -> str:
+        """Empty if the node gives none. It is not recorded."""
+        headers = {"Authorization": f"Bearer {self._token}"}
+        status, _, answer = http_request(url, "GET", "/metrics", headers, timeout_s=HASTY_TIMEOUT_S, tls=self._tls)
+        return answer if status == 200 else ""
+
     def race(self, requests: list[Request]) -> list[Exchange]:
         """Sends them within a few milliseconds of each other."""
 

@@ -4,6 +4,8 @@ import bisect
 import collections
 import json
 import math
+import operator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -12,6 +14,7 @@ from .record import BUCKETS, Exchange, Record
 # A state's rows and sum of amounts in every bucket are the digits of one integer, so that states add up quickly.
 DIGIT_BITS = 64
 COUNT_BITS = 28
+BY_ID = operator.attrgetter("id")
 
 Fingerprint = tuple[int, int]  # The count and the sum of marks.
 
@@ -25,8 +28,23 @@ class Row(NamedTuple):
         return ((self.amount << COUNT_BITS) + 1) << (DIGIT_BITS * self.bucket)
 
 
+@dataclass(slots=True)
+class Life:
+    """One version of a row, which is in the states from `born` to before `ended`."""
+
+    id: int
+    row: Row
+    born: int
+    ended: float = math.inf
+
+
+def best_first(sums: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Of (key, sum): the highest first, and ties to the smaller key."""
+    return sorted(sums, key=lambda entry: (-entry[1], entry[0]))
+
+
 def ranking(digits: int) -> list[tuple[int, int]]:
-    """The (bucket, sum) of buckets that have rows: highest first, and ties to the smaller."""
+    """The (bucket, sum) of buckets that have rows."""
     half = 1 << (DIGIT_BITS - 1)
     sums = []
     for bucket in range(BUCKETS):
@@ -34,7 +52,7 @@ def ranking(digits: int) -> list[tuple[int, int]]:
         digits = (digits - digit) >> DIGIT_BITS
         if digit % (1 << COUNT_BITS):
             sums.append((bucket, digit >> COUNT_BITS))
-    return sorted(sums, key=lambda entry: (-entry[1], entry[0]))
+    return best_first(sums)
 
 
 @dataclass
@@ -46,19 +64,28 @@ class Account:
     digits: list[int] = field(default_factory=lambda: [0])
     sent: list[float] = field(default_factory=lambda: [-math.inf])
     acknowledged: list[float] = field(default_factory=lambda: [-math.inf])
+    lives: list[Life] = field(default_factory=list)  # By id, and then by age.
 
     def apply(self, changes: dict[int, Row | None], sent: float, acknowledged: float) -> None:
         marks, digits = self.fingerprints[-1][1], self.digits[-1]
         for row_id, new in changes.items():
             if old := self.rows.pop(row_id, None):
                 marks, digits = marks - old.mark, digits - old.digits()
+                self.lives[bisect.bisect_right(self.lives, row_id, key=BY_ID) - 1].ended = len(self.sent)
             if new:
                 self.rows[row_id] = new
                 marks, digits = marks + new.mark, digits + new.digits()
+                bisect.insort(self.lives, Life(row_id, new, len(self.sent)), key=BY_ID)
         self.fingerprints.append((len(self.rows), marks))
         self.digits.append(digits)
         self.sent.append(sent)
         self.acknowledged.append(acknowledged)
+
+    def passing(self, filters: dict[str, int]) -> list[Life]:
+        first, end = (bisect.bisect_left(self.lives, filters.get(name, math.inf), key=BY_ID) for name in ("from", "to"))
+        least, bucket = filters.get("least", -math.inf), filters.get("bucket")
+        within = self.lives[first:end]
+        return [life for life in within if life.row.amount >= least and bucket in (None, life.row.bucket)]
 
     def possible(self, began: float, ended: float) -> range:
         """The states that a read between these times may show."""
@@ -83,7 +110,9 @@ class History:
         [setup] = record.named("setup")
         self.partitions: int = setup["partitions"]
         self.retention_s: float = setup["retention_s"]
-        self.versions: dict[str, int] = setup["artifacts"]
+        self.versions: dict[str, int] = setup.get("artifacts", {}) | {
+            event["sha256"]: event["version"] for event in record.named("artifact")
+        }
         self.homes = {int(account): int(home) for account, home in setup["homes"].items()}
         self.accounts = {account: Account() for account in self.homes}
         self.writes = [self._apply(attempts) for attempts in by_op(record.of_kind("write")).values()]

@@ -25,6 +25,12 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
+    # And table copies, abridged tops and moves of leaders.
+    "table_copy_price": "1",
+    "whole_tally_keys": "64",
+    "balance_from_rows": "1",
+    "balance_above_percent": "0",
+    "load_window": "1s",
 }
 
 
@@ -61,10 +67,10 @@ class Node:
 
 
 class LocalCluster:
-    def __init__(self, program: Path, folder: Path, limits: dict[str, str], record: RecordWriter) -> None:
+    def __init__(self, program: Path, folder: Path, limits: dict[str, str], record: RecordWriter, size: int) -> None:
         self.nodes: dict[int, Node] = {}
         self.token = ""
-        self.switchboard = Switchboard()
+        self.switchboard = Switchboard(size)
         self._program = program
         self._record = record
         self._folder = folder

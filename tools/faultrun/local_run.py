@@ -25,13 +25,14 @@ class LocalRun:
     seed: int
     rate: float
     load: int  # Calls a second from tallybench.
+    limits: dict[str, str]
 
     def record(self, path: Path) -> None:
         retention_s = 25 if self.seconds < 120 else 60  # So that results expire within the run.
         with contextlib.ExitStack() as stack:
             record = stack.enter_context(contextlib.closing(RecordWriter(path)))
-            limits = {"result_retention": f"{retention_s}s"}
-            cluster = LocalCluster(self.build / "bin/tallyhost", self.folder, limits, record)
+            limits = {"result_retention": f"{retention_s}s"} | self.limits
+            cluster = LocalCluster(self.build / "bin/tallyhost", self.folder, limits, record, self.nodes)
             stack.callback(cluster.close)
             cluster.form(self.nodes, self.partitions, self.replicas)
             client = Client(cluster.urls(), cluster.token, record)

@@ -18,6 +18,10 @@ from .local_cluster import LocalCluster, Node
 HEAL_PATIENCE_S = 120
 FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
 LONG_CUT_S = 20  # Enough for a node to be marked absent, and for a deploy after that.
+LONE_CUT_S = 7
+DEPLOY_CUT_S = 14  # Enough for a deploy to start and end.
+CALM_S = 45  # Load moves leaders only when no node has gone or returned for half a minute.
+WAYS = ("both ways", "outbound", "inbound")
 
 Fault = Callable[[Node, random.Random], None]
 
@@ -64,7 +68,9 @@ class Nemesis:
         ]
         # A replay comes within half the retention. Held back for another half, it would rightly apply again.
         if self._retention_s / 2 > LONG_CUT_S:
-            mixes.append(self._cut_one_link)
+            mixes += [self._cut_one_link, self._cut_off_coordinator, self._strike_while_leaders_move]
+            mixes += [self._depose_unnoticed]
+            mixes += [functools.partial(self._cut_coordinator_from_host, way) for way in WAYS]
         return [*mixes, self._kill_all, self._split, self._ambush, self._swap_node]
 
     def _mix(self, fault: Fault) -> None:
@@ -233,6 +239,70 @@ class Nemesis:
         self._cluster.switchboard.cut(cut)
         time.sleep(LONG_CUT_S)
         self._cluster.switchboard.heal(cut)
+
+    def _a_leader(self, kind: str, *unless: Node) -> Node:
+        """Of one of the `partitions` or `result_groups`."""
+        state = self._cluster.ask("GET", "/v1/cluster") or {kind: []}
+        leaders = {group["leader"] for group in state[kind]}
+        nodes = self._others(*unless) or self._others()
+        return random.Random(self._random.random()).choice([node for node in nodes if node.id in leaders] or nodes)
+
+    def _cut_coordinator_from_host(self, way: str) -> None:
+        """Nothing else fails, so calls can go around it."""
+        coordinator = self._a_leader("result_groups")
+        host = self._a_leader("partitions", coordinator)
+        self._note(f"cut of a coordinator's link, {way}", [coordinator, host])
+        cut, since = links([coordinator], [host], way), self._client.record.now()
+        self._cluster.switchboard.cut(cut)
+        time.sleep(LONE_CUT_S)
+        self._client.record.event("lone_cut", since=since, urls=[coordinator.url, host.url])
+        self._cluster.switchboard.heal(cut)
+
+    def _depose_unnoticed(self) -> None:
+        """A leader is replaced while it sleeps, and wakes beside a coordinator that has not heard of that either."""
+        for _ in range(3):
+            leader, *followers = self._replicas_of_a_group()[:3]
+            side = [leader, self._a_leader("result_groups", leader, *followers)]
+            self._note("leader deposed unnoticed", side, f"by {[node.id for node in followers]}")
+            cut = links(side, followers)
+            leader.signal(signal.SIGSTOP)
+            self._cluster.switchboard.cut(cut)
+            time.sleep(self._random.uniform(0.4, 1.2))
+            leader.signal(signal.SIGCONT)
+            time.sleep(1.5)
+            self._cluster.switchboard.heal(cut)
+            time.sleep(1)
+
+    def _cut_off_coordinator(self) -> None:
+        """It and a third of the nodes miss a deploy. Then it meets the others again before it hears the catalog."""
+        coordinator = self._a_leader("result_groups")
+        side = [coordinator, *self._random.sample(self._others(coordinator), len(self._cluster.nodes) // 3 - 1)]
+        self._note("long split", side)
+        cut = links(side, self._others(*side))
+        self._cluster.switchboard.cut(cut)
+        time.sleep(DEPLOY_CUT_S)
+        state = self._cluster.ask("GET", "/v1/cluster")
+        keepers = [node for node in self._others(*side) if state and node.id in state["catalog"]["replicas"]]
+        rest = links(side, keepers)
+        self._cluster.switchboard.cut(rest)
+        self._cluster.switchboard.heal(cut)
+        time.sleep(3)
+        self._cluster.switchboard.heal(rest)
+
+    def _strike_while_leaders_move(self) -> None:
+        """Waits for the balancer, and kills a node as soon as a partition changes its leader."""
+
+        def leaders() -> list[int]:
+            return [group["leader"] for group in (self._cluster.ask("GET", "/v1/cluster") or {}).get("partitions", [])]
+
+        self._note("calm", [])
+        draw = random.Random(self._random.random())
+        time.sleep(CALM_S / 2)
+        before, end = leaders(), time.monotonic() + CALM_S / 2
+        while time.monotonic() < end:
+            time.sleep(0.1)
+            if moved := [node for pair in zip(before, leaders(), strict=False) if pair[0] != pair[1] for node in pair]:
+                return self._kill(self._cluster.nodes.get(draw.choice(moved)) or draw.choice(self._others()), draw)
 
     def _ambush(self) -> None:
         """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back."""

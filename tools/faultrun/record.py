@@ -11,6 +11,7 @@ from typing import Any
 
 FORMAT = 1
 BUCKETS = 48
+IDS_A_SECOND = 2**30  # Ids order the rows, and grow with the time of the record.
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,14 +12,19 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from .caller import SERVICE, Caller, census
+from .caller import SERVICE, Browser, Caller, census
 from .client import Client
+from .meter import Meter
 from .record import Request
 from .writer import SCHEMA, TABLE, Writer
 
 WRITERS = 12
 CALLERS = 48
+BROWSERS = 24
+BROWSED_ACCOUNTS = 400  # With more, browsers call less often, as every answer lists them all.
 READERS = 24
+CALLS_AFTER_DEPLOY = 8
+METER_EVERY_S = 0.2
 DEPLOY_EVERY_S = 8
 SETUP_ATTEMPTS = 100
 SETTLE_S = 90  # After the faults, for the last writes, and again for the last reads.
@@ -40,6 +45,12 @@ def read_rows(account: int) -> Request:
     return Request("rows", uuid.uuid4().hex, "GET", f"{TABLE}/rows?key={account}&limit=100000")
 
 
+def stamped(wasm: bytes, number: int) -> bytes:
+    """Appends an empty custom section that is named for the number."""
+    name = f"faultrun-{number}".encode()
+    return wasm + bytes([0, len(name) + 1, len(name)]) + name
+
+
 class Recorder:
     """Call prepare() before the faults, start() with them, and finish() after them."""
 
@@ -53,7 +64,7 @@ class Recorder:
         self._accounts: list[int] = []
         self._writers: list[Writer] = []
         self._stopping = threading.Event()
-        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + READERS + 1)
+        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + BROWSERS + READERS + 2)
         self._loops: list[Future[None]] = []
 
     def prepare(self) -> None:
@@ -70,7 +81,6 @@ class Recorder:
             partitions=partitions,
             homes=homes,
             retention_s=self._workload.retention_s,
-            artifacts={hashlib.sha256(wasm).hexdigest(): at + 1 for at, wasm in enumerate(self._artifacts)},
         )
         self._writers = [
             Writer(self._client, f"{self._run}-w{at}", at, self._accounts[at::WRITERS], self._workload.retention_s)
@@ -82,6 +92,8 @@ class Recorder:
     def start(self) -> None:
         rate = self._workload.rate
         callers = [Caller(self._client, f"{self._run}-c{at}", self._accounts) for at in range(CALLERS)]
+        browsers = [Browser(self._client, f"{self._run}-b{at}", self._accounts) for at in range(BROWSERS)]
+        browser_gap_s = 1.5 * BROWSERS / rate * max(1, len(self._accounts) / BROWSED_ACCOUNTS)
         short = [account for writer in self._writers if writer.erases for account in writer.accounts]
         leaders: dict[int, str] = {}  # The last to answer for an account is the likeliest to give a stale answer.
 
@@ -94,12 +106,16 @@ class Recorder:
             return True
 
         def deploy() -> bool:
-            self._deploy()
+            if self._deploy():  # Calls that leave at once are the likeliest to meet the former version.
+                ops = [f"{self._run}-d{self._deploys}-{at}" for at in range(CALLS_AFTER_DEPLOY)]
+                self._client.race([census(op, [random.choice(self._accounts)]) for op in ops])
             return True
 
         loops: list[tuple[Callable[[], bool], float]] = [(deploy, DEPLOY_EVERY_S)]
+        loops += [(Meter(self._client).step, METER_EVERY_S)]
         loops += [(writer.step, WRITERS / rate) for writer in self._writers]
         loops += [(caller.step, CALLERS / rate) for caller in callers]
+        loops += [(browser.step, browser_gap_s) for browser in browsers]
         loops += [(read, 2 * READERS / rate)] * READERS
         self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
 
@@ -145,10 +161,14 @@ class Recorder:
                 return
 
     def _deploy(self) -> bool:
-        wasm = self._artifacts[self._deploys % 2]
+        """The versions alternate. Two deploys in three are of new bytes, so that a result tells which it ran."""
+        version = self._deploys % 2 + 1
+        wasm = stamped(self._artifacts[version - 1], self._deploys - (2 if self._deploys % 3 == 2 else 0))
+        sha256 = hashlib.sha256(wasm).hexdigest()
+        self._client.record.event("artifact", sha256=sha256, version=version)
         self._deploys += 1
         op = f"{self._run}-d{self._deploys}"
-        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", hashlib.sha256(wasm).hexdigest())
+        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256)
         return self._client.retry(request, SETUP_ATTEMPTS, payload=wasm).status == 200
 
     def _set_up(self, method: str, path: str, body: str = "", may_be_absent: bool = False) -> str:

@@ -16,6 +16,8 @@ from multiprocessing.connection import Connection
 Address = tuple[str, int]
 Link = tuple[int, int]  # From one node to another.
 
+NODES_A_RELAY = 10  # One process cannot carry the traffic of many more.
+
 
 def socket_inode(source: Address, to: Address) -> int | None:
     """Asks sock_diag(7) about one connection. Reading /proc/net/tcp takes seconds on a busy machine."""
@@ -103,36 +105,43 @@ def serve(commands: Connection) -> None:
 class Switchboard:
     """Any thread may use it. Cuts add up, and each is healed by itself."""
 
-    def __init__(self) -> None:
+    def __init__(self, nodes: int) -> None:
         context = multiprocessing.get_context("spawn")
-        self._commands, theirs = context.Pipe()
-        self._process = context.Process(target=serve, args=(theirs,), daemon=True)
-        self._process.start()
-        theirs.close()
+        self._relays: list[Connection] = []
+        self._processes = []
+        for _ in range(-(-nodes // NODES_A_RELAY)):
+            ours, theirs = context.Pipe()
+            self._relays.append(ours)
+            self._processes.append(context.Process(target=serve, args=(theirs,), daemon=True))
+            self._processes[-1].start()
+            theirs.close()
         self._lock = threading.RLock()
         self._cuts: list[set[Link]] = []
 
     def listen(self, node: int, front: Address, back: Address) -> None:
-        self._send("listen", node, front, back)
+        self._send([self._relays[node % len(self._relays)]], "listen", node, front, back)
 
     def own(self, node: int, pid: int) -> None:
-        self._send("own", node, pid)
+        self._send(self._relays, "own", node, pid)
 
     def cut(self, links: set[Link]) -> None:
         with self._lock:
             self._cuts.append(links)
-            self._send("cut", set().union(*self._cuts))
+            self._send(self._relays, "cut", set().union(*self._cuts))
 
     def heal(self, links: set[Link]) -> None:
         with self._lock:
             self._cuts.remove(links)
-            self._send("cut", set().union(*self._cuts))
+            self._send(self._relays, "cut", set().union(*self._cuts))
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.join()
+        for process in self._processes:
+            process.kill()
+            process.join()
 
-    def _send(self, *command: object) -> None:
+    def _send(self, relays: list[Connection], *command: object) -> None:
         with self._lock:
-            self._commands.send(command)
-            self._commands.recv()
+            for relay in relays:
+                relay.send(command)
+            for relay in relays:
+                relay.recv()

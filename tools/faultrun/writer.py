@@ -11,7 +11,7 @@ import json
 import random
 
 from .client import Client
-from .record import BUCKETS, Request
+from .record import BUCKETS, IDS_A_SECOND, Request
 
 TABLE = "/v1/tables/faultrun_rows"
 SCHEMA = {
@@ -21,8 +21,10 @@ SCHEMA = {
     "primary_key": ["account", "id"],
 }
 ROWS_AN_ACCOUNT = 2  # In one write, so that half a write shows.
-# A replace or delete discards cached partials, so all writers only insert for the last part of each cycle.
-CYCLE_S, CHANGES_S = 20, 10
+# A replace or delete discards cached partials. For the last part of each cycle they are rare, and so meet full caches.
+CYCLE_S, CHANGES_S, RARE_SHARE = 20, 10, 0.04
+LATE_SHARE, MOST_LATE_S = 0.25, 30
+SERIALS = 2**20  # The low part of an id, which makes it unique.
 STYLES = (
     {"insert": 1, "insert without a key": 1},  # A late copy of a write without a key would undo a delete.
     {"insert": 5, "replace": 3, "delete": 2},
@@ -50,7 +52,7 @@ class Writer:
         """Makes one write, and now and then misbehaves. False if the write failed for good."""
         [action] = self._random.choices(list(self._style), list(self._style.values()))
         chosen = self._random.sample(self.accounts, self._random.randint(1, min(len(self.accounts), 6)))
-        quiet = self._client.record.now() % CYCLE_S > CHANGES_S
+        quiet = self._client.record.now() % CYCLE_S > CHANGES_S and self._random.random() > RARE_SHARE
         if action != "insert without a key" and (quiet or any(len(self._ids[account]) < 4 for account in chosen)):
             action = "insert"
         if not self._commit(self._build(action, chosen)):
@@ -76,8 +78,12 @@ class Writer:
             return [{"account": account, "id": row} for row in gone]
         if action == "replace":
             return [self._row(account, row) for row in self._random.sample(ids[-8:], ROWS_AN_ACCOUNT)]
-        ids += [self._count * ROWS_AN_ACCOUNT + offset for offset in range(ROWS_AN_ACCOUNT)]
+        ids += [self._new_id(self._count * ROWS_AN_ACCOUNT + offset) for offset in range(ROWS_AN_ACCOUNT)]
         return [self._row(account, row) for row in ids[-ROWS_AN_ACCOUNT:]]
+
+    def _new_id(self, serial: int) -> int:
+        late_s = self._random.uniform(0, MOST_LATE_S) if self._random.random() < LATE_SHARE else 0
+        return int((self._client.record.now() - late_s) * IDS_A_SECOND) // SERIALS * SERIALS + serial % SERIALS
 
     def _row(self, account: int, row: int) -> dict[str, int]:
         draw = self._random

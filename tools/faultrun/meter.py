@@ -1,0 +1,42 @@
+"""Samples the nodes' metrics, to show which paths a run reached. Nothing is judged by them."""
+
+import collections
+import itertools
+
+from .client import Client
+from .record import Record
+
+STARTED = "process_start_time_seconds"
+COUNTERS = (
+    "relay_orders_total",
+    "table_copies_total",
+    "table_copy_orders_total",
+    "partial_cache_hits_total",
+    "hand_overs_total",
+    "elections_total",
+    "snapshots_installed_total",
+)
+
+
+class Meter:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._turns = itertools.count()
+
+    def step(self) -> bool:
+        urls = self._client.urls
+        url = urls[next(self._turns) % len(urls)]
+        values: dict[str, float] = collections.defaultdict(float)
+        for line in self._client.metrics(url).splitlines():
+            name = line.partition(" ")[0].partition("{")[0].removeprefix("tallyhost_")
+            if name == STARTED or name in COUNTERS:
+                values[name] += float(line.rpartition(" ")[2])
+        if values:
+            self._client.record.event("metrics", url=url, values=values)
+        return True
+
+
+def totals(record: Record) -> dict[str, int]:
+    """Too low by what each process counted after its last sample."""
+    last = {(event["url"], event["values"].get(STARTED)): event["values"] for event in record.named("metrics")}
+    return {name: int(sum(values.get(name, 0) for values in last.values())) for name in COUNTERS}
