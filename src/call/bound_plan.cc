@@ -1,6 +1,7 @@
 #include "call/bound_plan.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/path.h"
 
@@ -9,24 +10,32 @@ namespace {
 
 template <class Key>
 Targets targets_of(std::vector<Key> keys, std::uint32_t partition_count) {
-  std::vector<std::pair<PartitionId, Key>> placed;
-  placed.reserve(keys.size());
-  for (Key& key : keys) {
-    const PartitionId partition = partition_for(key, partition_count);
-    placed.emplace_back(partition, std::move(key));
-  }
-  std::sort(placed.begin(), placed.end());
-  placed.erase(std::unique(placed.begin(), placed.end()), placed.end());
-
+  // A counting sort, since comparing random keys mispredicts every other branch.
+  std::vector<std::uint32_t> homes;
+  homes.reserve(keys.size());
+  std::vector<std::uint32_t> ends(partition_count);
+  for (const Key& key : keys) ++ends[homes.emplace_back(partition_for(key, partition_count).value)];
   Targets targets;
+  targets.partitions.resize(keys.size() + 1);
+  std::size_t used = 0;
+  for (std::uint32_t partition = 0, place = 0; partition < partition_count; ++partition) {
+    targets.partitions[used] = PartitionId(partition);
+    used += ends[partition] != 0 ? 1 : 0;
+    place += std::exchange(ends[partition], place);
+  }
+  targets.partitions.resize(used);
+  std::vector<Key> placed(keys.size());
+  for (std::size_t at = 0; at < keys.size(); ++at) placed[ends[homes[at]]++] = std::move(keys[at]);
+
   keys.clear();
-  for (auto& [partition, key] : placed) {
-    if (targets.partitions.empty() || targets.partitions.back() != partition) {
-      targets.partitions.push_back(partition);
-      targets.key_ends.push_back(0);
-    }
-    keys.push_back(std::move(key));
-    targets.key_ends.back() = static_cast<std::uint32_t>(keys.size());
+  targets.key_ends.reserve(used);
+  auto begin = placed.begin();
+  for (const PartitionId partition : targets.partitions) {
+    const auto end = placed.begin() + ends[partition.value];
+    if (end - begin > 1) std::sort(begin, end);
+    std::move(begin, std::unique(begin, end), std::back_inserter(keys));
+    targets.key_ends.push_back(static_cast<std::uint32_t>(keys.size()));
+    begin = end;
   }
   targets.keys = std::move(keys);
   return targets;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <memory>
@@ -63,9 +64,17 @@ class Scanner {
     std::optional<std::span<const std::int64_t>> keys;  // Nothing for all rows; empty if they are strings.
     const rows::Bookmark* except = nullptr;
   };
-  static constexpr std::size_t kMostUpcoming = 16;
-  // A hint, between scans, that these partitions come next. Their cache misses then overlap.
-  void prefetch(std::span<const Upcoming> partitions);
+  static constexpr std::size_t kMostUpcoming = 32;
+  // Says that these partitions come next, all with keys or all without, so that their cache misses overlap. Returns how
+  // many it took. It ends the current scan. Their versions and keys last until the next prefetch() or the last scan.
+  std::size_t prefetch(std::span<const Upcoming> partitions);
+
+  // To fill one chunk from several partitions: when the rows of one end before the chunk is full, `go_on` may be told
+  // how many the chunk has so far. It returns true if it has opened another with open_located(), and may prefetch().
+  Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
+  // Like open(), if prefetch() found all of the keys' rows, and returns at least their number. It ends the current
+  // scan.
+  std::optional<std::uint64_t> open_located(const PartitionVersion& version, std::span<const std::int64_t> keys);
 
  private:
   Result<> bind(const PartitionVersion& version, const rows::TableVersion& table);

@@ -33,14 +33,29 @@ Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion
   return {};
 }
 
-void Scanner::prefetch(std::span<const Upcoming> partitions) {
-  partitions = partitions.first(std::min(partitions.size(), kMostUpcoming));
+std::size_t Scanner::prefetch(std::span<const Upcoming> partitions) {
+  const bool keyed = !partitions.empty() && partitions[0].keys;
+  partitions = partitions.first(std::min(partitions.size(), keyed ? kMostUpcoming : kMostUpcoming / 2));
   for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
-  absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> targets;
+  absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> whole;
+  absl::InlinedVector<rows::KeyScan::Target, kMostUpcoming> by_key;
   for (const auto& [version, keys, except] : partitions) {
-    if (const rows::TableVersion* table = version->find(spec_.table)) targets.push_back({table, keys, except});
+    const rows::TableVersion* table = version->find(spec_.table);
+    if (table == nullptr || !(scan_ || bind(*version, *table))) break;
+    keyed ? by_key.push_back({table, *keys}) : whole.push_back({table, except});
   }
-  if (!targets.empty() && (scan_ || bind(*partitions[0].version, *targets[0].version))) scan_->prefetch(targets);
+  if (!scan_) return partitions.size();
+  if (keyed) return std::max<std::size_t>(scan_->locate(by_key), 1);
+  scan_->prefetch(whole);
+  return partitions.size();
+}
+
+std::optional<std::uint64_t> Scanner::open_located(const PartitionVersion& version,
+                                                   std::span<const std::int64_t> keys) {
+  const rows::TableVersion* table = version.find(spec_.table);
+  const auto most_rows = table != nullptr && scan_ ? scan_->open_located(*table, keys) : std::nullopt;
+  open_ = most_rows.has_value();
+  return most_rows;
 }
 
 Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys, const rows::Bookmark* except) {
@@ -56,8 +71,12 @@ Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys,
 }
 
 Result<std::uint32_t> Scanner::next(std::span<std::byte> buffer) {
+  return next(buffer, [](std::uint32_t) { return false; });
+}
+
+Result<std::uint32_t> Scanner::next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on) {
   if (!open_) return fail(Code::internal, "scan_not_open", "the scan has failed or was never opened");
-  auto rows = scan_->next(buffer);
+  auto rows = scan_->next(buffer, go_on);
   open_ = rows.has_value();
   return rows;
 }

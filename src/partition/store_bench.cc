@@ -217,8 +217,8 @@ class Bench {
     const double start_s = thread_seconds();
     Scanner scanner(spec);
     std::uint64_t rows = 0;
-    for (std::size_t at = 0; at < targets.size(); ++at) {
-      if (hinted && at % Scanner::kMostUpcoming == 0) scanner.prefetch(std::span(upcoming).subspan(at));
+    for (std::size_t at = 0, prefetched = 0; at < targets.size(); ++at) {
+      if (hinted && at == prefetched) prefetched += scanner.prefetch(std::span(upcoming).subspan(at));
       TH_CHECK(scanner.open(*versions[at], query.keyed ? &targets[at].second : nullptr).has_value());
       while (const std::uint32_t count = scanner.next(buffer.bytes()).value()) rows += count;
     }

@@ -49,10 +49,11 @@ Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOr
 }
 
 Result<const KeyIndex*> CachedBlock::load_key_index() {
-  if (const KeyIndex* index = key_index_) return index;
-  KeyIndex index(TH_TRY(block_.read_partition_keys()));
-  const std::size_t size_bytes = index.size_bytes();
-  return keep(std::move(index), size_bytes, key_index_);
+  if (const KeyIndex* index = loaded_key_index()) return index;
+  key_index_ = KeyIndex(TH_TRY(block_.read_partition_keys()));
+  has_key_index_ = true;
+  keep(std::monostate(), key_index_.size_bytes(), [](std::monostate) { return true; });
+  return &key_index_;
 }
 
 Result<const HashIndex*> CachedBlock::primary_index() {

@@ -21,7 +21,7 @@ class CachedBlock {
   ~CachedBlock();
 
   // The members that a hit reads come first, and take this much.
-  static constexpr std::size_t kHotBytes = 40;
+  static constexpr std::size_t kHotBytes = 48;
 
   // For scans. Those that want parts of one block load them in turn, so that none is decoded twice.
   Result<const ColumnView*> column(std::uint32_t position, RowOrder order) {
@@ -30,7 +30,7 @@ class CachedBlock {
     return load_column(position, order);
   }
   Result<const KeyIndex*> key_index() {
-    if (const KeyIndex* index = key_index_) return index;
+    if (const KeyIndex* index = loaded_key_index()) return index;
     const std::lock_guard turn(scans_turn_);
     return load_key_index();
   }
@@ -47,7 +47,9 @@ class CachedBlock {
     const Slot& slot = slots_[slot_of(position, order)];
     return slot.ready.load(std::memory_order_acquire) ? &slot.view : nullptr;
   }
-  const KeyIndex* loaded_key_index() const { return key_index_; }
+  const KeyIndex* loaded_key_index() const {
+    return has_key_index_.load(std::memory_order_acquire) ? &key_index_ : nullptr;
+  }
   void prefetch_column(std::uint32_t position, RowOrder order) const {
     if (position < columns_) __builtin_prefetch(&slots_[slot_of(position, order)]);
   }
@@ -89,9 +91,10 @@ class CachedBlock {
 
   std::atomic<bool> used_ = true;
   std::atomic<bool> scanned_ = false;
+  std::atomic<bool> has_key_index_ = false;
   const std::uint32_t columns_;
   std::vector<Slot> slots_;
-  std::atomic<const KeyIndex*> key_index_ = nullptr;
+  KeyIndex key_index_;  // Set once, in a scan's turn.
   std::atomic<const HashIndex*> primary_index_ = nullptr;
   std::atomic<const Bytes*> key_filter_ = nullptr;
   const Block& block_;

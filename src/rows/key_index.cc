@@ -1,6 +1,6 @@
 #include "rows/key_index.h"
 
-#include "rows/shape.h"
+#include "rows/kernels.h"
 
 namespace th::rows {
 
@@ -31,12 +31,8 @@ KeyIndex::KeyIndex(const CodedTokens& keys) : slots_(keys.tokens.size() * 3 / 2 
   for (std::uint32_t row = 0; row < rows_.size(); ++row) rows_[next_place[first_code[keys.codes[row]]]++] = row;
 }
 
-std::size_t KeyIndex::home_of(std::int64_t token) const { return ((mix_key(0, token) >> 32) * slots_.size()) >> 32; }
-
-std::size_t KeyIndex::probe(std::int64_t token) const {
-  std::size_t at = home_of(token);
-  while (slots_[at].token != token && slots_[at].places.end != 0) at = at + 1 == slots_.size() ? 0 : at + 1;
-  return at;
+void KeyIndex::clear_dead(const RowSet& dead, Run places, std::uint64_t* mask) const {
+  keep_if(places.size(), mask, [&](std::uint32_t at) { return !dead.contains(rows_[places.begin + at]); });
 }
 
 }  // namespace th::rows

@@ -32,6 +32,17 @@ std::int64_t stored_number(const Value& value) {
   return real != nullptr ? number_of(*real) : 0;
 }
 
+struct KeyBits {
+  KeyBits(std::int64_t key, std::size_t words) {
+    const std::uint64_t hash = mix_key(0, key);
+    word = (hash >> 12) % words;
+    bits = std::uint64_t{1} << (hash % 64) | std::uint64_t{1} << ((hash >> 6) % 64);
+  }
+
+  std::size_t word;
+  std::uint64_t bits;
+};
+
 }  // namespace
 
 MemoryTable::MemoryTable(std::shared_ptr<const Shape> shape, std::uint32_t capacity_rows)
@@ -56,6 +67,18 @@ MemoryTable::MemoryTable(std::shared_ptr<const Shape> shape, std::uint32_t capac
       view.text = shape_->dictionaries[position]->bytes();
     }
   }
+}
+
+bool MemoryTable::may_hold_any(std::span<const std::int64_t> keys) const {
+  return std::ranges::any_of(keys, [this](std::int64_t key) {
+    const auto [word, bits] = KeyBits(key, kKeyWords);
+    return (key_bits_[word].load(std::memory_order_relaxed) & bits) == bits;
+  });
+}
+
+void MemoryTable::prefetch_keys(std::span<const std::int64_t> keys) const {
+  if (keys.size() > 4) return prefetch(key_bits_.data(), sizeof key_bits_);
+  for (const std::int64_t key : keys) prefetch(&key_bits_[KeyBits(key, kKeyWords).word], 1);
 }
 
 void MemoryTable::own_texts(std::uint32_t position, std::size_t capacity_bytes) {
@@ -92,6 +115,10 @@ bool MemoryTable::append(std::span<const Value> row, std::uint64_t hash) {
     if (view.has_nulls()) store(view.nulls, storage_[position].nulls, rows_, value.index() == 0 ? 1 : 0);
   }
   text_bytes_ += text_bytes;
+  if (const auto* key = std::get_if<std::int64_t>(&row[shape_->partition])) {
+    const auto [word, bits] = KeyBits(*key, kKeyWords);
+    key_bits_[word].store(key_bits_[word].load(std::memory_order_relaxed) | bits, std::memory_order_relaxed);
+  }
   primary_index_.add(hash, rows_++);
   return true;
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <atomic>
+
 #include "rows/column.h"
 #include "rows/hash_index.h"
 #include "rows/shape.h"
@@ -14,6 +17,9 @@ class MemoryTable {
   MemoryTable(std::shared_ptr<const Shape> shape, std::uint32_t capacity_rows);
 
   const ColumnView& column(std::uint32_t position) const { return views_[position]; }
+  // False if no row has one of these integers as its partition key.
+  bool may_hold_any(std::span<const std::int64_t> keys) const;
+  void prefetch_keys(std::span<const std::int64_t> keys) const;
 
   // The rest is for the appending thread.
 
@@ -29,6 +35,8 @@ class MemoryTable {
   std::size_t text_bytes() const { return text_bytes_; }
 
  private:
+  static constexpr std::size_t kKeyWords = 64;
+
   struct Storage {
     Buffer values;
     Buffer nulls;
@@ -44,6 +52,7 @@ class MemoryTable {
   std::shared_ptr<const Shape> shape_;
   std::uint32_t capacity_rows_;
   std::vector<Storage> storage_;
+  std::array<std::atomic<std::uint64_t>, kKeyWords> key_bits_{};  // A Bloom filter with two bits of one word a key.
   // On a cache line of its own, so that appending does not slow readers.
   alignas(64) std::uint32_t rows_ = 0;
   std::size_t text_bytes_ = 0;

@@ -49,6 +49,10 @@ Range passing_range(Compare compare, Range equal, Range all) {
 
 }  // namespace
 
+void keep_listed(const Packed& values, Run run, std::span<const std::int64_t> sorted, std::uint64_t* mask) {
+  keep_numbers(values, run, sorted, mask);
+}
+
 void keep_listed(const ColumnView& column, Run run, const abi::Values& sorted, std::uint64_t* mask) {
   if (const auto* texts = std::get_if<std::vector<std::string>>(&sorted)) {
     keep_if(run.size(), mask, [&](std::uint32_t at) {

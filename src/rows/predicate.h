@@ -16,6 +16,7 @@ using Mask = std::array<std::uint64_t, kMaskRows / 64>;
 
 // Clears the bits of the rows whose value is not among `sorted`, which are of the column's kind and not floats.
 void keep_listed(const ColumnView& column, Run run, const abi::Values& sorted, std::uint64_t* mask);
+void keep_listed(const Packed& values, Run run, std::span<const std::int64_t> sorted, std::uint64_t* mask);
 
 // The live rows, of this many, whose bits `keep(run, mask)` leaves set.
 template <class Keep>

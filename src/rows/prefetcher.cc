@@ -3,9 +3,8 @@
 namespace th::rows {
 namespace {
 
-// Beyond these, a partition has work enough for its first misses not to matter.
+// Beyond this, a partition has work enough for its first misses not to matter.
 constexpr std::size_t kMostSegments = 6;
-constexpr std::size_t kMostKeys = 4;
 constexpr std::uint32_t kRowsBesideBookmark = 128;
 
 void fetch_leading(const Packed& values, Run run) { values.prefetch(run.first(RowSelector::kPieceRows)); }
@@ -15,10 +14,6 @@ std::span<const Segment> newest_segments(const Layout& layout) {
 }
 
 }  // namespace
-
-std::span<const std::int64_t> Prefetcher::Visit::tokens() const {
-  return target->tokens->first(std::min(kMostKeys, target->tokens->size()));
-}
 
 void Prefetcher::run(std::span<const Target> targets) {
   visits_.reserve(targets.size() * kMostSegments);
@@ -46,7 +41,6 @@ void Prefetcher::fetch_layouts(std::span<const Target> targets) const {
     const MemoryTable* memory = target.version->memory.get();
     if (memory == nullptr || target.version->layout->shape.get() != &shape) continue;
     for (const std::uint32_t position : selector_.positions()) prefetch(&memory->column(position), sizeof(ColumnView));
-    if (target.tokens) prefetch(&memory->column(shape.partition), sizeof(ColumnView));
     if (shape.order) prefetch(&memory->column(*shape.order), sizeof(ColumnView));
   }
 }
@@ -55,7 +49,6 @@ void Prefetcher::fetch_memory_table(const Target& target) const {
   const TableVersion& version = *target.version;
   if (version.layout->shape.get() != &selector_.shape() || !version.memory_order.overlaps(selector_.window())) return;
   const Run all{0, version.memory_rows};
-  if (target.tokens) return fetch_leading(version.memory->column(selector_.shape().partition).values, all);
   if (const auto order = selector_.shape().order; order && !selector_.window().contains(version.memory_order)) {
     fetch_leading(version.memory->column(*order).values, all);
   }
@@ -78,15 +71,10 @@ void Prefetcher::fetch_cached_blocks() {
   std::erase_if(visits_, [](const Visit& visit) { return !visit.cached; });
   const auto order = selector_.shape().order;
   for (Visit& visit : visits_) {
-    for (const std::uint32_t position : selector_.positions()) visit.cached->prefetch_column(position, visit.order());
+    for (const std::uint32_t position : selector_.positions())
+      visit.cached->prefetch_column(position, RowOrder::stored);
     if (order && (visit.target->except != nullptr || !selector_.window().contains(visit.segment->order)))
-      visit.cached->prefetch_column(*order, visit.order());
-    if (visit.target->tokens) visit.keys = visit.cached->loaded_key_index();
-    prefetch(visit.keys, sizeof(KeyIndex));
-  }
-  for (const Visit& visit : visits_) {
-    if (visit.keys == nullptr) continue;
-    for (const std::int64_t token : visit.tokens()) visit.keys->prefetch(token);
+      visit.cached->prefetch_column(*order, RowOrder::stored);
   }
 }
 
@@ -105,18 +93,13 @@ void Prefetcher::list_probes(const Visit& visit) {
 void Prefetcher::list_probes(const Visit& visit, std::int64_t start, std::uint32_t wanted_rows) {
   const auto order = selector_.shape().order;
   const bool straddles = order && start > visit.segment->order.min;
-  const ColumnView* sorted = straddles ? visit.cached->loaded_column(*order, visit.order()) : nullptr;
-  const auto add = [&](Run run) {
-    if (run.size() == 0) return;
-    probes_.push_back({&visit,
-                       sorted != nullptr ? &sorted->values : nullptr,
-                       {run, visit.segment->order, start},
-                       run.end,
-                       wanted_rows});
-  };
-  if (!visit.target->tokens) add({0, visit.segment->rows});
-  if (visit.keys == nullptr) return;
-  for (const std::int64_t token : visit.tokens()) add(visit.keys->find(token));
+  const ColumnView* sorted = straddles ? visit.cached->loaded_column(*order, RowOrder::stored) : nullptr;
+  const Run all{0, visit.segment->rows};
+  probes_.push_back({&visit,
+                     sorted != nullptr ? &sorted->values : nullptr,
+                     {all, visit.segment->order, start},
+                     all.end,
+                     wanted_rows});
 }
 
 void Prefetcher::fetch_guesses() {
@@ -139,7 +122,7 @@ void Prefetcher::fetch_rows(const Probe& probe) const {
     fetch_leading(*probe.sorted, {run.begin, std::min(run.end, guess + kNearRows)});
   }
   for (const std::uint32_t position : selector_.positions()) {
-    if (const ColumnView* column = probe.visit->cached->loaded_column(position, probe.visit->order()))
+    if (const ColumnView* column = probe.visit->cached->loaded_column(position, RowOrder::stored))
       column->values.prefetch(run.first(probe.wanted_rows));
   }
 }

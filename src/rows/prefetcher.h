@@ -5,15 +5,14 @@
 
 namespace th::rows {
 
-// Asks the CPU for the memory that a RowSelector is about to need in several partitions. Opening one partition follows
-// a chain of some twenty pointers and probes, each a cache miss that waits for the one before. This walks the chains of
-// all the partitions in step, one link at a time, so that their misses overlap. It loads nothing into the row cache and
-// has no effect on any result. One thread.
+// Asks the CPU for the memory that a RowSelector is about to need for all keys of several partitions. Opening one
+// partition follows a chain of some twenty pointers and probes, each a cache miss that waits for the one before. This
+// walks the chains of all the partitions in step, one link at a time, so that their misses overlap. It loads nothing
+// into the row cache and has no effect on any result. One thread.
 class Prefetcher {
  public:
   struct Target {
     const TableVersion* version = nullptr;
-    std::optional<std::span<const std::int64_t>> tokens;  // Of the keys, or nothing for all rows.
     const Bookmark* except = nullptr;
   };
 
@@ -27,10 +26,6 @@ class Prefetcher {
     const Target* target = nullptr;
     const Segment* segment = nullptr;
     std::shared_ptr<CachedBlock> cached;
-    const KeyIndex* keys = nullptr;
-
-    RowOrder order() const { return target->tokens ? RowOrder::by_key : RowOrder::stored; }
-    std::span<const std::int64_t> tokens() const;
   };
 
   // A run of one block, with the search for where a stretch of the scan starts or ends.

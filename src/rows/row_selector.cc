@@ -211,11 +211,13 @@ bool RowSelector::apply_filters(Run run) {
   }
   if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
   if (dead_ != nullptr && key_index_ == nullptr) dead_->clear_from(run, mask);
-  if (dead_ != nullptr && key_index_ != nullptr) {
-    keep_if(run.size(), mask, [&](std::uint32_t at) { return !dead_->contains(key_index_->rows()[run.begin + at]); });
-  }
-  for (std::size_t at = 0; at < predicates_.size(); ++at) predicates_[at].keep(*views_[outputs_ + at], run, mask);
+  if (dead_ != nullptr && key_index_ != nullptr) key_index_->clear_dead(*dead_, run, mask);
+  keep_passing(views_.data(), run, mask);
   return true;
+}
+
+void RowSelector::keep_passing(const ColumnView* const* views, Run run, std::uint64_t* mask) {
+  for (std::size_t at = 0; at < predicates_.size(); ++at) predicates_[at].keep(*views[outputs_ + at], run, mask);
 }
 
 }  // namespace th::rows

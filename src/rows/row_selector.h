@@ -37,6 +37,9 @@ class RowSelector {
   // Of the columns that it reads, for output or to filter.
   std::span<const std::uint32_t> positions() const { return positions_; }
   Range window() const { return whole_window_; }
+  // The filters other than the window. `views` are those of positions().
+  bool unfiltered() const { return predicates_.empty(); }
+  void keep_passing(const ColumnView* const* views, Run run, std::uint64_t* mask);
 
   // These describe where the last piece lies.
   std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }

@@ -47,14 +47,26 @@ TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& s
 
 Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, const Bookmark* except) {
   if (keys != nullptr) TH_TRY(check_values(shape_->schema.columns[shape_->partition], *keys));
+  const auto* integers = std::get_if<std::vector<std::int64_t>>(keys);
+  if (integers != nullptr && except == nullptr && open_located(version, *integers)) return {};
+  located_ = false;
   selector_.open(version, keys, except);
   list_.clear();
   started_ = false;
   return {};
 }
 
-Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer) {
+std::optional<std::uint64_t> TableScan::open_located(const TableVersion& version, std::span<const std::int64_t> keys) {
+  located_ = !grouped_;
+  return grouped_ ? std::nullopt : key_scan_.open(version, keys);
+}
+
+Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on) {
   TH_TRY(writer_.begin(buffer));
+  if (located_) {
+    copy_located(go_on);
+    return writer_.finish();
+  }
   if (grouped_ && !std::exchange(started_, true)) TH_TRY(list_groups());
   if (list_.rest().empty()) {
     list_.clear();
@@ -62,6 +74,17 @@ Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer) {
   }
   if (writer_.rows() == 0 && !list_.rest().empty()) writer_.gather(list_);
   return writer_.finish();
+}
+
+void TableScan::copy_located(absl::FunctionRef<bool(std::uint32_t)> go_on) {
+  const std::uint32_t enough_rows = writer_.room() - writer_.room() / 8;
+  while (writer_.rows() < enough_rows) {
+    if (const Piece piece = key_scan_.next(writer_.room()); piece.selected > 0) {
+      writer_.append(key_scan_.columns(), piece);
+    } else if (!go_on(writer_.rows())) {
+      return;
+    }
+  }
 }
 
 Result<> TableScan::copy_runs() {

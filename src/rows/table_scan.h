@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "rows/chunk_writer.h"
+#include "rows/key_scan.h"
 #include "rows/prefetcher.h"
 
 namespace th::rows {
@@ -17,10 +20,12 @@ class TableScan {
 
   const Shape& shape() const { return *shape_; }
 
-  // The version has this shape. See Scanner for both.
+  // See Scanner for these. The version of open() has this shape.
   Result<> open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
-  Result<std::uint32_t> next(std::span<std::byte> buffer);
+  std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
+  Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
   void prefetch(std::span<const Prefetcher::Target> targets) { prefetcher_.run(targets); }
+  std::size_t locate(std::span<const KeyScan::Target> targets) { return key_scan_.locate(targets); }
 
  private:
   // The columns that a scan reads: its outputs, then any others that grouping needs.
@@ -33,6 +38,7 @@ class TableScan {
   TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape, Columns columns,
             std::uint64_t most_grouped_rows);
 
+  void copy_located(absl::FunctionRef<bool(std::uint32_t)> go_on);
   Result<> copy_runs();
   // Adds rows to the list until it has this many, or there are no more.
   Result<> list_rows(std::uint64_t rows);
@@ -44,8 +50,10 @@ class TableScan {
   std::uint64_t most_grouped_rows_;
   RowSelector selector_;
   Prefetcher prefetcher_{selector_};
+  KeyScan key_scan_{selector_};
   ChunkWriter writer_;
   RowList list_;
+  bool located_ = false;  // The rows come from key_scan_.
   bool started_ = false;
 };
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "partition/partition.h"
 #include "sandbox/program.h"
 #include "shard/protocol.h"
@@ -26,22 +24,28 @@ class Feed {
     const PartitionVersion* version;
   };
 
-  // A hint, between partitions, that these come next. Returns how many of them it took.
+  // Says, between partitions, that these come next. Returns how many of them it took.
   // `counted` is empty, or by shard.
   std::size_t prefetch(std::span<const Shard> shards, const Targets& targets, std::span<const Counted> counted);
   // Moves to the partition at `position` of `targets`. The version outlives its scan, as does `counted`.
   Result<> open(const PartitionVersion& version, const Targets& targets, std::size_t position,
                 const Counted* counted = nullptr);
-  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer);
+  // With one input: when the partition's rows end before the chunk is full, `go_on` may be called. It returns true if
+  // it has moved to another with join(), whose rows then follow in the same chunk.
+  Result<std::uint32_t> next_chunk(
+      std::uint32_t input, std::span<std::byte> buffer, absl::FunctionRef<bool()> go_on = [] { return false; });
+  // Like open(), for a partition of the last prefetch() whose keys have so few rows that, with those since open(), they
+  // make at most `most_rows`. Otherwise it returns false, and only open() may follow.
+  bool join(const PartitionVersion& version, const Targets& targets, std::size_t position, std::uint64_t most_rows);
   // Delivered since open(), or counted before.
   std::uint64_t rows() const { return rows_; }
 
  private:
   const Job& job_;
-  std::deque<Scanner> scanners_;
+  absl::InlinedVector<Scanner, 2> scanners_;
   abi::Values keys_;
-  PartitionId partition_;
   std::uint64_t rows_ = 0;
+  std::uint64_t joined_rows_ = 0;  // Of the partitions from the last open() up to the current one.
 };
 
 }  // namespace th

@@ -9,6 +9,10 @@
 namespace th {
 namespace {
 
+// Partitions are joined for the function while they have this few rows together, and take this little time each.
+constexpr std::uint64_t kMostJoinedRows = 16384;
+constexpr Duration kQuickPartition = 100us;
+
 // Deeper local tops take more room, so the order may yet pass without them.
 bool may_come_of_depth(const Error& error) {
   return error.code == Code::budget &&
@@ -25,14 +29,15 @@ class OrderRun::Slice final : RowSource {
 
   Result<Partial> scan() {
     Partial partial(depth());
-    while (claim()) {
+    while (std::exchange(claimed_ahead_, false) || claim()) {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
+      first_fed_ = last_fed_ = shard_;
       auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
                                                    {setup_.job.budget, setup_.deadline - now_});
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
-      close_shard();
+      if (!claimed_ahead_) close_shard();
       TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
     return partial;
@@ -64,30 +69,60 @@ class OrderRun::Slice final : RowSource {
   }
 
   Error located(Error error) const {
-    const PartitionId partition = setup_.order.targets.partitions[setup_.shards[shard_].position];
-    error.detail = fmt::format("partition {}: {}", partition, error.detail);
+    const auto partition = [this](std::size_t shard) {
+      return setup_.order.targets.partitions[setup_.shards[shard].position];
+    };
+    error.detail = first_fed_ == last_fed_ ? fmt::format("partition {}: {}", partition(last_fed_), error.detail)
+                                           : fmt::format("one of partitions {} to {}: {}", partition(first_fed_),
+                                                         partition(last_fed_), error.detail);
     return error;
   }
 
   Result<bool> next_partition() override {
-    if (!std::exchange(fresh_instance_, false)) {
+    if (!std::exchange(fresh_instance_, false) && !std::exchange(claimed_ahead_, false)) {
       close_shard();
-      if (!setup_.program->manifest().stages[setup_.job.stage].combine || !claim()) return false;
+      if (!stage().combine || !claim()) return false;
     }
-    const auto& base = setup_.reuse.base;
-    const auto counted = base ? std::span(base->parts).subspan(shard_) : std::span<const Feed::Counted>();
-    if (shard_ >= prefetched_)
-      prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets, counted);
+    first_fed_ = last_fed_ = shard_;
+    prefetch();
     const Shard& shard = setup_.shards[shard_];
-    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position, counted.data()));
+    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position, counted().data()));
+    return true;
+  }
+
+  const abi::Stage& stage() const { return setup_.program->manifest().stages[setup_.job.stage]; }
+
+  std::span<const Feed::Counted> counted() const {
+    return setup_.reuse.base ? std::span(setup_.reuse.base->parts).subspan(shard_) : std::span<const Feed::Counted>();
+  }
+
+  void prefetch() {
+    if (shard_ < prefetched_) return;
+    prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets, counted());
+  }
+
+  // What a row adds to an additive stage depends on no other row, so the function may as well take the few rows of many
+  // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
+  bool join_next() {
+    if (!stage().additive || setup_.reuse.base || setup_.expected > kQuickPartition * setup_.shards.size())
+      return false;
+    close_shard();
+    if (!claim()) return false;
+    prefetch();
+    const Shard& shard = setup_.shards[shard_];
+    claimed_ahead_ = !feed_.join(*shard.version, setup_.order.targets, shard.position,
+                                 std::min(kMostJoinedRows, setup_.job.budget.rows));
+    if (claimed_ahead_) return false;
+    TH_PROBE("partitions_joined");
+    last_fed_ = shard_;
     return true;
   }
 
   std::uint32_t depth() const override { return run_.depth(); }
 
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
-    if (fresh_instance_ || !open_) return 0;
-    return feed_.next_chunk(input, buffer);
+    if (fresh_instance_ || claimed_ahead_ || !open_) return 0;
+    return feed_.next_chunk(input, buffer, [this] { return join_next(); });
   }
 
   OrderRun& run_;
@@ -96,10 +131,13 @@ class OrderRun::Slice final : RowSource {
   const Instant began_;
   Instant now_;  // As of the last partition's end.
   std::size_t shard_ = 0;
+  std::size_t first_fed_ = 0;  // The shards that the function takes for its current partition.
+  std::size_t last_fed_ = 0;
   std::size_t prefetched_ = 0;  // Shards before this.
   std::size_t taken_ = 0;
   bool open_ = false;
   bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
+  bool claimed_ahead_ = false;   // The claimed shard is for the function's next partition.
   bool asked_for_help_ = false;
 };
 

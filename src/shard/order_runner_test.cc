@@ -48,6 +48,24 @@ bool reaches_copy(Host& host, const Job& job, int orders = 60) {
   return false;
 }
 
+TEST(OrderWithKeys, GivesWhatAFilterGivesWhileRowsChange) {
+  for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    for (int step = 0; step < 40; ++step) {
+      for (std::int64_t i = host.below(60); i > 0; --i) host.insert(host.random().chance(0.2) ? host.below(kSpan) : 0);
+      if (host.random().chance(0.4)) host.disturb();
+      const std::string window = random_window(host);
+      Job job = Host::job_for(seed % kRoutes, window + random_filter(host, host.below(2L * kFilterKinds)));
+      if (host.random().chance(0.3)) job.budget.rows = 1 + host.below(400);
+      std::set<std::int64_t> accounts;
+      for (int i = host.random().one_of({1, 6, 40, 900}); i > 0; --i) accounts.insert(host.below(1 + host.below(900)));
+      host.expect_same_with_keys(job, accounts);
+    }
+  }
+  EXPECT_GT(probe_counter("partitions_joined"), 0);
+}
+
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
   const std::array probes{"table_copy.page_sorted",  "table_copy.pages_merged", "table_copy.ended",
                           "table_copy.trimmed",      "copy_cache.outgrown",     "running_partial.abridged",

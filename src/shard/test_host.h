@@ -136,6 +136,25 @@ class Host {
     for (int i = 0; i < 4; ++i) expect_same_with_cache(job, versions());
   }
 
+  // Orders with keys, whose partitions may be joined for the function, against a filter on all rows.
+  void expect_same_with_keys(const Job& job, const std::set<std::int64_t>& accounts) {
+    OrderRun::Setup keyed = setup_for(job, versions());
+    OrderRun::Setup filtering = keyed;
+    std::vector<std::int64_t> keys;
+    for (std::uint32_t i = 0; i < kPartitions; ++i) {
+      std::ranges::copy_if(accounts, std::back_inserter(keys),
+                           [i](std::int64_t key) { return key % kPartitions == i; });
+      keyed.order.targets.key_ends.push_back(static_cast<std::uint32_t>(keys.size()));
+    }
+    keyed.order.targets.keys = keys;
+    filtering.job.inputs[0].filters.push_back({ColumnId(1), abi::Compare::in, keys});
+    const Seen filtered = seen(run(filtering), job);
+    for (const Duration expected : {0ms, 5ms, 0ms}) {
+      keyed.expected = expected;
+      EXPECT_EQ(seen(run(keyed), job), filtered) << "stage " << job.stage << " at " << clock();
+    }
+  }
+
   // The way that a host would choose. It may answer from any versions that it was given since these were taken.
   OrderRun::Outcome expect_same_with_runner(const Job& job, const Versions& versions,
                                             std::span<const Versions> newer = {}) {
