@@ -1,7 +1,7 @@
 // The CPU that hosts spend on the wide calls of examples/risk, with and without their caches. One thread plays all the
 // hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
 // calls also run without the caches, and must give the same answer.
-//   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes]
+//   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes] [account skew] [merchant skew]
 // With fewer hosts played, the times are scaled up from all but the hottest, and the later rounds mean nothing.
 
 #include <ctime>
@@ -46,12 +46,13 @@ struct Spent {
 
 class Bench {
  public:
-  Bench(std::uint32_t hosts, std::uint32_t played, std::optional<std::uint64_t> copy_bytes) : hosts_(hosts) {
-    if (copy_bytes) world_.limits().table_copy_bytes = *copy_bytes;
+  Bench(std::uint32_t hosts, std::uint32_t played, std::uint64_t copy_bytes, double account_skew, double merchant_skew)
+      : hosts_(hosts) {
+    world_.limits().table_copy_bytes = copy_bytes;
     for (std::uint32_t host = 0; host < played; ++host) runners_.emplace_back(env_, scheduler_);
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       if (i % hosts % (hosts / played) != 0 || i % hosts / (hosts / played) >= played) continue;
-      ledgers_.emplace_back(i + 1);
+      ledgers_.emplace_back(i + 1, account_skew, merchant_skew);
       TH_CHECK(replicas_.emplace_back(env_, store_, std::to_string(i)).apply(PutTable{kTable, 1, Ledger::schema()}));
     }
     write(4 * Ledger::kHourUs);
@@ -190,8 +191,9 @@ void measure(Bench& bench, int calls, int rate) {
 }  // namespace th
 
 int main(int count, char** arguments) {
-  const auto argument = [&](int at, int usual) { return at < count ? std::stoi(arguments[at]) : usual; };
-  const int hosts = argument(3, 12);
-  th::Bench bench(hosts, argument(4, hosts), count > 5 ? std::optional(std::stoull(arguments[5])) : std::nullopt);
-  th::measure(bench, argument(1, 4000), argument(2, 800));
+  const auto real = [&](int at, double usual) { return at < count ? std::stod(arguments[at]) : usual; };
+  const auto whole = [&](int at, int usual) { return static_cast<int>(real(at, usual)); };
+  const int hosts = whole(3, 12);
+  th::Bench bench(hosts, whole(4, hosts), whole(5, 256 << 20), real(6, 0.8), real(7, 1));
+  th::measure(bench, whole(1, 4000), whole(2, 800));
 }

@@ -136,11 +136,14 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
 }
 
 std::uint64_t KeptTallies::size_bytes() const {
+  // Unlisted keys are an overestimate, and a host stops abridging tallies that are often made whole.
+  constexpr std::uint64_t kMadeWholeOneIn = 8;
   std::uint64_t total = tallies_->bytes().capacity();
   std::uint32_t position = 0;
   for (const abi::TallyView& tally : tallies_->views()) {
     total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
-    if (const auto* unlisted = abridgement_.of(position++)) total += unlisted->keys * bytes_per_key(tally);
+    if (const auto* unlisted = abridgement_.of(position++))
+      total += unlisted->keys * bytes_per_key(tally) / kMadeWholeOneIn;
   }
   return total;
 }

@@ -50,7 +50,7 @@ void each_row(const abi::TallyView& tally, Visit visit) {
   });
 }
 
-// The keys with about the highest sums, best first. Only those in the fullest buckets are added up.
+// The keys with about the highest sums. Only those in the fullest buckets are added up.
 std::vector<std::int64_t> likely_leaders(std::span<const abi::TallyView* const> tallies, std::size_t rows,
                                          std::size_t count) {
   std::vector<float> weights(std::bit_ceil(std::clamp<std::size_t>(rows / 8, count + 1, 1 << 16)));
@@ -78,7 +78,6 @@ std::vector<std::int64_t> likely_leaders(std::span<const abi::TallyView* const> 
   for (const auto& [key, sum] : sums) best.emplace_back(-sum, key);
   const auto end = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
   std::ranges::nth_element(best, end);
-  std::ranges::sort(best.begin(), end);
   std::vector<std::int64_t> keys(end - best.begin());
   std::ranges::transform(best.begin(), end, keys.begin(), &std::pair<double, std::int64_t>::second);
   return keys;
@@ -91,12 +90,18 @@ bool Leaders::suits(const abi::TallyView& tally) {
          tally.columns[0].header == abi::ColumnHeader{abi::Merge::sum} && tally.columns[0].values.width() <= 8;
 }
 
-Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count) {
+Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count, std::span<const std::int64_t> known,
+                 std::uint32_t fineness) {
   std::size_t rows = 0;
   for (const abi::TallyView* tally : tallies) rows += tally->size();
-  const std::shared_ptr<Roster> roster = seat(likely_leaders(tallies, rows, std::min(count, kMostLeaders)));
+  std::vector<std::int64_t> keys = likely_leaders(tallies, rows, std::min(count, kMostLeaders / 2));
+  std::ranges::copy(known.first(std::min(known.size(), kMostLeaders / 2)), std::back_inserter(keys));
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  const std::shared_ptr<Roster> roster = seat(keys);
   roster->chosen_from = rows;
-  cells_.resize(roster->keys.size() + std::bit_ceil(std::clamp(rows / kRowsInABucket, kLeastBuckets, kMostBuckets)));
+  const std::size_t buckets = std::bit_ceil(std::clamp(rows / kRowsInABucket, kLeastBuckets, kMostBuckets));
+  cells_.resize(roster->keys.size() + buckets * fineness);
   roster_ = roster;
 }
 
@@ -168,7 +173,9 @@ std::int64_t Leaders::ceiling() const {
 }
 
 void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {
-  const std::vector<std::uint32_t>& taken = roster_->taken;
+  // A key with a sum of zero may have had no rows. Either way the ceiling covers it.
+  std::vector<std::uint32_t> taken = roster_->taken;
+  std::erase_if(taken, [this](std::uint32_t place) { return cells_[place] == 0; });
   constexpr abi::Magnitudes kEightBytes{INT64_MAX};
   out.tally(header, 1, taken.size(), [&](std::size_t i) { return roster_->keys[taken[i]]; }, {}, kEightBytes);
   out.column(abi::Merge::sum, taken.size(), [&](std::size_t i) { return cells_[taken[i]]; }, kEightBytes);

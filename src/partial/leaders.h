@@ -12,8 +12,10 @@ class Leaders {
   // Whether the tally has integer keys and nothing but one narrow sum.
   static bool suits(const abi::TallyView& tally);
 
-  // Chooses about `count` keys of these tallies, which are then to be added.
-  Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count);
+  // Chooses about `count` keys of these tallies, which are then to be added, and takes the `known` ones as well. It has
+  // `fineness` times the usual number of buckets, a power of two of at most 8.
+  Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count, std::span<const std::int64_t> known,
+          std::uint32_t fineness);
 
   // False if a sum might not fit 64 bits, and then this is of no more use.
   bool add(const abi::TallyView& tally);

@@ -1,5 +1,7 @@
 #include "partial/running_partial.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -38,14 +40,15 @@ Result<abi::TallyHeader> common_header(const abi::TallyView* base, const abi::Ta
 
 // `leaders` are those of `base`, if it is abridged, and become those of the sum.
 Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::TallyView& further,
-                     std::optional<Leaders>& leaders, std::uint32_t whole_keys) {
+                     std::optional<Leaders>& leaders, std::uint32_t whole_keys, std::span<const std::int64_t> known,
+                     std::uint32_t fineness) {
   const abi::TallyHeader header = TH_TRY(common_header(base, further));
   if (!leaders && Leaders::suits(further) && (base == nullptr || Leaders::suits(*base))) {
     const std::array both{&further, base};
     const auto inputs = std::span(both).first(base != nullptr ? 2 : 1);
     if (const auto count = leaders_for(header, further.size() + (base != nullptr ? base->size() : 0), whole_keys)) {
       TH_PROBE("running_partial.abridged");
-      leaders.emplace(inputs, *count);
+      leaders.emplace(inputs, *count, known, fineness);
       if (base != nullptr && !leaders->add(*base)) return unfit();
     }
   }
@@ -63,7 +66,26 @@ Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::Ta
 
 }  // namespace
 
-Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t whole_keys,
+void LeaderHints::learn(std::string_view guest_output) {
+  constexpr std::size_t kMostLearnt = 1024;
+  constexpr std::size_t kOutputsRemembered = 3;
+  const auto tallies = read_tallies(guest_output);
+  if (!tallies) return;
+  keys.resize(tallies->size());
+  for (std::size_t at = 0; at < keys.size(); ++at) {
+    const abi::TallyView& tally = (*tallies)[at];
+    if (tally.header.ranking == abi::Ranking::none || !Leaders::suits(tally)) continue;
+    const std::size_t count = std::min<std::size_t>(abi::deepen(tally.header.keep, kDepth), kMostLearnt);
+    std::vector<std::int64_t> latest;
+    for (const std::uint32_t row : best_rows(tally, count)) latest.push_back(tally.keys.narrow(row));
+    const absl::flat_hash_set<std::int64_t> fresh(latest.begin(), latest.end());
+    std::ranges::copy_if(keys[at], std::back_inserter(latest), [&](std::int64_t key) { return !fresh.contains(key); });
+    latest.resize(std::min(latest.size(), kOutputsRemembered * count));
+    keys[at] = std::move(latest);
+  }
+}
+
+Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t whole_keys, const LeaderHints& hints,
                                             const abi::Budget& budget) const {
   const std::vector<abi::TallyView> further = TH_TRY(read_tallies(guest_output));
   TH_TRY(Footprint::of(further).check(budget));
@@ -75,7 +97,9 @@ Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t wh
   if (tallies_) bytes.reserve(tallies_->bytes().size() + tallies_->bytes().size() / 8);
   TallyWriter out(further.size(), {&bytes});
   for (std::size_t at = 0; at < further.size(); ++at) {
-    TH_TRY(write_tally(out, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at], whole_keys));
+    const auto known = at < hints.keys.size() ? std::span(hints.keys[at]) : std::span<const std::int64_t>();
+    TH_TRY(write_tally(out, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at], whole_keys,
+                       known, hints.fineness));
   }
   sum.tallies_ = TH_TRY(Tallies::read(std::move(bytes)));
 

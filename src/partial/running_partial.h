@@ -5,6 +5,17 @@
 
 namespace th {
 
+// What is known of tops like the one at hand. Nothing in it need be true.
+struct LeaderHints {
+  std::vector<std::vector<std::int64_t>> keys;  // By tally: some that have led, the latest first.
+  std::uint32_t fineness = 1;                   // See Leaders.
+
+  // The depth (see Partial) of the outputs that it learns most from.
+  static constexpr std::uint32_t kDepth = 8;
+  // `guest_output` is untrusted.
+  void learn(std::string_view guest_output);
+};
+
 // A host's partial over some rows, from which the partial over more rows follows, and from that the next. A large top
 // is abridged to its Leaders. Immutable and safe from any thread.
 class RunningPartial {
@@ -17,7 +28,8 @@ class RunningPartial {
 
   // `guest_output` is untrusted. A top is abridged once it has more than `whole_keys`, or sooner if it is local. An
   // error means only that the sum cannot be had this way: it is possible that a cap holds for the tallies themselves.
-  Result<RunningPartial> plus(Bytes guest_output, std::uint32_t whole_keys, const abi::Budget& budget) const;
+  Result<RunningPartial> plus(Bytes guest_output, std::uint32_t whole_keys, const LeaderHints& hints,
+                              const abi::Budget& budget) const;
 
   // With the leaders alone of an abridged top.
   Partial listed() const;

@@ -34,12 +34,13 @@ class LedgerPartition {
     return kSchema;
   }
 
-  // It holds every 1,200th account by activity (Zipf 0.8), starting with this rank.
-  explicit LedgerPartition(std::uint32_t first_rank) : first_rank_(first_rank), random_(first_rank) {
+  // It holds every 1,200th account by activity, starting with this rank. The skews are Zipf exponents.
+  explicit LedgerPartition(std::uint32_t first_rank, double account_skew = 0.8, double merchant_skew = 1)
+      : first_rank_(first_rank), merchant_skew_(merchant_skew), random_(first_rank) {
     double total = 0;
     for (std::uint32_t rank = first_rank; rank <= kAccounts; rank += kPartitions)
-      activity_.push_back(total += std::pow(rank, -0.8));
-    mean_gap_us_ = kHourUs / (kRowsAnHour * total / kAllActivity);
+      activity_.push_back(total += std::pow(rank, -account_skew));
+    mean_gap_us_ = kHourUs / (kRowsAnHour * total / all_activity(account_skew));
   }
 
   // An account drawn by activity. Nothing if it is among the 100 busiest of the ledger.
@@ -65,7 +66,7 @@ class LedgerPartition {
                           static_cast<std::int64_t>(static_cast<double>(now_us_ - kStartUs) * kRowsAnHour / kHourUs));
       const auto late_us = static_cast<std::int64_t>(random_.chance(0.02) ? random_.below(kHourUs) : 0);
       const std::int64_t amount = draw_amount(random_);
-      const auto merchant = static_cast<std::int64_t>(std::pow(200'000, uniform(random_))) * 7919 % 200'000;
+      const auto merchant = draw_merchant_rank() * 7919 % 200'000;
       const std::uint64_t country = random_.below(1 + random_.below(40));
       const std::array code{static_cast<char>('A' + country / 8), static_cast<char>('A' + country % 8)};
       builder.append(std::array<Value, 8>{last_id_, id_of(draw_rank(random_)), now_us_ - late_us, merchant, amount,
@@ -78,7 +79,19 @@ class LedgerPartition {
  private:
   static constexpr std::uint32_t kAccounts = 10'000'000;
   static constexpr double kRowsAnHour = 4'560'000;
-  static constexpr double kAllActivity = 121.16;  // The sum of rank^-0.8.
+  static constexpr double kMerchants = 200'000;
+
+  // About the sum of rank^-skew, for a skew below 1.
+  static double all_activity(double skew) {
+    return 1 + (std::pow(kAccounts, 1 - skew) - std::pow(1.5, 1 - skew)) / (1 - skew);
+  }
+
+  std::int64_t draw_merchant_rank() {
+    const double rest = 1 - merchant_skew_;
+    const double share = uniform(random_);
+    return static_cast<std::int64_t>(rest == 0 ? std::pow(kMerchants, share)
+                                               : std::pow(1 + share * (std::pow(kMerchants, rest) - 1), 1 / rest));
+  }
 
   static double uniform(fake::Random& random) { return static_cast<double>((random.next() >> 11) + 1) * 0x1p-53; }
   static std::int64_t id_of(std::uint64_t rank) { return static_cast<std::int64_t>(fake::Random(rank).next() >> 1); }
@@ -89,6 +102,7 @@ class LedgerPartition {
   }
 
   std::uint32_t first_rank_;
+  double merchant_skew_;
   fake::Random random_;
   std::vector<double> activity_;  // Cumulative.
   double mean_gap_us_ = 0;

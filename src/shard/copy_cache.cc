@@ -62,10 +62,7 @@ CopyCache::Family* CopyCache::admit(const Digest& name) {
   if (families_.size() >= kMostFamilies && !families_.contains(name)) return nullptr;
   Family& family = families_[name];
   family.asked = env_.loop.now();
-  if (family.standing->setbacks >= Standing::kMostSetbacks) {
-    family.standing->setbacks = Standing::kMostSetbacks * 3 / 4;
-    family.resting_orders = kRestOrders;
-  }
+  if (family.standing->take_rest()) family.resting_orders = kRestOrders;
   if (family.resting_orders > 0) {
     --family.resting_orders;
     return nullptr;
@@ -99,7 +96,7 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
   Family& family = found->second;
   (plan.base ? hits_ : misses_).Increment();
   if (plan.base) TH_PROBE("copy_cache.hit");
-  if (family.standing->setbacks > 0) --family.standing->setbacks;  // Other threads only add.
+  family.standing->succeed();
   if (made->partial.wasteful(env_.limits.whole_tally_keys)) return plan.standing->give_up();
   if (made->mark.box.order.empty() || (plan.base && made->rows - plan.base->rows <= made->rows / kReadOneIn)) return;
 

@@ -2,21 +2,10 @@
 
 #include <map>
 
-#include "partial/running_partial.h"
 #include "shard/copy_keeper.h"
+#include "shard/standing.h"
 
 namespace th {
-
-// How a family of orders has fared. With too many setbacks it stays off copies for a while. Safe from any thread.
-struct Standing {
-  static constexpr std::uint32_t kMostSetbacks = 48;
-
-  // For an order that had to run again. Each that succeeds takes one off.
-  void set_back() { setbacks += 4; }
-  void give_up() { setbacks += 2 * kMostSetbacks; }
-
-  std::atomic<std::uint32_t> setbacks = 0;
-};
 
 // What one order made of a table copy. Immutable.
 struct CopyPartial {

@@ -62,8 +62,9 @@ std::function<Result<Partial>()> rerun(Env& env, const OrderRun::Setup& setup, c
     TH_PROBE("copy_run.tallied_in_full");
     *spoiled = true;
     standing->set_back();
-    Partial whole;
-    Result<Bytes> output = CopyFeed(env, copy, selection, nullptr, 1).run(*program, job, deadline);
+    Partial whole(LeaderHints::kDepth);
+    Result<Bytes> output = CopyFeed(env, copy, selection, nullptr, LeaderHints::kDepth).run(*program, job, deadline);
+    if (output) standing->learn(*output);
     if (output && whole.add(*std::move(output), job.budget)) return whole;
     // The coordinator then orders the partitions again.
     standing->give_up();
@@ -95,10 +96,11 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   const CopyPartial none;
   const CopyPartial& base = plan.base ? *plan.base : none;
   CopyFeed feed(env, *copy, plan.selection, plan.base ? &base.mark : nullptr, RunningPartial::kDepth);
+  const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
   const auto step = [&,
                      whole_keys = env.limits.whole_tally_keys](const RunningPartial& from) -> Result<RunningPartial> {
     Bytes output = TH_TRY(feed.run(*setup.program, job, setup.deadline, from.best_step_rows(whole_keys)));
-    return from.plus(std::move(output), whole_keys, job.budget);
+    return from.plus(std::move(output), whole_keys, *hints, job.budget);
   };
   RunningPartial partial = TH_TRY(step(base.partial));
   while (!feed.ended()) partial = TH_TRY(step(partial));
