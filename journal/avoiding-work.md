@@ -13,7 +13,7 @@ run both ways in turn in one process. It leaves out messages, top-K rounds and w
 | Partials of blocks or time buckets | Late rows land all over the last hour and blocks are merged every few seconds. A partition's hour is only 3,800 rows, so merging its partials costs about what scanning does | not built |
 | Partials of a host's whole order, plus the rows since | Removes most rows of unfiltered calls | **built and kept** |
 | The same on a fixed grid of start times | A miss must run twice, for the grid's range and for the edge | not built. Keeping an order's own partial makes a miss nearly free |
-| Shared scans | At best the scan's 4.2 µs a partition falls to 1.1 ([scan-speed.md](scan-speed.md)), for filtered calls too. But guests pull their rows, so several would have to be suspended on one worker, with 800 KB tallies evicting each other, and it gains only once calls queue | not built |
+| Shared scans | At best the scan's 4.2 µs a partition falls to 1.1 ([scan-speed.md](scan-speed.md)), for filtered calls too. But guests pull their rows, so several would have to be suspended on one worker, with 800 KB tallies evicting each other, and it gains only once calls queue | [built later, and slower](table-copies.md#shared-scans) |
 | Plans with keys | Class A is 6% of the CPU, and mostly the fixed cost of a partition, which a hit pays too | not cached |
 | Dictionary codes or narrower values for guests | About 1.3 of 4 ns a row in class C | not built |
 
@@ -54,4 +54,4 @@ orders hitting. Its CPU could not be compared there: the machine was so oversubs
 
 A hit still costs 3 µs a partition, in cache misses. A fifth of that is the search for the edges, where a block's thin tail of late rows defeats
 interpolation. Running those searches to their end in the prefetcher (f5ef14c) took B's hits from 0.45 to 0.41 of an uncached call and left
-the total within the noise, so it was removed. Filtered calls are now the larger part, and only shared scans would help them.
+the total within the noise, so it was removed. Filtered calls were now the larger part: see [table-copies.md](table-copies.md).

@@ -1,0 +1,86 @@
+# Table copies: cached partials for calls with a filter
+
+With [cached partials](avoiding-work.md) alone, the half of wide calls that carry a random threshold still scanned everything, and even a
+hit paid 3 µs for each of 1,200 partitions. Figures are from `order_bench` on a shared Zen 5 machine: the hosts' CPU for one call, in ms.
+The machine's load moved them by up to 40%, so only those of one table compare.
+
+| Before | No filter | Amount | Risk | Country |
+|---|---|---|---|---|
+| B | 3.7 | 6.4 | 7.6 | 4.4 |
+| C | 6.9 | 9.6 | 11.5 | 7.7 |
+| D | 9.7 | 14.8 | 13.4 | 6.4 |
+
+The mean was 7.0, against 10.4 with no cache. A threshold selects 2.3 M rows on average, and at the [best cost of a row](partials.md) that is
+4 ms for B and 8 for D. So no faster scan could give a large factor: most rows had to stay away from the function.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shared scans | Built (8c3e4e1) and removed: slower at every size of wave. See below |
+| Partials for a threshold too, read from the partitions | Not built. The rows between two thresholds lie all over the window, so it would still filter all of it, which a call by country shows to cost 4.3 ms |
+| A fixed grid of partials | Not built. By arithmetic, 512 on a grid leave 3.3% of an hour's rows and 512 at random 5.5%, but a grid must know the distribution, and pays to fill it |
+| A host-wide copy, with each order's partial as the next base | **Built and kept** |
+
+## Shared scans
+
+The first order of a wave to reach a partition found its rows in the union of the windows, and the others read from that list. One variant
+also laid the columns side by side. All windows ended at the present, which favours sharing. Each order still had its own instance; running guests in step would have needed a stack switch at every chunk.
+
+| Orders a wave | Apart | Side by side | Apart | In place |
+|---|---|---|---|---|
+| 2 | 10.3 | 17.9 | 12.1 | 16.6 |
+| 4 | 9.4 | 14.4 | 10.0 | 12.8 |
+| 8 | 8.3 | 11.1 | 8.6 | 10.1 |
+| 16 | 9.0 | 11.5 | 9.9 | 11.0 |
+| 32 | 9.0 | 9.9 | 9.1 | 10.3 |
+
+The row cache is decoded already, and orders that run one after another find its rows in the CPU's cache without any help. What sharing adds is a
+wider window and more columns.
+
+## The copy
+
+Rows only ever join it at the end, of one lane if they came in order and of another if late. So "the rows since" is two counters, and nothing is ever sorted
+again by time. A page that is often filtered by a column gets a twin sorted by it, and the rows between two thresholds are then one run a page.
+A copy may be newer than an order's own versions, never older, which is all that the fence asks.
+
+Two things used to end a table's history in a steady workload: its 1,024th late row, and each expiry. With 100 partitions behind one copy that would
+have come about twice a minute. Late rows now roll over in two tables, and an expiry concerns only the orders that it removes.
+
+## Tops
+
+A host's tally of merchants has some 70,000 keys, and adding to it cost more than the rows did. An abridged top holds some hundreds of
+keys exactly, and the positive values of all others by hash bucket. That bound depends only on the rows, not on how many partials it has passed through,
+where a single cut-off would grow at each step. A host seldom can prove its own top 20 accounts with it, but the coordinator need only prove the 20 of all hosts.
+The guest lists its rows and tallies nothing, since each is looked up once on the host.
+
+| Step | Mean | No cache |
+|---|---|---|
+| First version (ad744b1) | 4.0 | 14.5 |
+| With the three changes below (a0301ef), jemalloc as in the product, and 3 of the 12 hosts played | 1.4 | 10.5 |
+
+- **One long list.** A first order listed all its 380,000 rows, 6 MB, and chose leaders from them. Any sample of 25,000 finds the same
+  keys, so orders now run in steps of that size.
+- **7 ns a row** went to the look-up among the leaders, with hot keys. It is now two loops, so that no load waits for a store whose address came from another load.
+- **Pages of one size.** Small ones cost five misses a visit, and a large open one is wide and unsorted. Open pages now have 2,048 rows, and sealed ones merge up to 32,768.
+
+**A wrong guess: that a sample is enough.** With account skew 0.5 and merchant skew 0.8, a cluster showed little or no gain for tops. There many winners are single large amounts, which a sample
+misses, and the family soon rested. It now remembers the leaders of each order that had to run again, and takes four times the buckets if that is not enough.
+
+| Skews of accounts and merchants | No cache | With | Later rounds of a C call by risk |
+|---|---|---|---|
+| 0.8 and 1.0 | 14.4 | 2.0 | 0.04 |
+| 0.5 and 0.8 | 15.1 | 2.4 | 2.6 |
+| 0 and 0 | 14.0 | 6.0 | 9.2 |
+
+With no skew, a top of merchants needs every key, so its family rests and costs what it did.
+
+## What did not help
+
+Keeping a partial only if it saves over 1,024 rows, to shorten the search on hosts of four partitions: 10.2 against 9.4 ms for 300 hosts.
+
+## What is left
+
+- A filtered call still gives the function about 14% of its rows, as the arithmetic above predicts. That falls with the rate of calls.
+- A replace or delete in one partition ends the whole copy. A table that gets those all the time runs as it did before.
+- On 300 hosts an order has 15,000 rows. Its tally of merchants stays whole there, as a bound would be too loose, and adding to it is the largest cost.
