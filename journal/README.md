@@ -39,6 +39,7 @@ outline that was written before the code.
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
+| [balance.md](balance.md) | choosing leaders by load, and resizing without misses |
 | [placement.md](placement.md) | where replicas and leaders go |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
 | [transport.md](transport.md) | the loop, sockets, threads and the allocator |

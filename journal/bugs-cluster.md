@@ -11,3 +11,4 @@
 | A rolling restart under load | About a second of refusals after each node came back: 83 of 7,494 calls missed | The shortcut for nodes that start together also applied to nodes restarted in turn, and they took their groups before they had applied them | Both conditions are checked. `NodesRestartedInTurnDoNotCountAsStartedTogether`, `WaitsUntilTheBacklogIsApplied` |
 | The same, once that was fixed | 25 of 3,622 calls were late | A recovering node let connections in and left them waiting | It listens only once it has recovered. The next run missed 0 of 8,167 |
 | Stopping a node for 150 ms in every 200 | It kept taking its leaderships back | In the simulator: it led the catalog, and its successor started with no list of slow nodes | The list is inherited, and round trips are judged apart from a node's own lag. `ANodeThatStuttersGivesItUpEvenIfItLeadsTheCatalog` |
+| The `slow_node` scenario | A node that had been slow came back to 157 of 1,200 partitions | Before it took its own back it looked idle, and was given others | It takes no others until then. `ANodeThatHasYetToTakeItsPartitionsBackGetsNoOthers` |

@@ -53,3 +53,5 @@ A hand-over takes several syncs in a row, so one that meets a stalled disk proba
 confirmed. The last run's were mostly `overloaded`, in three seconds of the shrinking. Leaderships piling up on one node were
 suspected, but in the simulator no node leads more than its share of twelve at any sampled moment. That leaves a lack of CPU,
 which only a quiet machine can confirm.
+
+Leaders are now [balanced by load](balance.md), which also has the cause of the misses while shrinking.

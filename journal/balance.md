@@ -1,0 +1,76 @@
+# Balancing leaders by load, and resizing without misses
+
+**The problem.** On 300 one-core hosts each led four partitions. The host of the hottest, 11 times the mean, used 0.44 cores
+where the median used 0.28, and set the goodput. Machines also differ by up to a factor of two.
+
+## What is measured
+
+| Measure of a host | For | Against |
+|---|---|---|
+| CPU time | no noise from waiting | blind to another process on the same core, which starves the low-priority scans |
+| Sum of the scans' wall times | already counted | up to three routes share one core, and each counts the same time |
+| **Time in which the scan workers had work, plus the loop's busy time** | reaches 1 when the host saturates, whatever the cause | on shared cores it includes waiting for neighbours; 12 equal processes differed by about 10% |
+
+Only the last was built. A partition's time is its weight times its host's slowness, and one leader cannot tell them apart.
+Runs and rows can, as they are the same on any machine; their relative price is fitted over the cluster in each window.
+
+The first model shared a host's work out among its partitions by their times. It blamed the host for a partition whose rows are
+dear, and a made-up cluster of 30 hosts then made 60 hand-overs in ten steady minutes. Learning a partition's dearness from the
+others on its host left 50: an error of 5% in it makes any host of that partition look 5% slow. So each rebalancing now raises
+the gain that the next must show, from 8% to 26%. That left none.
+
+Samples ride on every fourth sweep: a few integers for each led partition. An idle simulated node sends 84 bytes a second to the
+catalog among 12 nodes, and 122 among 100.
+
+## The search
+
+The busiest host gives up one partition at a time, through the shortest chain of hand-overs that leaves every taker lower.
+On generated loads, against a lower bound (the fair share, or the heaviest partition alone on its fastest replica):
+
+| Hosts, partitions | Hottest, speeds | Busiest host before | After |
+|---|---|---|---|
+| 12, 1,200 | 11x, 1-2x | 1.21-1.38 | 1.02 |
+| 100, 1,200 | 11x, 1-2x | 1.69-2.16 | 1.05-1.06 |
+| 300, 1,200 | 11x, equal | 1.24 | 1.00, with 15-18 hand-overs |
+| 300, 1,200 | 11x, 1-2x | 1.35-1.97 | 1.00 |
+| 1,000, 4,000 | even, 1-2x | 1.37-1.39 | 1.20-1.21; four whole partitions a host cannot reach the bound |
+
+Shedding the heaviest partition first needed a quarter fewer hand-overs on 12 hosts, but left real hosts with 66 to 127 partitions
+where the weights were a little off. It now sheds ordinary ones.
+
+With processes, six hosts on one core and three on each of two others, leaders moved once, within 20 s of the first call. The six
+kept 5 to 8 of 120 partitions each, and none of 2,798 calls missed.
+
+**A returning node was given too much.** Between ceasing to be slow and taking its partitions back, it looked idle, and ended with
+157 of 1,200. A node that has partitions coming now takes no others.
+
+## Resizing
+
+12 to 24 one-core processes and back, with two gateways, all on four cores of a busy machine: `hour`, 150 calls/s, 5,000 rows/s.
+One run each, before table copies.
+
+| | Missed | p99 | Hits of cached partials while moving | Grow, shrink |
+|---|---|---|---|---|
+| Leaders move with their replicas (af59756) | 607 of 19,547 | 709 ms | 37%, 38% | about 45 s each |
+| In stages, warmed and paced (c48254a) | 0 of 22,607 | 296 ms | 75%, 74% | about 50 s, 77 s |
+
+Snapshots were suspected, but none was sent: the logs were still whole. The cause was the cache of partials, whose hits fell from
+78%. It is keyed by the partitions that a host leads, and those changed several times a second for the whole resize. So replicas
+now move while leaders stay, and leaders change in one or two bursts. The three changes were not measured apart.
+
+A group could also have held a fourth replica until the end, for a single burst. That puts two of four voters in one zone for as
+long as the copying takes. The price of stages is that new nodes lead nothing until two thirds of their replicas have arrived.
+
+## Restarts at peak
+
+12 nodes on the same four cores, `hour`, 20,000 rows/s. These are all the runs of `rolling`:
+
+| Commit | Calls/s | Missed with no fault | Missed in the restart | Leading again after |
+|---|---|---|---|---|
+| 6058adb | 301, which proved to be above the goodput | 145 of 17,954 | 9,547 of 55,334 | 9.3 s |
+| 9ce0066, with table copies | 455, 70% of about 650 | 0 of 13,695 | 16,647 of 78,382 | 9.1 s |
+
+So a rolling restart at peak misses its target there. Writes and loops leave about a tenth of those cores free at peak. Each stop and
+each return changes the partitions of three or four hosts, which then scan two to three times the rows for two seconds and build
+their table copies again. A node leads again 6 s after its start, of which 5 s are `steady_after`; the scenario also counts the
+time until every follower is level.
