@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import gc
 import os
 import random
 import shutil
@@ -19,6 +20,7 @@ from .recorder import Recorder, SetupError, Workload
 
 
 def check(path: Path) -> int:
+    gc.disable()  # The record is millions of objects, and all stay.
     record = read_record(path)
     verdict = judge(record)
     print(f"\n{summary(record)}\n\n{verdict}")

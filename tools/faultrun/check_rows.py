@@ -56,7 +56,7 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
     is_call = exchange.request.kind == "call"
     asked = set(asked_accounts(exchange, history) if is_call else [account_of(exchange)])
     arguments = json.loads(exchange.request.body) if is_call else {}
-    view = Window(history, arguments) if "from" in arguments else WholeAccounts(history)
+    view = Window(history, arguments, exchange.done) if "from" in arguments else WholeAccounts(history)
     states: dict[int, list[int]] = {}
     stale, wrong = [], []
     for number, fingerprint in shown(exchange, answer, history).items():

@@ -59,7 +59,7 @@ class Client:
     def once(self, request: Request, url: str | None = None, payload: bytes | None = None) -> Exchange:
         url = url or random.choice(self.urls)
         headers = {"Authorization": f"Bearer {self._token}"}
-        headers["Content-Type"] = "application/wasm" if payload else "application/json"
+        headers["Content-Type"] = "application/wasm" if payload and request.method == "PUT" else "application/json"
         if request.key:
             headers["Idempotency-Key"] = request.key
         if request.receipt:

@@ -82,7 +82,7 @@ class Account:
         self.acknowledged.append(acknowledged)
 
     def passing(self, filters: dict[str, int]) -> list[Life]:
-        first, end = (bisect.bisect_left(self.lives, filters.get(name, math.inf), key=BY_ID) for name in ("from", "to"))
+        first, end = (bisect.bisect_left(self.lives, filters[name], key=BY_ID) for name in ("from", "to"))
         least, bucket = filters.get("least", -math.inf), filters.get("bucket")
         within = self.lives[first:end]
         return [life for life in within if life.row.amount >= least and bucket in (None, life.row.bucket)]

@@ -22,7 +22,7 @@ class Request:
     op: str
     method: str
     path: str
-    body: str = ""  # Of a deploy: the artifact's SHA-256.
+    body: str = ""  # Of a deploy or rollback: the artifact's SHA-256.
     key: str | None = None
     receipt: bool = False
 

@@ -1,5 +1,6 @@
 """Runs the clients against any cluster. It needs only URLs and an admin's token, and knows nothing of the faults."""
 
+import dataclasses
 import hashlib
 import itertools
 import json
@@ -60,6 +61,7 @@ class Recorder:
         self._run = uuid.uuid4().hex[:6]
         self._artifacts = [(workload.services / f"witness_{version}.wasm").read_bytes() for version in (1, 2)]
         self._deploys = 0
+        self._numbers: dict[str, int] = {}  # The version number that the cluster gave each artifact.
         self._node_urls: dict[int, str] = {}
         self._accounts: list[int] = []
         self._writers: list[Writer] = []
@@ -161,7 +163,7 @@ class Recorder:
                 return
 
     def _deploy(self) -> bool:
-        """The versions alternate. Two deploys in three are of new bytes, so that a result tells which it ran."""
+        """The versions alternate. Two in three are new bytes, so that a result tells which; some others roll back."""
         version = self._deploys % 2 + 1
         wasm = stamped(self._artifacts[version - 1], self._deploys - (2 if self._deploys % 3 == 2 else 0))
         sha256 = hashlib.sha256(wasm).hexdigest()
@@ -169,7 +171,15 @@ class Recorder:
         self._deploys += 1
         op = f"{self._run}-d{self._deploys}"
         request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256)
-        return self._client.retry(request, SETUP_ATTEMPTS, payload=wasm).status == 200
+        if sha256 in self._numbers and self._deploys % 2:
+            request = dataclasses.replace(request, method="POST", path=f"{request.path}/rollback")
+            payload = json.dumps({"version": self._numbers[sha256]}).encode()
+        else:
+            payload = wasm
+        exchange = self._client.retry(request, SETUP_ATTEMPTS, payload=payload)
+        if exchange.status == 200:
+            self._numbers[sha256] = json.loads(exchange.answer)["version"]
+        return exchange.status == 200
 
     def _set_up(self, method: str, path: str, body: str = "", may_be_absent: bool = False) -> str:
         exchange = self._client.retry(Request("setup", f"{method} {path}", method, path, body), SETUP_ATTEMPTS)
