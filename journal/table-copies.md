@@ -75,6 +75,16 @@ misses, and the family soon rested. It now remembers the leaders of each order t
 
 With no skew, a top of merchants needs every key, so its family rests and costs what it did.
 
+## When leaders move
+
+A copy was at first of exactly one set of partitions. In a rolling restart every stop and every return then sent several hosts back to full scans at once, and 21% of calls missed at 70% of the goodput. An order now
+reads the largest copy that has only partitions of its own, and scans the others beside it. The copy and its partials stay warm for the return. A host that loses a
+partition still starts afresh: its partials contain that partition's rows.
+
+## Bugs
+
+AddressSanitizer found that an abridged tally's name was read from a destroyed object. Names of up to 15 characters hid it.
+
 ## What did not help
 
 Keeping a partial only if it saves over 1,024 rows, to shorten the search on hosts of four partitions: 10.2 against 9.4 ms for 300 hosts.

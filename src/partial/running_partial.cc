@@ -35,7 +35,9 @@ Result<abi::TallyHeader> common_header(const abi::TallyView* base, const abi::Ta
   MergedTally layout(*base);
   TH_TRY(layout.expect(*base));
   TH_TRY(layout.expect(further));
-  return layout.header();
+  abi::TallyHeader header = layout.header();
+  header.name = further.header.name;  // The layout has its own copy, which ends here.
+  return header;
 }
 
 // `leaders` are those of `base`, if it is abridged, and become those of the sum.

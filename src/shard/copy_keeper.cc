@@ -13,8 +13,12 @@ namespace {
 using rows::Range;
 
 constexpr Duration kSweepInterval = 10s;
-// When the partitions that a host leads change, the copy of the former ones makes room after this.
+// When the partitions that a host leads change and room is short, the copy of the former ones goes after this.
 constexpr Duration kForsakenAfter = 250ms;
+// A host that has gained at most one partition for this many does without a new copy for a time, since they often go
+// back soon. The time varies, so that hosts do not all start afresh at once.
+constexpr std::size_t kGainedOneIn = 4;
+constexpr std::chrono::seconds kStandInTime = 60s;
 constexpr std::size_t kMostSubjects = 32;
 constexpr std::size_t kDemandsPerPrice = 8;
 // A copy that ends before it has served this many orders for each unit of its price was a loss.
@@ -83,16 +87,51 @@ CopyKeeper::Copy CopyKeeper::find(const Wish& wish) {
   if (subject->copy.rows && subject->copy.rows->end() != rows::TableCopy::End::none) {
     bury(*subject, *std::exchange(subject->copy, {}).rows);
   }
-  const std::int64_t from = wish.selection.box.order.min;
-  const rows::TableCopy* const copy = subject->copy.rows.get();
-  const auto is_copied = [&](std::uint32_t position) { return copy->form().slot_of(position).has_value(); };
-  if (copy == nullptr || from < copy->from() || !std::ranges::all_of(wish.selection.positions, is_copied)) {
-    note_unmet(*subject, wish);
-    return {};
+  if (subject->meets(wish.selection)) return subject->serve(wish.selection, subject->asked);
+  Copy part = find_part(wish);
+  const bool stands_in = part.rows && subject->asked < subject->lasting_from &&
+                         part.lacks.size() * kGainedOneIn <= wish.shards.size() - part.lacks.size();
+  if (!stands_in) note_unmet(*subject, wish);
+  return part;
+}
+
+// The copy with most of the order's partitions, at least half, and no others.
+CopyKeeper::Copy CopyKeeper::find_part(const Wish& wish) {
+  Subject* best = nullptr;
+  std::vector<std::size_t> best_lacks;
+  for (Subject& subject : subjects_) {
+    const std::size_t size = subject.partitions.size();
+    if (subject.table != wish.selection.fixed.table || 2 * size < wish.shards.size()) continue;
+    if ((best != nullptr && size <= best->partitions.size()) || !subject.meets(wish.selection)) continue;
+    std::vector<std::size_t> lacks;
+    for (std::size_t at = 0; at < wish.shards.size(); ++at) {
+      const std::size_t matched = at - lacks.size();
+      if (matched == size || subject.partitions[matched] != wish.targets.partitions[wish.shards[at].position]) {
+        lacks.push_back(at);
+      }
+    }
+    if (lacks.size() + size != wish.shards.size()) continue;
+    best = &subject;
+    best_lacks = std::move(lacks);
   }
-  ++subject->served;
-  subject->lowest[0] = std::min(subject->lowest[0], from);
-  return subject->copy;
+  if (best == nullptr) return {};
+  TH_PROBE("table_copy.lacks_partitions");
+  Copy copy = best->serve(wish.selection, env_.loop.now());
+  copy.lacks = std::move(best_lacks);
+  return copy;
+}
+
+bool CopyKeeper::Subject::meets(const rows::Selection& selection) const {
+  const auto is_copied = [this](std::uint32_t position) { return copy.rows->form().slot_of(position).has_value(); };
+  return copy.rows && copy.rows->end() == rows::TableCopy::End::none && selection.box.order.min >= copy.rows->from() &&
+         std::ranges::all_of(selection.positions, is_copied);
+}
+
+CopyKeeper::Copy CopyKeeper::Subject::serve(const rows::Selection& selection, Instant now) {
+  asked = now;
+  ++served;
+  lowest[0] = std::min(lowest[0], selection.box.order.min);
+  return copy;
 }
 
 CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
@@ -104,10 +143,15 @@ CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
   if (found == subjects_.end()) {
     if (subjects_.empty()) sweeper_.start(kSweepInterval, [this] { sweep(); });
     if (subjects_.size() >= kMostSubjects) {
-      if (subjects_.back().building) return nullptr;
-      subjects_.pop_back();
+      const auto idlest = std::ranges::min_element(subjects_, {}, [](const Subject& subject) {
+        return std::tuple(subject.building, subject.copy.rows != nullptr, subject.asked);
+      });
+      if (idlest->building) return nullptr;
+      subjects_.erase(idlest);
     }
-    found = subjects_.insert(subjects_.begin(), {.table = table});
+    const Duration extra = std::chrono::seconds(env_.loop.random() % kStandInTime.count());
+    found =
+        subjects_.insert(subjects_.begin(), {.table = table, .lasting_from = env_.loop.now() + kStandInTime + extra});
     std::ranges::transform(wish.shards, std::back_inserter(found->partitions), partition_of);
   }
   subjects_.splice(subjects_.begin(), subjects_, found);
@@ -178,7 +222,8 @@ std::optional<CopyKeeper::Demand> CopyKeeper::worth_copying(const Subject& subje
 void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
                        std::vector<rows::TableCopy::Source> sources) {
   for (Subject& other : subjects_) {
-    if (other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter) other.copy = {};
+    const bool forsaken = other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter;
+    if (forsaken && !room_->fits(room_->most_bytes / 2)) other.copy = {};
   }
   subject.building = true;
   subject.demands.clear();
@@ -186,7 +231,7 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
   auto form = std::make_shared<const rows::CopyForm>(sources[0].table->layout->shape, std::move(demand.positions),
                                                      std::clamp(env_.limits.memory_table_rows / 4, 1U, 512U), room_);
   offload(
-      env_, Pool::storage,
+      env_, Pool::scan,
       [form = std::move(form), from = demand.window.min, sources = std::move(sources), pinned = wish.pinned] {
         return std::make_shared<rows::TableCopy>(form, from, sources);
       },
@@ -204,12 +249,13 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
 
 void CopyKeeper::sweep() {
   const Instant now = env_.loop.now();
-  std::erase_if(subjects_,
-                [&](const Subject& subject) { return !subject.building && now - subject.asked >= kSweepInterval; });
+  std::erase_if(subjects_, [&](const Subject& subject) {
+    return !subject.building && !subject.copy.rows && now - subject.asked >= kSweepInterval;
+  });
   for (Subject& subject : subjects_) {
     if (!subject.copy.rows) continue;
     const std::int64_t lowest = std::ranges::min(subject.lowest);
-    if (lowest == Range::all().max) {
+    if (lowest == Range::all().max) {  // Unused for all that time.
       subject.copy = {};
       continue;
     }

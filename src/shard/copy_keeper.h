@@ -17,7 +17,8 @@ namespace th {
 std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> shards, TableId table);
 
 // Decides which table copies a host has. A copy is of exactly the partitions of some orders. It is made once orders
-// without it have read its rows several times over, and ends when none asks for it. Loop thread only.
+// without it have read its rows several times over, and ends when none asks for it. It also serves orders with a few
+// more partitions, as when the host stands in for another. Loop thread only.
 class CopyKeeper {
  public:
   struct Wish {
@@ -29,6 +30,7 @@ class CopyKeeper {
   struct Copy {
     std::shared_ptr<rows::TableCopy> rows;  // Null if there is none.
     std::uint64_t serial = 0;
+    std::vector<std::size_t> lacks;  // Which of the order's shards it does not have, ascending.
   };
 
   explicit CopyKeeper(Env& env);
@@ -46,6 +48,7 @@ class CopyKeeper {
     TableId table;
     std::vector<PartitionId> partitions;
     Instant asked;
+    Instant lasting_from;  // If it is still asked for then, it is more than a stand-in.
     Copy copy;
     bool building = false;
     std::uint64_t served = 0;
@@ -59,11 +62,14 @@ class CopyKeeper {
     std::uint32_t next_rest_orders = 0;
     std::set<std::uint32_t> unshared;  // Positions that no copy can have.
 
+    bool meets(const rows::Selection& selection) const;
+    Copy serve(const rows::Selection& selection, Instant now);
     void rest();
   };
   using Subjects = std::list<Subject>;
 
   Subject* subject_of(const Wish& wish);
+  Copy find_part(const Wish& wish);
   static void bury(Subject& subject, const rows::TableCopy& ended);
   void note_unmet(Subject& subject, const Wish& wish);
   std::optional<Demand> worth_copying(const Subject& subject, const rows::Shape& shape,

@@ -67,9 +67,9 @@ TEST(OrderWithKeys, GivesWhatAFilterGivesWhileRowsChange) {
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
-  const std::array probes{"table_copy.page_sorted",  "table_copy.pages_merged", "table_copy.ended",
-                          "table_copy.trimmed",      "copy_cache.outgrown",     "running_partial.abridged",
-                          "copy_run.tallied_in_full"};
+  const std::array probes{"table_copy.page_sorted",   "table_copy.lacks_partitions", "table_copy.pages_merged",
+                          "table_copy.ended",         "table_copy.trimmed",          "copy_cache.outgrown",
+                          "running_partial.abridged", "copy_run.tallied_in_full"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
   const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
@@ -85,7 +85,9 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
     const double unrest = host.random().one_of({0.0, 0.01, 0.04});
     const auto route = static_cast<std::uint32_t>(seed % kRoutes);
     const std::array kinds{static_cast<std::int64_t>(seed % kFilterKinds), host.below(kFilterKinds)};
-    std::vector<Versions> recent{host.versions()};
+    const double churn = host.random().one_of({0.0, 0.05});
+    std::optional<std::uint32_t> absent;
+    std::vector<Versions> recent;
     for (int step = 0; step < 300; ++step) {
       for (std::int64_t i = host.below(host.random().chance(0.02) ? 300 : 8); i > 0; --i)
         host.insert(host.random().chance(lateness) ? host.below(kSpan) : 0);
@@ -95,12 +97,17 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
       const std::int64_t kind = host.random().pick(kinds);
       const Job job = Host::job_for(route, random_window(host) + random_filter(host, kind));
       if (host.random().chance(0.3)) recent.clear();
-      recent.push_back(host.versions());
+      if (host.random().chance(churn)) {
+        absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+        recent.clear();
+      }
+      recent.push_back(host.versions(absent));
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
       const int hit = outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
       route_hits[route] += hit;
       filter_hits[kind] += hit;
-      if (host.random().chance(0.1)) host.expect_same_with_runner(job, recent.front(), recent);
+      // Beside a copy that lacks a partition, old and new versions could mix.
+      if (churn == 0 && host.random().chance(0.2)) host.expect_same_with_runner(job, recent.front(), recent);
       EXPECT_LE(host.metric("partial_cache_bytes"), static_cast<double>(limits.partial_cache_bytes));
     }
   }
@@ -122,6 +129,22 @@ TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
   }
   host.expire(kSpan / 2 + 50);
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+}
+
+TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(job, host.versions(1));
+  host.world().run_for(1s);
+  ASSERT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  for (const std::optional<std::uint32_t> absent : {std::optional<std::uint32_t>(), std::optional(1U)}) {
+    host.insert(5);
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions(absent));
+    EXPECT_TRUE(outcome.on_copy);
+    EXPECT_GT(outcome.cached_rows, kSpan / 2);
+  }
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions(0)).on_copy);
 }
 
 TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
@@ -161,7 +184,7 @@ TEST(OrderRunner, HoldsNoCopyWhenIdleTurnedOffOrShortOfRoom) {
   const Job job = Host::job_for(kMixed, R"("k":5)");
   ASSERT_TRUE(reaches_copy(host, job));
   EXPECT_GT(host.metric("table_copy_bytes"), 0);
-  host.world().run_for(31s);
+  host.world().run_for(81s);
   EXPECT_EQ(host.metric("table_copy_bytes"), 0);
   EXPECT_EQ(host.metric("partial_cache_bytes"), 0);
   for (const std::uint64_t bytes : {0, 20'000}) {

@@ -97,6 +97,12 @@ class Host {
     }
   }
 
+  // That of the partition `absent` is null, as if another host led it.
+  Versions versions(std::optional<std::uint32_t> absent) {
+    Versions all = versions();
+    if (absent) all[*absent] = nullptr;
+    return all;
+  }
   Versions versions() {
     Versions all;
     for (rig::Replica& replica : replicas_) all.push_back(replica.partition().version());
@@ -179,7 +185,7 @@ class Host {
     setup.expected = random().one_of<Duration>({1ms, 5ms});
     for (std::uint32_t i = 0; i < versions.size(); ++i) {
       setup.order.targets.partitions.emplace_back(i);
-      setup.shards.push_back({i, versions[i].get()});
+      if (versions[i]) setup.shards.push_back({i, versions[i].get()});
     }
     setup.pinned = std::make_shared<Versions>(versions);
     return setup;

@@ -60,6 +60,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "partial_cache.hit",
     "partial_cache.stale",
     "table_copy.ended",
+    "table_copy.lacks_partitions",
     "table_copy.page_sorted",
     "copy_cache.hit",
     "copy_run.fell_back",

@@ -77,21 +77,21 @@ struct Mixed : Window {
   struct Partial {
     Top<std::int64_t, Sum<>> by_account;
     Top<std::int64_t, Count> by_amount;
-    LocalTop<sales::account, Count> busiest;
+    LocalTop<sales::account, Count> busiest_of_all_the_accounts;
     Sum<> grades;
     Sum<double> weights;
-    TH_FIELDS(by_account, by_amount, busiest, grades, weights)
+    TH_FIELDS(by_account, by_amount, busiest_of_all_the_accounts, grades, weights)
   };
 
   static void partition(std::int64_t k, Rows<sales::account, sales::amount, sales::grade, sales::weight> rows,
                         Partial& out) {
     out.by_account.keep(k);
     out.by_amount.keep(k);
-    out.busiest.keep(k);
+    out.busiest_of_all_the_accounts.keep(k);
     for (auto [accounts, amounts, grades, weights] : rows.chunks()) {
       out.by_account.add(accounts, amounts);
       out.by_amount.add(amounts, amounts);
-      out.busiest.add(accounts, amounts);
+      out.busiest_of_all_the_accounts.add(accounts, amounts);
       for (std::size_t row = 0; row < accounts.size(); ++row) {
         if (!grades[row]) out.by_account[accounts[row] + 1] += 3;
         if (amounts[row] > 1980) {
