@@ -110,6 +110,9 @@ inline Result<Rows> drain(Scanner& scanner, const ScanSpec& spec, const Schema& 
 inline Result<Rows> scan(const PartitionVersion& version, const ScanSpec& spec, const Schema& schema,
                          const abi::Values* keys = nullptr) {
   Scanner scanner(spec);
+  Scanner::Upcoming upcoming{&version};
+  if (const auto* integers = std::get_if<std::vector<std::int64_t>>(keys)) upcoming.keys = *integers;
+  scanner.prefetch({&upcoming, 1});
   TH_TRY(scanner.open(version, keys));
   return drain(scanner, spec, schema);
 }

@@ -55,6 +55,7 @@ std::size_t KeyScan::locate(std::span<const Target> targets) {
     target.end_stretch = ++kept;
   }
   stretches_.resize(kept);
+  fetch_first_rows();
   return taken;
 }
 
@@ -90,11 +91,12 @@ void KeyScan::pin_blocks() {
   for (Source& source : sources_) {
     if (source.segment == nullptr || source.target->version == nullptr) continue;
     source.cached = source.segment->block->cached();
-    const KeyIndex* index = source.cached ? source.cached->loaded_key_index() : nullptr;
-    if (index == nullptr) {
-      source.target->version = nullptr;
-      continue;
-    }
+    if (!source.cached || source.cached->loaded_key_index() == nullptr) source.target->version = nullptr;
+  }
+  // Apart from the locks above, each of which would wait for the prefetches before it.
+  for (const Source& source : sources_) {
+    if (source.segment == nullptr || source.target->version == nullptr) continue;
+    const KeyIndex* index = source.cached->loaded_key_index();
     source.cached->mark_scanned();
     for (const std::int64_t token : source.target->tokens) index->prefetch(token);
     if (shape.order && !selector_.window().contains(source.segment->order))
@@ -169,6 +171,16 @@ bool KeyScan::list_views(Source& source) {
     views_.push_back(view);
   }
   return usable;
+}
+
+// Each run lies on pages of its own, and only a tight loop overlaps the walks of the page table.
+void KeyScan::fetch_first_rows() const {
+  for (std::size_t column = 0; column < selector_.positions().size(); ++column) {
+    for (const Stretch& stretch : stretches_) {
+      const ColumnView* view = views_[*stretch.source->first_view + column];
+      if (view != nullptr) __builtin_prefetch(view->values.data + std::size_t{stretch.run.begin} * view->values.width);
+    }
+  }
 }
 
 std::optional<std::uint64_t> KeyScan::open(const TableVersion& version, std::span<const std::int64_t> tokens) {

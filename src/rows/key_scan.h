@@ -63,6 +63,7 @@ class KeyScan {
   void guess_starts();
   void cut_to_window(Stretch& stretch) const;
   bool list_views(Source& source);
+  void fetch_first_rows() const;
   void fetch_ahead();
   bool apply_filters(const Source& source, Run run);
 
