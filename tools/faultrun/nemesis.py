@@ -19,7 +19,7 @@ HEAL_PATIENCE_S = 120
 FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
 LONG_CUT_S = 20  # Enough for a node to be marked absent, and for a deploy after that.
 LONE_CUT_S = 7
-DEPLOY_CUT_S = 14  # Enough for a deploy to start and end.
+DEPLOY_CUT_S = 16  # Enough for a deploy to start and end.
 CALM_S = 45  # Load moves leaders only when no node has gone or returned for half a minute.
 WAYS = ("both ways", "outbound", "inbound")
 
@@ -68,8 +68,8 @@ class Nemesis:
         ]
         # A replay comes within half the retention. Held back for another half, it would rightly apply again.
         if self._retention_s / 2 > LONG_CUT_S:
-            mixes += [self._cut_one_link, self._cut_off_coordinator, self._strike_while_leaders_move]
-            mixes += [self._depose_unnoticed]
+            mixes += [self._cut_one_link, self._depose_unnoticed, self._strike_while_leaders_move]
+            mixes += [functools.partial(self._cut_off_coordinator, followers) for followers in (False, True)]
             mixes += [functools.partial(self._cut_coordinator_from_host, way) for way in WAYS]
         return [*mixes, self._kill_all, self._split, self._ambush, self._swap_node]
 
@@ -273,16 +273,21 @@ class Nemesis:
             self._cluster.switchboard.heal(cut)
             time.sleep(1)
 
-    def _cut_off_coordinator(self) -> None:
-        """It and a third of the nodes miss a deploy. Then it meets the others again before it hears the catalog."""
-        coordinator = self._a_leader("result_groups")
-        side = [coordinator, *self._random.sample(self._others(coordinator), len(self._cluster.nodes) // 3 - 1)]
-        self._note("long split", side)
+    def _cut_off_coordinator(self, with_followers: bool) -> None:
+        """It misses a deploy, alone or with a majority of its group. Then it hears the catalog's nodes last."""
+        state = self._cluster.ask("GET", "/v1/cluster")
+        if not state:
+            return
+        catalog = set(state["catalog"]["replicas"])
+        groups = random.Random(self._random.random()).sample(state["result_groups"], len(state["result_groups"]))
+        group = min(groups, key=lambda group: (group["leader"] in catalog, len(catalog & set(group["replicas"]))))
+        ids = sorted(group["replicas"], key=lambda node: (node != group["leader"], node in catalog))
+        side = [node for node in self._others() if node.id in ids[: len(ids) // 2 + 1 if with_followers else 1]]
+        self._note("long cut across a deploy", side)
         cut = links(side, self._others(*side))
         self._cluster.switchboard.cut(cut)
         time.sleep(DEPLOY_CUT_S)
-        state = self._cluster.ask("GET", "/v1/cluster")
-        keepers = [node for node in self._others(*side) if state and node.id in state["catalog"]["replicas"]]
+        keepers = [node for node in self._others(*side) if node.id in catalog]
         rest = links(side, keepers)
         self._cluster.switchboard.cut(rest)
         self._cluster.switchboard.heal(cut)
