@@ -49,6 +49,7 @@ outline that was written before the code.
 |---|---|
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
+| [everyday.md](everyday.md) | unsafe defaults, the commands' costs, and the full-size node |
 | [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
