@@ -61,3 +61,22 @@ another host.
 
 A leader applies an entry only after its own sync, but two followers can commit it sooner, and the fence waited for all that was
 committed. Only what a leader has applied can have been acknowledged, so a partition's fence now waits for no more than that.
+
+That did not move the tail (p99 124 and 139 ms at 41d01f1, on other machines). A monitor on every host then sent its neighbour a UDP packet
+every 10 ms. It saw 29 gaps of 47-99 ms in 20 s, and 10 of the 14 slow probes that were looked up fell on one of them. The machine's network stalls, often along
+with its disk, so the slow sync was a symptom. One of 300 machines is stalled for about a tenth of the time, and a wide call needs every leader. The change to the
+fence stays, as a slow disk alone now costs a call nothing.
+
+## 4. 1,000 nodes
+
+Three or four to a machine, 4,000 partitions, `day`, at 41d01f1.
+
+| Waves | 2,000 calls/s: on time | p50, ms |
+|---|---|---|
+| 21 ms apart | 23%, 25% | 421, 617 |
+| 90 ms apart | 98.1%, 98.7% | 266, 197 |
+
+The machines were half idle in the second case, so the limit is the tunnelled network, at about 450,000 messages a second in the first. Two
+things made it collapse. Waves kept leaving while earlier ones were stuck, and a relay that was silent for 100 ms had its whole cell run
+again, which cannot help when the relay is also a host that the call needs. A coordinator now keeps relayed waves as far apart as one takes
+to return, and gives up on a relay, as a relay does on a host, only after `suspect_after`.

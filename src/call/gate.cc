@@ -10,8 +10,8 @@ namespace th {
 Gate::Gate(std::span<const PartitionId> expected, std::uint32_t partition_count)
     : slots_(partition_count), missing_(expected.size()) {
   for (const PartitionId partition : expected) {
-    TH_CHECK(partition.value < partition_count && slots_[partition.value].state == State::unexpected);
-    slots_[partition.value].state = State::empty;
+    TH_CHECK(partition.value < partition_count && slots_[partition.value] == State::unexpected);
+    slots_[partition.value] = State::empty;
   }
 }
 
@@ -21,10 +21,11 @@ Gate::Verdict Gate::judge(std::span<const PartitionId> asked, std::span<const Co
     unmatched = std::find(unmatched, asked.end(), one.partition);
     if (unmatched == asked.end()) return Verdict::unasked;
     ++unmatched;
-    const Slot& slot = slots_[one.partition.value];
-    if (slot.state == State::unexpected) return Verdict::unasked;
-    if (slot.state == State::filled && !planted(PlantedFault::slot_filled_twice)) return Verdict::overlap;
-    if (one.epoch < slot.epoch) return Verdict::stale_epoch;
+    const State slot = slots_[one.partition.value];
+    if (slot == State::unexpected) return Verdict::unasked;
+    if (slot == State::filled && !planted(PlantedFault::slot_filled_twice)) return Verdict::overlap;
+    const auto evicted = evicted_epochs_.find(one.partition);
+    if (evicted != evicted_epochs_.end() && one.epoch < evicted->second) return Verdict::stale_epoch;
   }
   return Verdict::taken;
 }
@@ -33,18 +34,19 @@ Gate::Verdict Gate::offer(std::span<const PartitionId> asked, std::span<const Co
   const Verdict verdict = judge(asked, covered);
   if (verdict != Verdict::taken) return verdict;
   for (const Covered& one : covered) {
-    Slot& slot = slots_[one.partition.value];
-    missing_ -= slot.state == State::empty ? 1 : 0;
-    slot = {one.epoch, State::filled};
+    State& slot = slots_[one.partition.value];
+    missing_ -= slot == State::empty ? 1 : 0;
+    slot = State::filled;
   }
   return verdict;
 }
 
 void Gate::evict(std::span<const Covered> covered) {
   for (const Covered& one : covered) {
-    Slot& slot = slots_[one.partition.value];
-    missing_ += slot.state == State::filled ? 1 : 0;
-    slot.state = State::empty;
+    State& slot = slots_[one.partition.value];
+    missing_ += slot == State::filled ? 1 : 0;
+    slot = State::empty;
+    evicted_epochs_[one.partition] = one.epoch;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,18 +26,15 @@ class Gate {
   void evict(std::span<const Covered> covered);
 
   bool complete() const;
-  bool filled(PartitionId partition) const { return slots_[partition.value].state == State::filled; }
+  bool filled(PartitionId partition) const { return slots_[partition.value] == State::filled; }
 
  private:
   enum class State : std::uint8_t { unexpected, empty, filled };
-  struct Slot {
-    Term epoch;  // The highest that passed a fence.
-    State state = State::unexpected;
-  };
 
   Verdict judge(std::span<const PartitionId> asked, std::span<const Covered> covered) const;
 
-  std::vector<Slot> slots_;
+  std::vector<State> slots_;
+  std::map<PartitionId, Term> evicted_epochs_;  // A slot never goes back to an epoch older than one that it has had.
   std::size_t missing_;
 };
 

@@ -108,7 +108,7 @@ void Gather::on_lost(std::uint32_t tag) {
 }
 
 std::span<const PartitionId> Gather::partitions_of(std::uint32_t tag) const {
-  return scatter_.parts()[asked_[tag].part].partitions;
+  return scatter_.parts()[asked_[tag].part].led_partitions();
 }
 
 }  // namespace th

@@ -57,10 +57,6 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     if (--open_legs_ == 0) conclude();
   }
 
-  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override {
-    return partitions_of_leg(order_.targets.partitions, order_.legs, tag);
-  }
-
   void conclude() {
     const auto self = shared_from_this();
     env_.loop.cancel_timer(timer_);
@@ -83,7 +79,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       report_.count_in(report);
       bytes += report.partial->size();
       partials_.emplace_back(*report.partial);
-      sources_.push_back({{order_.legs[leg].host, report.kept}, partitions_of(leg)});
+      sources_.push_back({order_.legs[leg].host, report.kept});
     }
     if (!outcome) return reply(std::unexpected(std::move(outcome).error()));
     if (partials_.empty()) return reply(Bytes());
@@ -106,8 +102,8 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       }
       return std::move(merged);
     }();
-    for (const RelayedSource& source : sources_) {
-      if (source.tallies.kept && !report_.kept) relay_.waves_.release(source.tallies);
+    for (const KeptSource& source : sources_) {
+      if (source.kept && !report_.kept) relay_.waves_.release(source);
     }
     if (--relay_.open_orders_[&box_] == 0) relay_.open_orders_.erase(&box_);
     box_.add(std::move(report_));
@@ -125,7 +121,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
   // Of the legs that gave a partial.
   Report report_;
   std::vector<std::string_view> partials_;
-  std::vector<RelayedSource> sources_;
+  std::vector<KeptSource> sources_;
   std::optional<Merger> merger_;
 };
 

@@ -8,17 +8,12 @@ namespace th {
 namespace {
 
 struct Held {
-  struct Source {
-    KeptSource tallies;
-    std::vector<PartitionId> partitions;
-  };
-
   Env& env;
   Waves& waves;
   const Instant deadline;
   Merger merger;
   std::mutex mutex;  // Guards `merger`, as the slices of a shuffle come at once.
-  std::vector<Source> sources;
+  std::vector<KeptSource> sources;
 };
 
 // One question. Its timer keeps it alive while asks are out.
@@ -47,14 +42,11 @@ class Inquiry final : Waves::Asker, public std::enable_shared_from_this<Inquiry>
     const Duration time_left = std::max(held_->deadline - env_.loop.now(), Duration{});
     timer_ = env_.loop.start_timer(time_left, [self = shared_from_this()] { self->on_lost(0); });
     for (std::uint32_t tag = 0; tag < round_.questions.size(); ++tag) {
-      const KeptSource tallies = source(tag).tallies;
+      const KeptSource tallies = held_->sources[round_.questions[tag].reply];
       Question question{{}, time_left.count(), round_.questions[tag].bytes, tallies.kept};
       asks_.push_back(held_->waves.question(tallies.host, std::move(question), *this, tag));
     }
   }
-
-  const Held::Source& source(std::uint32_t tag) const { return held_->sources[round_.questions[tag].reply]; }
-  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return source(tag).partitions; }
 
   void on_answer(std::uint32_t tag, Result<Bytes> answer) override {
     if (!answer) return give_up(std::move(answer).error());
@@ -97,12 +89,10 @@ class Inquiry final : Waves::Asker, public std::enable_shared_from_this<Inquiry>
 
 }  // namespace
 
-KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, std::span<const RelayedSource> sources,
+KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, std::vector<KeptSource> sources,
                                         Instant deadline) {
   const auto held = std::make_shared<Held>(env, waves, deadline, std::move(merger));
-  for (const RelayedSource& source : sources) {
-    held->sources.push_back({source.tallies, {source.partitions.begin(), source.partitions.end()}});
-  }
+  held->sources = std::move(sources);
   return {.size_bytes = held->merger.size_bytes(),
           .answer =
               [held](Bytes question, Done<Bytes> done) {
@@ -110,8 +100,8 @@ KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, s
               },
           .on_release =
               [held] {
-                for (const Held::Source& source : held->sources) {
-                  if (source.tallies.kept) held->waves.release(source.tallies);
+                for (const KeptSource& source : held->sources) {
+                  if (source.kept) held->waves.release(source);
                 }
               }};
 }

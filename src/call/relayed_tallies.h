@@ -6,15 +6,9 @@
 
 namespace th {
 
-// A host whose reply a relay has merged.
-struct RelayedSource {
-  KeptSource tallies;
-  std::span<const PartitionId> partitions;
-};
-
 // Lets a relay answer top-K questions as if it kept its hosts' tallies itself: it puts each question to them and merges
 // their answers. `sources` are in the order of the replies that `merger` took. Loop thread only.
-KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, std::span<const RelayedSource> sources,
+KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, std::vector<KeptSource> sources,
                                         Instant deadline);
 
 }  // namespace th

@@ -73,7 +73,8 @@ void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer
 void Scatter::ask_for_rest(const Part& part) {
   if (part.legs.empty()) return ask_again_later(part.partitions, part.host, Paths::Prefer::direct);
   for (std::size_t leg = 0; leg < part.legs.size(); ++leg) {
-    ask_again_later(partitions_of_leg(part.partitions, part.legs, leg), part.legs[leg].host, Paths::Prefer::direct);
+    const auto partitions = std::span(part.partitions).first(part.legs[leg].end).subspan(leg_begin(part.legs, leg));
+    ask_again_later(partitions, part.legs[leg].host, Paths::Prefer::direct);
   }
 }
 

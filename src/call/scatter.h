@@ -21,6 +21,10 @@ class Scatter final : Waves::Asker {
     std::vector<Leg> legs;
     AskId ask;  // While it is out.
     std::shared_ptr<const Report> report;
+
+    std::span<const PartitionId> led_partitions() const {
+      return legs.empty() ? partitions : std::span<const PartitionId>();
+    }
   };
 
   // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
@@ -46,7 +50,7 @@ class Scatter final : Waves::Asker {
 
   void on_report(std::uint32_t tag, Report report) override;
   void on_lost(std::uint32_t tag) override;
-  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].partitions; }
+  std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].led_partitions(); }
 
   Env& env_;
   Router& router_;

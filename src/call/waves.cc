@@ -117,17 +117,16 @@ void Waves::send_wave() {
   }
   if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
-  Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
-  // Work that would only queue on the hosts may as well wait here, and save them messages.
-  if (relayed > 0)
-    gap = std::max(gap, std::min((hosts_busy_until_ - env_.loop.now()) / 2, env_.limits.longest_wave_gap));
+  const Instant now = env_.loop.now();
+  const Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
   const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
-  next_wave_ = env_.loop.now() + gap;
+  // Waves that would only queue behind each other, in the network or on the hosts, may as well be fewer and fuller.
+  next_wave_ = now + std::max(gap, relayed > 0 ? std::min(round_trip_.mean(now), env_.limits.slowest_wave_gap) : 0us);
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
     host.legs = 0;
-    if (!host.owes_reply()) host.heard = env_.loop.now();
+    if (!host.owes_reply()) host.heard = now;
     host.outbox.hold_us = hold.count();
     bus_.send(node, host.outbox);
     host.outbox.orders.clear();
@@ -143,8 +142,6 @@ void Waves::on_replies(NodeId from, Replies replies) {
   hosts_[from].heard = env_.loop.now();
   if (replies.busy) paths_.spare(from, env_.loop.now());
   for (const Backlog& backlog : replies.backlogs) {
-    hosts_busy_until_ =
-        std::max(hosts_busy_until_, env_.loop.now() + std::min<Duration>(Duration(backlog.wait_us), 1s));
     for (auto& listener : backlog_listeners_) listener(backlog);
   }
   for (Testimony& testimony : replies.testimonies) {
@@ -163,6 +160,7 @@ void Waves::on_report(NodeId from, Report report) {
     TH_PROBE("late_report_dropped");
   } else if (ask->poll.id) {
     asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
+    round_trip_.add(env_.loop.now() - ask->poll.at, env_.loop.now());
     witnesses_.hold(std::move(report), ask->poll);
   } else {
     ask->asker->on_report(ask->tag, std::move(report));
@@ -185,26 +183,28 @@ void Waves::watch() {
   }
   // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
   const bool near_home = silent.size() > std::max(kFewHosts, lately_asked * 3 / 4);
-  const Duration patience = env_.limits.give_up_host_after * (near_home ? 4 : 1);
   if (!silent.empty()) {
     lose(silent, [&](const Ask& ask) {
-      return now - hosts_[ask.host].heard > patience || (!near_home && has_new_leader(ask));
+      const Duration silence = now - hosts_[ask.host].heard;
+      return near_home ? silence > 4 * env_.limits.give_up_host_after : is_hopeless(ask, silence);
     });
   }
   if (!outgoing_.empty()) schedule_wave();
   if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
 }
 
-bool Waves::has_new_leader(const Ask& ask) {
+bool Waves::is_hopeless(const Ask& ask, Duration silence) {
+  const std::span<const PartitionId> partitions = ask.asker->partitions_of(ask.tag);
+  if (partitions.empty()) return silence > env_.limits.suspect_after;
   bool moved = false;
-  for (const PartitionId partition : ask.asker->partitions_of(ask.tag)) {
+  for (const PartitionId partition : partitions) {
     if (router_.leader(group_of(partition)) == ask.host) {
       router_.doubt(group_of(partition));
     } else {
       moved = true;
     }
   }
-  return moved;
+  return moved || silence > env_.limits.give_up_host_after;
 }
 
 void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "call/paths.h"
+#include "call/round_trip.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
 #include "shard/protocol.h"
@@ -27,8 +28,10 @@ class Waves {
     virtual ~Asker() = default;
     virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
-    // The partitions that the node is needed for. If it is silent and another leads one of them, the ask is lost.
-    virtual std::span<const PartitionId> partitions_of(std::uint32_t tag) const = 0;
+    // The partitions that a host was asked for directly. If it is silent and one of them has a new leader, the ask is
+    // lost. An ask without any, to or from a relay, is lost after Limits::suspect_after of silence, and tried another
+    // way.
+    virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
     // No reply will be passed on.
     virtual void on_lost(std::uint32_t tag) = 0;
   };
@@ -82,7 +85,7 @@ class Waves {
   void on_witnessed(Report report, bool passed);
   void on_replies(NodeId from, Replies replies);
   void watch();
-  bool has_new_leader(const Ask& ask);
+  bool is_hopeless(const Ask& ask, Duration silence);
   void lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost);
 
   Env& env_;
@@ -100,7 +103,7 @@ class Waves {
   bool wave_scheduled_ = false;
   Instant next_wave_;
   Duration least_hold_{};
-  Instant hosts_busy_until_;
+  RoundTrip round_trip_;  // Of waves with a poll.
   Timer wave_timer_;
   Timer watch_timer_;
   prometheus::Counter& waves_;

@@ -55,11 +55,6 @@ struct Leg {
 
 inline std::uint32_t leg_begin(std::span<const Leg> legs, std::size_t leg) { return leg == 0 ? 0 : legs[leg - 1].end; }
 
-inline std::span<const PartitionId> partitions_of_leg(std::span<const PartitionId> all, std::span<const Leg> legs,
-                                                      std::size_t leg) {
-  return all.first(legs[leg].end).subspan(leg_begin(legs, leg));
-}
-
 struct Order {
   AskId id;
   std::int64_t time_left_us = 0;

@@ -50,12 +50,8 @@ class Writer {
   explicit Writer(std::string& out) : out_(out) {}
 
   void varint(std::uint64_t value) {
-    if (value < 0x80) return out_.push_back(static_cast<char>(value));
-    std::array<char, 10> bytes{};
-    std::size_t size = 0;
-    for (; value >= 0x80; value >>= 7) bytes[size++] = static_cast<char>(value | 0x80);
-    bytes[size++] = static_cast<char>(value);
-    out_.append(bytes.data(), size);
+    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
+    out_.push_back(static_cast<char>(value));
   }
 
   template <class T>
@@ -121,15 +117,10 @@ class Reader {
   std::string_view rest() const { return in_; }
 
   std::uint64_t varint() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && !in_.empty(); shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(in_.front());
-      in_.remove_prefix(1);
-      value |= std::uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-    require(false);
-    return 0;
+    if (in_.empty() || static_cast<std::uint8_t>(in_.front()) >= 0x80) return long_varint();
+    const auto value = static_cast<std::uint8_t>(in_.front());
+    in_.remove_prefix(1);
+    return value;
   }
 
   std::string_view bytes(std::uint64_t size) {
@@ -176,6 +167,20 @@ class Reader {
       in_ = {};
     }
     return ok_;
+  }
+
+  [[gnu::noinline]] std::uint64_t long_varint() {
+    const std::string_view in = in_;
+    std::uint64_t value = 0;
+    for (std::size_t size = 0; size < 10 && size < in.size(); ++size) {
+      const auto byte = static_cast<std::uint8_t>(in[size]);
+      value |= std::uint64_t{byte & 0x7fU} << (7 * size);
+      if (byte >= 0x80) continue;
+      in_.remove_prefix(size + 1);
+      return value;
+    }
+    require(false);
+    return 0;
   }
 
   template <class Wide, class T>
