@@ -51,8 +51,20 @@ mostly page faults, 23%. The cache takes 22 bytes a row for this class.
 - A large block behind a few small ones no longer counts as old, and an old one gets its index after three scans, not six.
 
 In `store_bench`, the first 50 scans of a partition fell from 2,018 to 1,403 µs. On six cores, 14% of those 4 s of calls missed before
-and 15% after, all in the first two seconds: what is left is mostly fresh memory, and admission sheds calls while it is faulted in.
-So a planned hand-over should not be cold at all. `heat()` names the columns and times that a leader has cached, and `warm()` loads the like
+and 15% after, so the cost of decoding was not why they missed.
+
+**They were refused for work that did not exist.** Nearly all misses were `overloaded`. Hosts priced their queues at the first guess of 200 µs
+a partition, and then at what the first cold orders took, although the orders behind those would find the cache warm. An order that read
+blocks now counts only once such orders have kept coming for 2 s, as they do when the cache is too small, and the first guess with keys is 20 µs.
+
+| On time in the first 2 s after a restart; 4 nodes on four cores, 240 partitions, 18 M rows, 300 calls/s | Before | After |
+|---|---|---|
+| Class A | 83%, 84%, 73% | 100%, 100%, 100% |
+| The mix | 82%, 79%, 83% | 82%, 100%, 100% |
+
+In the run with 82%, calls did wait until their deadline; the machine's load was about 120.
+
+A planned hand-over need not be cold at all. `heat()` names the columns and times that a leader has cached, and `warm()` loads the like
 on its successor. The heat comes from the leader because a node that has just restarted has seen no scans.
 
 ## What did not help

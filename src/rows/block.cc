@@ -13,6 +13,8 @@ namespace {
 // A replica that installs a snapshot deletes files just before it retires their blocks.
 constexpr Duration kMissingFileGrace = 2s;
 
+thread_local std::uint64_t reads = 0;
+
 }  // namespace
 
 // The bytes of a block, wherever they are.
@@ -88,8 +90,11 @@ Result<Block::Source> Block::open() const {
   return fail(lost ? Code::corrupt : Code::unavailable, "block_missing", "it is missing");
 }
 
+std::uint64_t Block::reads_by_this_thread() { return reads; }
+
 template <class Read>
 auto Block::with_source(Read read) const {
+  ++reads;
   auto source = open();
   auto result = source ? read(*source) : std::unexpected(source.error());
   if (result) return result;

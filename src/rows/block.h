@@ -36,6 +36,8 @@ class Block : public std::enable_shared_from_this<Block> {
   Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
   Result<CodedTokens> read_partition_keys() const;
   Result<Bytes> read_filter(Run lines) const;
+  // How many such reads the calling thread has made, of any block.
+  static std::uint64_t reads_by_this_thread();
   // Reads the whole file and checks it.
   Result<> verify() const;
 

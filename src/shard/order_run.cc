@@ -104,8 +104,8 @@ class OrderRun::Slice final : RowSource {
   // What a row adds to an additive stage depends on no other row, so the function may as well take the few rows of many
   // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
-    if (!stage().additive || setup_.reuse.base || setup_.expected > kQuickPartition * setup_.shards.size())
-      return false;
+    const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
+    if (!stage().additive || setup_.reuse.base || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();
@@ -171,11 +171,13 @@ std::size_t OrderRun::shards_left() const {
 
 void OrderRun::run_slice() {
   if (shards_left() > 0) {
+    const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
     Slice slice(*this);
     Result<Partial> partial = slice.scan();
     if (!partial) next_shard_ = setup_.shards.size();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();
+    cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
     if (partial) {
       partials_.push_back(*std::move(partial));
     } else if (!error_) {
@@ -227,7 +229,11 @@ void OrderRun::finish() {
         ->add_worker(Scheduler::Place::front, setup_.expected);
   }
   Outcome outcome{concluded ? Result<Disclosure>(**std::move(concluded)) : std::unexpected(concluded.error()),
-                  std::move(details_), worked_ + (env_.loop.now() - start), setup_.fell_back, std::move(made)};
+                  std::move(details_),
+                  worked_ + (env_.loop.now() - start),
+                  setup_.fell_back,
+                  std::move(made),
+                  cold_};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

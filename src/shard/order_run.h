@@ -30,6 +30,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
     Reuse reuse;
     bool fell_back = false;  // From a way of using the cache that did not work out.
+    bool guessed = false;    // `expected` rests on no measurement.
   };
 
   struct Outcome {
@@ -38,6 +39,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration worked{};
     bool fell_back = false;
     std::shared_ptr<const CachedPartial> made;
+    bool cold = false;  // It read blocks past the row cache, or into it.
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
     bool on_copy = false;
@@ -71,6 +73,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::vector<Partial> partials_;
   std::optional<Error> error_;
   Duration worked_{};
+  bool cold_ = false;
 };
 
 }  // namespace th

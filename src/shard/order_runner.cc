@@ -7,6 +7,8 @@ namespace th {
 namespace {
 
 constexpr std::size_t kRememberedCosts = 4096;
+// Until it is measured. A few keys are far cheaper than a whole partition.
+constexpr Duration kGuessWithKeys = 20us;
 
 bool is_additive(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage].additive; }
 
@@ -36,11 +38,14 @@ Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (is_additive(setup)) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
   const Way way = setup.order.targets.keys ? Way::keys : setup.reuse.base ? Way::beside_partial : Way::all_rows;
-  setup.expected = expected(setup, way);
+  setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
+  setup.expected = setup.guessed && way == Way::keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   auto on_outcome = [this, flow = setup.job.flow, way, reuse = setup.reuse,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
-      shard_costs_[{flow, way}].add(CostEstimate::Cost(outcome.worked) / outcome.details.size());
+      CostEstimate& estimate = shard_costs_[{flow, way}];
+      const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();
+      outcome.cold ? estimate.add_cold(each, env_.loop.now()) : estimate.add(each);
     }
     if (outcome.disclosure && (reuse.base || reuse.keep)) {
       std::uint64_t rows = 0;
