@@ -8,12 +8,11 @@
 | After 22 minutes on 12 nodes, `progress`: a replica stayed in doubt for good. Its partition served, and no answer was wrong. | A node came back on an old copy with a replica of a group that had since moved away. Both members that it remembered had been drained and stopped, so no one could tell it. It kept its stale rows on disk, and counted as in doubt and leaderless. | A leaderless replica that the catalog places elsewhere also asks the catalog's voters whether it was removed. Test: `AnOldDiskDropsGroupsWhoseOtherMembersHaveLeftTheCluster`. |
 | With one link cut for 25 s, between a coordinator and the catalog's leader, 15 of 1,537 calls broke `deploy`: they ran the old version. | A change of the catalog was carried only to nodes not marked absent, and only directly. The coordinator was marked absent, yet served on. A revoked token would have lasted there too. | A change goes to every node that is not removed, and through two others to those that do not answer. Test: `ReachANodeThatOnlyTheCatalogsLeaderCannotReach`. |
 
-Not fixed: calls are not routed around a single cut link. In that same run, calls whose coordinator could not reach one of
-their leaders were refused for as long as the cut lasted.
+In that same run, calls whose coordinator could not reach one of their leaders were refused for as long as the cut lasted.
+They now go through a relay: over 14 such cuts, 3 of 8,059 calls failed, counting from 2 s into each cut and at other nodes.
 
-Not fixed: a deploy can be acknowledged while a split hides a coordinator from it. With 6 of 12 nodes out of reach, one
-accepted 5 calls under the old version, and published them within 0.2 s of the split's end. The guarantees state this
-exception. The checker cannot tell whom a deploy reached, so it reports such calls under `deploy`.
+A deploy could be acknowledged while a split hid a coordinator from it. With 6 of 12 nodes out of reach, one accepted 5 calls
+under the old version, and published them within 0.2 s of the split's end. The fix is the [floor](deploy-floor.md).
 
 ## Long runs
 
@@ -52,3 +51,23 @@ the old disk's vote (`P1` 10), the slot filled twice (`P4` 118), the missing slo
 
 The relay first found a connection's node in `/proc/net/tcp`. On a busy machine that stalled it, and with it the whole
 cluster, for tens of seconds. It now asks `sock_diag` about the one connection.
+
+## Relays, table copies and floors
+
+The run as it stood could hardly have failed on these.
+
+- It ranked 48 keys, and a host tells at least 44 unasked. No call had a filter. A new route filters late and recent rows
+  and ranks up to 1,024 keys.
+- Two artifacts alternated, and a deploy without an answer excused its artifact for 150 s. Most deploys are now of new bytes.
+- No fault left a deposed leader within reach of a coordinator, or aimed a split at a result group.
+
+Four bugs were then planted in a scratch build, and run for one or two minutes. The last two ran with only the fault that is meant for them.
+
+| Planted | Reported |
+|---|---|
+| caches ignore a replace or delete | `P2` 644 times, `P4` 906 |
+| an abridged top bounds its other keys by zero | `top-K` 567 |
+| a report needs no witnesses | `P2` 45 |
+| a deploy does not wait for the result groups | `deploy` 40 |
+
+A floor that is waited for but is zero went unreported, under an earlier form of that split. The simulator plants that one.
