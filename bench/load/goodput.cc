@@ -9,6 +9,7 @@ namespace {
 constexpr double kRequiredShare = 0.999;
 constexpr double kMinRate = 5;
 constexpr double kMaxRate = 1'000'000;
+constexpr double kHoldWarmUpS = 4;  // checking the last trial has left the cluster idle for many seconds
 constexpr int kMaxHolds = 6;
 constexpr size_t kProbeSample = 200;
 constexpr size_t kProbeExact = 10;
@@ -22,6 +23,7 @@ class Search {
     RunOptions run = run_;
     run.traffic.seed += trials_.size();
     run.schedule = {{rate, std::llround(length_s * kSecondUs)}};
+    if (!probe) run.warmup_s = std::max(run.warmup_s, kHoldWarmUpS);
     if (probe) {
       run.checked = check_probes_;
       run.min_exact = 0;

@@ -14,6 +14,8 @@ constexpr Duration kRefusing = 400ms;  // How long after a refusal a flow counts
 constexpr Duration kLessonLife = 2s;
 constexpr Duration kSettling = 2s;
 constexpr double kSurgeFactor = 2;
+constexpr int kFastestGrowth = 3;  // Of a queue in a surge, against the time that it has lasted.
+constexpr double kPlannedInSurgePercent = 70;
 constexpr double kPlannedPercent = 90;   // Of a deadline.
 constexpr double kTellingPercent = 10;   // Calls behind a shorter wait say little about those behind a long one.
 constexpr double kHeavyShedding = 0.25;  // From this share of refusals on, only the drawn limit counts.
@@ -109,7 +111,8 @@ Result<Duration> Admission::check_load(Flow& flow, const Applicant& call) {
   TH_TRY(check_room(call.running_calls));
   const Instant now = env_.loop.now();
   const bool surge = now >= no_surge_until_ && offered_.rate_s(now) > kSurgeFactor * admitted_.rate_s(now);
-  const Duration wait = (surge ? flow.queued : flow.lasting).wait(now);
+  const Duration lasting = flow.lasting.wait(now);
+  const Duration wait = surge ? std::min(flow.queued.wait(now), kFastestGrowth * lasting) : lasting;
   if (wait > Duration{} && percent_of(wait, call.time_left) > allowed_percent(flow, surge)) {
     count(Cause::backlog);
     return fail(Code::unavailable, "overloaded",
@@ -126,11 +129,12 @@ double Admission::allowed_percent(const Flow& flow, bool surge) {
   const auto low = static_cast<double>(env_.limits.backlog_percent);
   const double high = std::max(low, static_cast<double>(env_.limits.burst_backlog_percent));
   const double other = now - flow.other_at < kLessonLife ? flow.other_percent : 0;
-  const double limit = surge ? low : std::clamp(kPlannedPercent - other, low, high);
+  const double limit = std::clamp((surge ? low : kPlannedPercent) - other, low, high);
   if (now >= flow.refusing_until) return limit;
   const double shed = flow.refused.count(now) / (flow.offered.count(now) + kFewCalls);
   const double luck = static_cast<double>(env_.loop.random() % 101) / 100;
-  const double drawn = limit * (surge ? std::lerp(0.2, 0.7, luck) : std::lerp(0.7, 1.0, luck));
+  const double drawn = surge ? std::clamp(kPlannedInSurgePercent - other, low, high) * std::lerp(0.2, 0.7, luck)
+                             : limit * std::lerp(0.7, 1.0, luck);
   return std::lerp(limit, drawn, std::min(shed / kHeavyShedding, 1.0));
 }
 

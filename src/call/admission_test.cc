@@ -71,10 +71,11 @@ TEST_F(AdmissionTest, CallsThatNeedMuchTimeBesideTheWaitShortenIt) {
   EXPECT_TRUE(admit());
 }
 
-TEST_F(AdmissionTest, InASurgeAQueueCountsInFullAtOnce) {
+TEST_F(AdmissionTest, InASurgeAQueueCountsForMoreThanItHasLasted) {
   run_at_usual_rate();
-  EXPECT_EQ(offer(100, 1ms, 20ms, 200ms), 100);
-  EXPECT_EQ(offer(100, 1ms, 20ms, 400ms), 0);
+  EXPECT_EQ(offer(100, 1ms, 20ms, 2s), 100);
+  EXPECT_EQ(offer(100, 1ms, 200ms, 250ms), 100);
+  EXPECT_EQ(offer(100, 1ms, 200ms, 500ms), 0);
 }
 
 TEST_F(AdmissionTest, TakingOverAnotherCoordinatorsCallsIsNoSurge) {
@@ -97,8 +98,8 @@ TEST_F(AdmissionTest, WhileRefusingManyItAdmitsAShareThatFallsWithTheBacklog) {
     return offer(100, 0ms, backlog);
   };
   EXPECT_EQ(admitted_of_100(50ms), 100);
-  EXPECT_NEAR(admitted_of_100(125ms), 50, 20);
-  EXPECT_EQ(admitted_of_100(250ms), 0);
+  EXPECT_NEAR(admitted_of_100(250ms), 50, 20);
+  EXPECT_EQ(admitted_of_100(400ms), 0);
 }
 
 TEST_F(AdmissionTest, AnEarlyRetryGivesWayToNewCalls) {

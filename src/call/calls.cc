@@ -133,7 +133,9 @@ void Calls::watch() {
   for (auto& [number, pending] : pending_) {
     if (pending.held_until) {
       const CallRequest& call = std::get<StartCall>(pending.message.wish).request;
-      if (now >= *pending.held_until || overload_of(call) == nullptr) release(number, pending);
+      // With little time left, the calls held during an overload would only make a second one at its end.
+      const bool has_time = 2 * (pending.deadline - now) > Duration(call.deadline_us);
+      if (now >= *pending.held_until || (has_time && overload_of(call) == nullptr)) release(number, pending);
       continue;
     }
     if (pending.asked && now - pending.asked_at < env_.limits.doubt_host_after) continue;
