@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=names, default=names)
     parser.add_argument("--kills", type=int, default=20)
     parser.add_argument("--steady-seconds", type=int, default=600)
-    parser.add_argument("--resize-seconds", type=int, default=120, help="of load, for growing and again for shrinking")
+    parser.add_argument("--resize-seconds", type=int, default=180, help="of load, for growing and again for shrinking")
     add_cluster_options(parser)
     args = parser.parse_args()
     resolve_cluster_options(args)

@@ -47,16 +47,22 @@ kept 5 to 8 of 120 partitions each, and none of 2,798 calls missed.
 ## Resizing
 
 12 to 24 one-core processes and back, with two gateways, all on four cores of a busy machine: `hour`, 150 calls/s, 5,000 rows/s.
-One run each, before table copies.
+One run each; the first two are from before table copies.
 
 | | Missed | p99 | Hits of cached partials while moving | Grow, shrink |
 |---|---|---|---|---|
 | Leaders move with their replicas (af59756) | 607 of 19,547 | 709 ms | 37%, 38% | about 45 s each |
 | In stages, warmed and paced (c48254a) | 0 of 22,607 | 296 ms | 75%, 74% | about 50 s, 77 s |
+| 3944d5b, and a late loop also counts as busy | 211 of 25,670 | 505 ms | 86%, 90% | about 70 s, 88 s |
 
 Snapshots were suspected, but none was sent: the logs were still whole. The cause was the cache of partials, whose hits fell from
 78%. It is keyed by the partitions that a host leads, and those changed several times a second for the whole resize. So replicas
 now move while leaders stay, and leaders change in one or two bursts. The three changes were not measured apart.
+
+The third run missed only at its two bursts, in which about 600 leaders change within a second and all 24 hosts go cold on the same
+four cores. Counting a late loop as busy made the moves slower for no visible gain, and was dropped. A fourth run, of the `resize`
+scenario at 9ce0066 with 20,000 rows/s and no gateways, missed 1,135 of 14,994 calls while growing and 639 of 15,146 while shrinking,
+most for want of a coordinator's time. Four shared cores cannot show whether the target is met on separate machines.
 
 A group could also have held a fourth replica until the end, for a single burst. That puts two of four voters in one zone for as
 long as the copying takes. The price of stages is that new nodes lead nothing until two thirds of their replicas have arrived.
@@ -69,8 +75,13 @@ long as the copying takes. The price of stages is that new nodes lead nothing un
 |---|---|---|---|---|
 | 6058adb | 301, which proved to be above the goodput | 145 of 17,954 | 9,547 of 55,334 | 9.3 s |
 | 9ce0066, with table copies | 455, 70% of about 650 | 0 of 13,695 | 16,647 of 78,382 | 9.1 s |
+| 3944d5b, whose copies outlive a gain of partitions | 455 | 2,746 of 9,171 | 33,962 of 102,007 | 12.5 s |
 
-So a rolling restart at peak misses its target there. Writes and loops leave about a tenth of those cores free at peak. Each stop and
+The last run says nothing of restarts, as it missed as much without one; other work had taken the machine to a load average of 100.
+So a rolling restart at peak misses its target there. At 9ce0066, writes and loops leave about a tenth of those cores free at peak. Each stop and
 each return changes the partitions of three or four hosts, which then scan two to three times the rows for two seconds and build
 their table copies again. A node leads again 6 s after its start, of which 5 s are `steady_after`; the scenario also counts the
 time until every follower is level.
+
+A node that ran for 30 ms in every 150 lost all its leaderships within 10 s, and had them back 40 s after it was well. At 150 calls/s
+that cost 5 of 10,447 calls; at 301, above the goodput, 1,654 of 21,062.
