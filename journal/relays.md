@@ -60,7 +60,8 @@ another host.
 | Slow syncs | count them by host | 248 over 20 ms in four minutes, and the hosts with the most were those that the probe had named |
 
 A leader applies an entry only after its own sync, but two followers can commit it sooner, and the fence waited for all that was
-committed. Only what a leader has applied can have been acknowledged, so a partition's fence now waits for no more than that.
+committed. Only what a leader has applied can have been acknowledged, so a partition's fence was made to wait for no more than that.
+Since then a partition's leader [applies all that is committed](small-writes.md), and the fence is back at the commit index.
 
 That did not move the tail (p99 124 and 139 ms at 41d01f1, on other machines). A monitor on every host then sent its neighbour a UDP packet
 every 10 ms. It saw 29 gaps of 47-99 ms in 20 s, and 10 of the 14 slow probes that were looked up fell on one of them. The machine's network stalls, often along

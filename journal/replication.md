@@ -16,6 +16,7 @@ its sender has given up the group. If it counted as a sign of life, nothing woul
 **The leader's own sync is always part of the majority.** Raft allows two followers to commit without it. But then a
 state machine with its own store could be ahead of the log after a crash, or else the fence would have to wait for a
 sync. The price is that a slow disk on the leader slows its writes. So a leader whose log stands, or stays slow, resigns.
+Partitions have [since dropped](small-writes.md) this rule.
 
 **Snapshots are pulled, from anyone.** The same path then serves a new learner, a lagging follower and a repair. A
 damaged replica keeps its log and its vote. Emptying it, as for a wiped disk, was simpler, and loses a write that only

@@ -52,6 +52,13 @@ and showed **no gain**: 147 µs of CPU either way, or 162 in one run. So this on
 **A shorter pause between a node's proposals.** After sending to 85 hosts a gateway waited 25 ms. Two bodies of 100 rows
 share few of 300 hosts, so by calculation that saved about a tenth of the messages. It now waits as long as the sending takes.
 
+**A partition commits without its leader's sync.** On 300 machines the changes above took a host from 249 to 163 consensus
+writes and from 156 to 102 syncs a second, but write p99 stayed at 66-80 ms. About once a second some host had a sync of
+20-200 ms, and a body waits for all its leaders. Now the spare is also called on when the leader's own log is late, and two followers
+commit. That is safe for partitions alone: their only stored state is a checkpoint, which counts once the log names it, behind the entries
+that it covers. A result store could be ahead of the log after a crash. `ALeaderWhoseLogIsStuckResigns` had taken a finished write
+as the sign of the resignation. It still does for the other groups, and for a partition it now asks for a new leader within 2.2 s.
+
 ## What was not
 
 | Tried | Outcome |

@@ -103,10 +103,13 @@ class Raft {
 
   // ---- On a leader
   LogIndex propose(Bytes command);
+  // Lets a majority of followers commit what this leader has yet to sync. Only for an owner that stores nothing that it
+  // has applied but through the same log, since its state would else be ahead of that log after a crash.
+  void allow_commit_before_own_sync() { commits_before_own_sync_ = true; }
+  // How far the owner may apply.
+  LogIndex applicable() const { return commits_before_own_sync_ ? commit_ : std::min(commit_, durable_); }
   // A read that starts now must wait for this entry.
   LogIndex read_index() const { return std::max(commit_, term_start_); }
-  // Enough for a read that must see only what leaders have applied, as none applies an entry before its own sync.
-  LogIndex applicable_read_index() const { return std::max(std::min(commit_, durable_), term_start_); }
   bool may_change_members() const { return leading() && commit_ >= std::max(term_start_, log_.configuration().index); }
   // The voters differ by one at most, and still include this replica.
   void change_members(const Membership& members);
@@ -121,8 +124,6 @@ class Raft {
   bool settled() const;
   // Stops counting a follower as spare, and asks it for what it has not acknowledged yet.
   void hurry(Follower& follower);
-  // Up to where enough followers have synced to make a majority with the leader.
-  LogIndex acknowledged() const { return acknowledged_; }
   // Forgets how far a follower had come.
   void forget(Member member);
 
@@ -235,7 +236,8 @@ class Raft {
   // As a leader.
   std::vector<Follower> followers_;
   LogIndex term_start_;
-  LogIndex acknowledged_;
+  LogIndex acknowledged_;  // By enough followers to make a majority with the leader.
+  bool commits_before_own_sync_ = false;
   Member successor_;
   bool successor_told_ = false;
 };

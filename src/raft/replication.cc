@@ -128,7 +128,7 @@ void Raft::on(Member from, const Refused& reply) {
   ++sender->attempt;
 }
 
-// The leader's own sync is always among those counted, so that no replica applies what its log might not hold.
+// The leader's own sync is always among those counted for its first entry and for a change of members.
 void Raft::advance_commit() {
   absl::InlinedVector<LogIndex, 8> matches;
   for (const Member voter : members().voters) {
@@ -136,7 +136,11 @@ void Raft::advance_commit() {
   }
   std::ranges::sort(matches, std::greater());
   acknowledged_ = matches[members().majority() - 1];
-  const LogIndex agreed = std::min(acknowledged_, durable_);
+  LogIndex agreed = std::min(acknowledged_, durable_);
+  const bool steady = durable_ >= std::max(term_start_, log_.configuration().index);
+  if (commits_before_own_sync_ && steady && matches.size() > members().majority()) {
+    agreed = std::max(agreed, matches[members().majority()]);  // The leader was sorted first.
+  }
   if (agreed > commit_ && agreed >= term_start_) {
     const Configuration& latest = log_.configuration();
     if (latest.index > commit_ && latest.index <= agreed) {

@@ -18,6 +18,8 @@ Replica& Groups::add(GroupId group, raft::Raft core) {
     standings_.resize(group.value + 1);
   }
   Replica& replica = *(replicas_[group] = std::make_shared<Replica>(group, std::move(core)));
+  // A partition is stored only by checkpoints, which count once the log names them, behind the entries that they cover.
+  if (kind_of(group) == GroupKind::partition) replica.raft.allow_commit_before_own_sync();
   by_id_[group.value] = &replica;
   touch(replica);
   return replica;
@@ -37,12 +39,9 @@ void Groups::touch(Replica& replica) {
   if (replica.health == Health::leaving) return;
   const raft::Raft& raft = replica.raft;
   if (std::exchange(replica.shape, raft.shape()) != raft.shape()) ++shape_;
-  // Only a leader's applied state acknowledges rows, so a slow sync here need not hold up the reads of a partition.
-  const LogIndex read_index =
-      kind_of(replica.id) == GroupKind::partition ? raft.applicable_read_index() : raft.read_index();
   standings_[replica.id.value] = {
       .hint = {raft.leader().node, raft.term()},
-      .read_index = raft.leading() && replica.health != Health::damaged ? read_index : LogIndex(),
+      .read_index = raft.leading() && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
       .applied = replica.health == Health::ready ? replica.applied : LogIndex()};
   if (std::exchange(replica.dirty, true)) return;
   touched_.push_back(replica.shared_from_this());

@@ -26,10 +26,8 @@ Result<> restore_machine(FileSystem& disk, GroupId group, StateMachine& machine,
   return machine.restore(checkpoint);
 }
 
-LogIndex applicable(const Replica& replica) { return std::min(replica.raft.commit(), replica.raft.durable()); }
-
 bool can_apply(const Replica& replica) {
-  return replica.health == Health::ready && !replica.applying && replica.applied < applicable(replica);
+  return replica.health == Health::ready && !replica.applying && replica.applied < replica.raft.applicable();
 }
 
 }  // namespace
@@ -205,7 +203,7 @@ void Machines::review(Replica& replica) {
   }
   if (!can_apply(replica)) return;
   const bool urgent = raft.leading() || !replica.proposals.empty() || replica.id == kCatalogGroup ||
-                      raft.log().weight(replica.applied, applicable(replica)) > env_.limits.light_append_bytes;
+                      raft.log().weight(replica.applied, replica.raft.applicable()) > env_.limits.light_append_bytes;
   bool& queued = urgent ? replica.queued_urgent : replica.queued_patient;
   if (std::exchange(queued, true)) return;
   (urgent ? urgent_ : patient_).push_back(replica.shared_from_this());
@@ -229,7 +227,7 @@ std::vector<Machines::Job> Machines::take_jobs(bool urgent) {
     if (!urgent) --released_;
     if (!can_apply(*replica)) continue;
     const raft::Log& log = replica->raft.log();
-    LogIndex last = applicable(*replica);
+    LogIndex last = replica->raft.applicable();
     if (log.weight(replica->applied, last) > kWeightPerTask) {
       for (last = replica->applied.next(); log.weight(replica->applied, last) < kWeightPerTask;) last = last.next();
     }

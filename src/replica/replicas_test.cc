@@ -136,11 +136,17 @@ TEST(Failover, APauseOfEveryNodeBringsNoElection) {
 }
 
 TEST(Failover, ALeaderWhoseLogIsStuckResigns) {
-  Nodes nodes;
-  nodes.found(kGroup, {A, B, C});
-  nodes.world.host(A).stall(Pool::log);
-  EXPECT_TRUE(nodes.write("one"));
-  EXPECT_NE(nodes.leader(), A);
+  for (const GroupId group : {kCatalogGroup, result_group(0), kGroup}) {
+    Nodes nodes;
+    nodes.found(group, {A, B, C});
+    nodes.world.host(A).stall(Pool::log);
+    const Duration stalled_at = nodes.world.elapsed();
+    EXPECT_TRUE(nodes.write("one", group));
+    // A partition's followers commit without the leader's log, so that write does not wait for the change.
+    if (group == kGroup) nodes.world.run_for(stalled_at + 2200ms - nodes.world.elapsed());
+    EXPECT_NE(nodes.leader(group), A);
+    EXPECT_TRUE(nodes.serves("one", group));
+  }
 }
 
 TEST(Failover, ALeaderWithASlowDiskMakesWayUnlessAllAreSlow) {

@@ -14,7 +14,7 @@ namespace th::replica {
 class Shipper {
  public:
   Shipper(Env& env, Bus& bus, Groups& groups, Store& store, Peers& peers)
-      : env_(env), bus_(bus), groups_(groups), store_(store), peers_(peers), spares_(env, groups, peers) {}
+      : env_(env), bus_(bus), groups_(groups), store_(store), peers_(peers), spares_(env, groups, store, peers) {}
 
   // Sends a touched replica's messages and new entries.
   void ship(Replica& replica);

@@ -19,8 +19,8 @@ void Spares::choose(Replica& replica) {
   const LogIndex last = raft.log().last_index();
   if (!raft.leading() || std::exchange(replica.spares_chosen_for, last) == last) return;
   const Duration wait = env_.limits.spare_follower_wait;
-  const bool steady =
-      wait > 0us && raft.may_change_members() && !raft.transferring() && kind_of(replica.id) == GroupKind::partition;
+  const bool steady = wait > 0us && raft.may_change_members() && !raft.transferring() &&
+                      kind_of(replica.id) == GroupKind::partition && !store_.sync_delay_exceeds(wait);
   const Instant now = env_.loop.now();
 
   // An unwilling node comes late because the longest log must take over. Then the peer that shares the most groups
@@ -44,7 +44,7 @@ void Spares::choose(Replica& replica) {
 
 Replica* Spares::unmet(const Reliance& reliance) const {
   Replica* replica = groups_.find(reliance.group);
-  return replica && replica->raft.leading() && replica->raft.acknowledged() < reliance.index ? replica : nullptr;
+  return replica && replica->raft.leading() && replica->raft.commit() < reliance.index ? replica : nullptr;
 }
 
 void Spares::end_turn() {

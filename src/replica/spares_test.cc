@@ -50,6 +50,28 @@ TEST_F(Spares, StandInForAFollowerWhoseLogStalls) {
   EXPECT_LT(time_a_write(), 5ms);
 }
 
+TEST_F(Spares, StandInForALeaderWhoseLogStalls) {
+  world.host(A).stall(Pool::log);
+  EXPECT_LT(time_a_write("one"), 20ms);
+  EXPECT_LT(time_a_write("two"), 5ms);
+  EXPECT_TRUE(nodes.fence(A).passed);
+  nodes.machine(A)->host().request_checkpoint();
+  world.run_for(100ms);
+  world.host(B).power_loss();
+  nodes.restart(A);
+  nodes.boot(B);
+  EXPECT_TRUE(nodes.serves("two"));
+  EXPECT_TRUE(nodes.await_command(A, "two"));
+}
+
+TEST_F(Spares, OneFollowerAloneCommitsNothing) {
+  for (const NodeId node : {A, C}) world.host(node).stall(Pool::log);
+  bool answered = false;
+  nodes[A].propose(kGroup, "x", [&](const auto&) { answered = true; });
+  world.run_for(1s);
+  EXPECT_FALSE(answered);
+}
+
 TEST_F(Spares, AcknowledgeNothingThatTheyHaveNotSynced) {
   for (const NodeId node : {B, C}) world.host(node).stall(Pool::log);
   bool answered = false;
