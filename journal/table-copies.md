@@ -85,6 +85,9 @@ partition still starts afresh: its partials contain that partition's rows.
 
 AddressSanitizer found that an abridged tally's name was read from a destroyed object. Names of up to 15 characters hid it.
 
+At first every guest was asked to list its rows, since an older one takes that depth as "keep all". It then put each key through its index of leaders, and a top of
+accounts cost 22 ms on a cluster where it had cost 16 before table copies. The manifest now says whether a stage can list, and others tally each step.
+
 ## What did not help
 
 Keeping a partial only if it saves over 1,024 rows, to shorten the search on hosts of four partitions: 10.2 against 9.4 ms for 300 hosts.

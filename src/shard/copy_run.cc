@@ -154,7 +154,8 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   const CopyPartial none;
   const CopyPartial& base = plan.base ? *plan.base : none;
   const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
-  CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr, RunningPartial::kDepth);
+  CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr,
+                RunningPartial::depth_for(setup.program->manifest().stages[job.stage]));
   const auto add_rows = [&](const RunningPartial& start, CopyFeed::Reach reach) -> Result<RunningPartial> {
     const std::uint32_t whole_keys = env.limits.whole_tally_keys;
     RunningPartial sum;

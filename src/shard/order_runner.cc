@@ -10,7 +10,7 @@ constexpr std::size_t kRememberedCosts = 4096;
 // Until it is measured. A few keys are far cheaper than a whole partition.
 constexpr Duration kGuessWithKeys = 20us;
 
-bool is_additive(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage].additive; }
+const abi::Stage& stage_of(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage]; }
 
 }  // namespace
 
@@ -23,7 +23,7 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler)
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
-  if (is_additive(setup)) {
+  if (stage_of(setup).additive && stage_of(setup).combine) {
     if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
       return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
     }
@@ -36,7 +36,7 @@ Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
 }
 
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (is_additive(setup)) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
+  if (stage_of(setup).additive) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
   const Way way = setup.order.targets.keys ? Way::keys : setup.reuse.base ? Way::beside_partial : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
   setup.expected = setup.guessed && way == Way::keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);

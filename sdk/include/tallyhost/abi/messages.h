@@ -56,7 +56,10 @@ struct Stage {
   bool combine = false;
   // The function may get any part of a partition's rows, since the partials of the parts merge into that of the whole.
   // Its local tops must then hold deepen(keep, depth) keys. For other stages the depth is 1.
+  // With `combine` as well, it may get the rows of several partitions as those of one.
   bool additive = false;
+  // Where it would get the depth kKeepAll, it may get kListRows instead. See partial.h.
+  bool lists_rows = false;
 };
 
 // Caps of one call. Zero in a manifest means the cluster's default.

@@ -129,7 +129,8 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     return {std::string(type_name<Stage>()),
             {Inputs::Reader::describe(Inputs::kGrouped)...},
             kCombine || kAdditive,
-            kAdditive && !kWhole};
+            kAdditive && !kWhole,
+            kAdditive};
   }
 
   static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
