@@ -86,11 +86,32 @@ partition still starts afresh: its partials contain that partition's rows.
 AddressSanitizer found that an abridged tally's name was read from a destroyed object. Names of up to 15 characters hid it.
 
 At first every guest was asked to list its rows, since an older one takes that depth as "keep all". It then put each key through its index of leaders, and a top of
-accounts cost 22 ms on a cluster where it had cost 16 before table copies. The manifest now says whether a stage can list, and others tally each step.
+accounts cost 22 ms on a cluster where it had cost 16 before table copies. The manifest now says whether a stage can list, and others tally each step: 8.7 ms against 15.4.
 
 ## What did not help
 
 Keeping a partial only if it saves over 1,024 rows, to shorten the search on hosts of four partitions: 10.2 against 9.4 ms for 300 hosts.
+
+## Where it stands
+
+| ms a call | 12 hosts: no cache | With | 300 hosts: no cache | Without copies | With | The hottest of 300, µs an order: without copies, with |
+|---|---|---|---|---|---|---|
+| B | 11.1 | 0.5 | 12.6 | 8.7 | 4.8 | 44, 20 |
+| B by amount | 8.5 | 1.6 | 11.0 | 10.2 | 7.2 | 81, 32 |
+| B by risk | 9.6 | 1.6 | 11.2 | 10.8 | 7.2 | 81, 33 |
+| B by country | 5.8 | 0.7 | 9.0 | 8.4 | 5.8 | 47, 25 |
+| C | 20.9 | 1.3 | 39.4 | 25.8 | 8.1 | 126, 42 |
+| C by amount | 15.0 | 4.9 | 30.3 | 33.1 | 16.5 | 257, 121 |
+| C by risk | 14.8 | 5.0 | 33.9 | 34.4 | 20.0 | 263, 128 |
+| C by country | 8.4 | 2.6 | 16.0 | 19.6 | 7.5 | 114, 47 |
+| D | 36.8 | 1.6 | 66.5 | 31.3 | 14.9 | 191, 54 |
+| D by amount | 22.3 | 5.5 | 36.0 | 44.7 | 20.0 | 335, 180 |
+| D by risk | 24.0 | 5.7 | 51.0 | 43.1 | 20.6 | 331, 183 |
+| D by country | 8.5 | 2.4 | 11.9 | 17.3 | 8.1 | 96, 46 |
+| Mean | 16.0 | 1.9 | 26.4 | 19.9 | 9.6 | 127, 54 |
+
+That is at 800 and 4,000 wide calls a second, with three hosts played and the rest scaled from them, at a load average near 70. The function gets
+180,000 rows a call on 12 hosts. At 2 to 4 ns each the floor is about 0.5 ms, so the measured cost is still about four times that.
 
 ## What is left
 
