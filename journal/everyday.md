@@ -37,7 +37,8 @@ limit now shrinks with the memory too.
 
 ## Run for the first time
 
-- **CI on two cores:** 04f1846 passed in 1,827 s, with a warm compiler cache and other work on those cores.
+- **CI on two cores:** 04f1846 passed in 1,827 s, with a warm compiler cache and other work on those cores. Without the caches,
+  building all targets took 1,727 CPU-seconds more, and clang-tidy 1,044 for the largest 118 of 438 files.
 - **`./dev install` through `sudo`:** passed for a plain user in a new Debian 12 root.
 - **The systemd unit:** in an emulated Debian 12 machine it formed a cluster, compiled a deploy, and answered after a restart and a `SIGKILL`.
 - **The alert rules:** Prometheus 2.42 fired 11 of the 12 on a real cluster, with waits cut to 3 s and four thresholds moved; `TallyhostNodeNotReady`
