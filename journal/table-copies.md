@@ -78,7 +78,8 @@ With no skew, a top of merchants needs every key, so its family rests and costs 
 ## When leaders move
 
 A copy was at first of exactly one set of partitions. In a rolling restart every stop and every return then sent several hosts back to full scans at once, and 21% of calls missed at 70% of the goodput. An order now
-reads the largest copy that has only partitions of its own, and scans the others beside it. The copy and its partials stay warm for the return. A host that loses a
+reads the largest copy that has only partitions of its own, and scans the others beside it. The copy and its partials stay warm for the return. The others' leading accounts are listed beside
+the copy's leaders: at first they went into the buckets, and after a kill only half of a host's orders stayed on its copy. A host that loses a
 partition still starts afresh: its partials contain that partition's rows.
 
 ## Bugs

@@ -87,8 +87,9 @@ void LeaderHints::learn(std::string_view guest_output) {
   }
 }
 
-Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t whole_keys, const LeaderHints& hints,
-                                            const abi::Budget& budget) const {
+template <class Write>
+Result<RunningPartial> RunningPartial::sum_with(std::string_view guest_output, const abi::Budget& budget,
+                                                Write write) const {
   const std::vector<abi::TallyView> further = TH_TRY(read_tallies(guest_output));
   TH_TRY(Footprint::of(further).check(budget));
   if (further.empty() || (tallies_ && tallies_->views().size() != further.size())) return unfit();
@@ -99,9 +100,7 @@ Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t wh
   if (tallies_) bytes.reserve(tallies_->bytes().size() + tallies_->bytes().size() / 8);
   TallyWriter out(further.size(), {&bytes});
   for (std::size_t at = 0; at < further.size(); ++at) {
-    const auto known = at < hints.keys.size() ? std::span(hints.keys[at]) : std::span<const std::int64_t>();
-    TH_TRY(write_tally(out, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at], whole_keys,
-                       known, hints.fineness));
+    TH_TRY(write(out, at, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at]));
   }
   sum.tallies_ = TH_TRY(Tallies::read(std::move(bytes)));
 
@@ -114,6 +113,24 @@ Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t wh
   }
   TH_TRY(most.check(budget));
   return sum;
+}
+
+Result<RunningPartial> RunningPartial::plus(Bytes guest_output, std::uint32_t whole_keys, const LeaderHints& hints,
+                                            const abi::Budget& budget) const {
+  return sum_with(
+      guest_output, budget, [&](TallyWriter& out, std::size_t at, auto* base, auto& further, auto& leaders) {
+        const auto known = at < hints.keys.size() ? std::span(hints.keys[at]) : std::span<const std::int64_t>();
+        return write_tally(out, base, further, leaders, whole_keys, known, hints.fineness);
+      });
+}
+
+// A key that the others' local top has cut off may be above the ceiling, but enough listed keys beat it.
+Result<RunningPartial> RunningPartial::beside(Bytes guest_output, const abi::Budget& budget) const {
+  return sum_with(guest_output, budget,
+                  [](TallyWriter& out, std::size_t /*at*/, auto* base, auto& further, auto& leaders) {
+                    if (leaders && base->header.ranking == abi::Ranking::local) return write_sum(out, *base, further);
+                    return write_tally(out, base, further, leaders, UINT32_MAX, {}, 1);
+                  });
 }
 
 Partial RunningPartial::listed() const {

@@ -31,6 +31,10 @@ class RunningPartial {
   Result<RunningPartial> plus(Bytes guest_output, std::uint32_t whole_keys, const LeaderHints& hints,
                               const abi::Budget& budget) const;
 
+  // The same for the output of other, whole partitions at any depth. No key of a local top is in both, so theirs are
+  // listed beside the leaders. The sum is for listed() and abridgement() only.
+  Result<RunningPartial> beside(Bytes guest_output, const abi::Budget& budget) const;
+
   // With the leaders alone of an abridged top.
   Partial listed() const;
   bool abridged() const;
@@ -47,6 +51,10 @@ class RunningPartial {
   std::uint64_t size_bytes() const;
 
  private:
+  // `write(out, position, base, further, leaders)` writes one tally of the sum.
+  template <class Write>
+  Result<RunningPartial> sum_with(std::string_view guest_output, const abi::Budget& budget, Write write) const;
+
   std::shared_ptr<const Tallies> tallies_;
   std::vector<std::optional<Leaders>> leaders_;  // By tally.
 };

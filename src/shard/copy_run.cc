@@ -40,6 +40,7 @@ class CopyFeed final : RowSource {
     return output;
   }
 
+  void set_depth(std::uint32_t depth) { depth_ = depth; }
   bool ended(Reach reach) const {
     return scan_.ended() && (reach == Reach::copy || other_rows_.size() == ground_.others.size());
   }
@@ -84,7 +85,7 @@ class CopyFeed final : RowSource {
   const Ground& ground_;
   rows::CopyScan scan_;
   std::optional<Feed> feed_;  // Set from the first of the other partitions on.
-  const std::uint32_t depth_;
+  std::uint32_t depth_;
   const Instant began_;
   std::uint64_t copy_rows_ = 0;
   std::vector<std::uint64_t> other_rows_;
@@ -156,20 +157,18 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
   CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr,
                 RunningPartial::depth_for(setup.program->manifest().stages[job.stage]));
-  const auto add_rows = [&](const RunningPartial& start, CopyFeed::Reach reach) -> Result<RunningPartial> {
-    const std::uint32_t whole_keys = env.limits.whole_tally_keys;
-    RunningPartial sum;
-    for (const RunningPartial* from = &start; from == &start || !feed.ended(reach); from = &sum) {
-      Bytes output = TH_TRY(feed.run(*setup.program, setup.deadline, reach, from->best_step_rows(whole_keys)));
-      sum = TH_TRY(from->plus(std::move(output), whole_keys, *hints, job.budget));
-    }
-    return sum;
+  const auto step = [&,
+                     whole_keys = env.limits.whole_tally_keys](const RunningPartial& from) -> Result<RunningPartial> {
+    Bytes output = TH_TRY(feed.run(*setup.program, setup.deadline, copy, from.best_step_rows(whole_keys)));
+    return from.plus(std::move(output), whole_keys, *hints, job.budget);
   };
+  RunningPartial partial = TH_TRY(step(base.partial));
+  while (!feed.ended(copy)) partial = TH_TRY(step(partial));
 
   // It has nothing beyond the newest row, so it also fits later orders that end between there and its own end.
   rows::CopyBookmark mark{plan.selection.box, ground.copy.position()};
   mark.box.order.max = std::min(mark.box.order.max, ground.copy.order.max);
-  auto made = std::make_shared<CopyPartial>(TH_TRY(add_rows(base.partial, copy)), mark, 0, base.spoiled);
+  auto made = std::make_shared<CopyPartial>(std::move(partial), mark, 0, base.spoiled);
   made->rows = base.rows + feed.copy_rows();
   if (!base.partial.abridged()) made->spoiled = std::make_shared<std::atomic<bool>>();
   // No partition can be over the cap while all of them together are not.
@@ -177,7 +176,12 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   std::vector<CoveredDetail> details = share_out(*ground.copy.shares, made->rows, env.loop.now() - began);
 
   const Instant others_began = env.loop.now();
-  const RunningPartial with_others = ground.others.empty() ? RunningPartial() : TH_TRY(add_rows(made->partial, all));
+  RunningPartial with_others;
+  if (!ground.others.empty()) {
+    feed.set_depth(1);
+    with_others = TH_TRY(made->partial.beside(TH_TRY(feed.run(*setup.program, setup.deadline, all)), job.budget));
+    if (!feed.ended(all)) return fail(Code::failed, "function_trapped", "it left partitions unread");
+  }
   const RunningPartial& sum = ground.others.empty() ? made->partial : with_others;
   for (std::size_t at = 0; at < ground.others.size(); ++at) {
     const std::uint64_t run_us =
