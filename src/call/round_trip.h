@@ -1,23 +1,25 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 
 #include "base/types.h"
 
 namespace th {
 
-// How long waves have lately taken to come back, on average. One slow host among many hardly moves it.
+// How long orders have lately taken. It is a harmonic mean, so that it grows only when nearly all are slow, and not for
+// one slow host or route.
 class RoundTrip {
  public:
   void add(Duration sample, Instant now) {
     roll(now);
-    sum_ += std::min(sample, kSpan);
+    speeds_ += 1.0 / static_cast<double>(std::max(sample, 1us).count());
     ++samples_;
   }
 
-  Duration mean(Instant now) {
+  Duration typical(Instant now) {
     roll(now);
-    return mean_;
+    return typical_;
   }
 
  private:
@@ -25,16 +27,17 @@ class RoundTrip {
 
   void roll(Instant now) {
     if (now - span_start_ < kSpan) return;
-    mean_ = samples_ > 0 && now - span_start_ < 2 * kSpan ? sum_ / samples_ : Duration{};
+    const bool fresh = samples_ > 0 && now - span_start_ < 2 * kSpan;
+    typical_ = Duration(fresh ? static_cast<Duration::rep>(samples_ / speeds_) : 0);
     span_start_ = now;
-    sum_ = {};
+    speeds_ = 0;
     samples_ = 0;
   }
 
   Instant span_start_;
-  Duration sum_{};
-  std::int64_t samples_ = 0;
-  Duration mean_{};  // Of the span before.
+  double speeds_ = 0;
+  unsigned samples_ = 0;
+  Duration typical_{};  // In the span before.
 };
 
 }  // namespace th

@@ -65,7 +65,7 @@ void Waves::release(KeptSource source) {
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
   ++host.open_asks;
   last_id_ = last_id_.next();
-  asks_.emplace(last_id_, Ask{node, &asker, tag});
+  asks_.emplace(last_id_, Ask{node, &asker, tag, env_.loop.now()});
   list(node, host);
   schedule_wave();
   return last_id_;
@@ -121,7 +121,9 @@ void Waves::send_wave() {
   const Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
   const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
   // Waves that would only queue behind each other, in the network or on the hosts, may as well be fewer and fuller.
-  next_wave_ = now + std::max(gap, relayed > 0 ? std::min(round_trip_.mean(now), env_.limits.slowest_wave_gap) : 0us);
+  // Relayed ones cost the most, and about one is kept in flight.
+  const Duration queueing = round_trip_.typical(now) * (relayed > 0 ? 3 : 1) / 4;
+  next_wave_ = now + std::max(gap, std::min(queueing, env_.limits.slowest_wave_gap));
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
@@ -158,13 +160,13 @@ void Waves::on_report(NodeId from, Report report) {
   const auto ask = close_ask(report.id, from);
   if (!ask) {
     TH_PROBE("late_report_dropped");
-  } else if (ask->poll.id) {
-    asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
-    round_trip_.add(env_.loop.now() - ask->poll.at, env_.loop.now());
-    witnesses_.hold(std::move(report), ask->poll);
-  } else {
-    ask->asker->on_report(ask->tag, std::move(report));
+    return;
   }
+  const Instant now = env_.loop.now();
+  round_trip_.add(now - ask->made, now);
+  if (!ask->poll.id) return ask->asker->on_report(ask->tag, std::move(report));
+  asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
+  witnesses_.hold(std::move(report), ask->poll);
 }
 
 void Waves::on_witnessed(Report report, bool passed) {

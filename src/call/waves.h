@@ -72,6 +72,7 @@ class Waves {
     NodeId host;  // None while its report waits for the witnesses.
     Asker* asker;
     std::uint32_t tag;
+    Instant made;
     Witnesses::Opened poll;
   };
 
@@ -103,7 +104,7 @@ class Waves {
   bool wave_scheduled_ = false;
   Instant next_wave_;
   Duration least_hold_{};
-  RoundTrip round_trip_;  // Of waves with a poll.
+  RoundTrip round_trip_;
   Timer wave_timer_;
   Timer watch_timer_;
   prometheus::Counter& waves_;
