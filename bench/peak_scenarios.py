@@ -167,9 +167,15 @@ def deploys(cluster: Cluster) -> str:
     return f"live after {', '.join(times_s)} s; {describe([load.report])}"
 
 
+def refusals(cluster: Cluster) -> Counter[str]:
+    causes = ("backlog", "loop", "running_calls", "early_retry")
+    return Counter({cause: round(cluster.total(f'coordinator_refusals_total{{cause="{cause}"}}')) for cause in causes})
+
+
 def overload(cluster: Cluster) -> str:
     peak, goodput = cluster.args.peak, cluster.args.goodput
     schedule = f"{peak}:{CALM_S}s,{3 * goodput}:{STORM_S}s,{peak}:{CALM_S}s"
+    before = refusals(cluster)
     report = cluster.drive("run", "--rate", schedule, "--retry-refusals", "--threads", 4, "--timeline")
     storm = report["timeline"][CALM_S : CALM_S + STORM_S]
     held, attempts = (statistics.mean(second[key] for second in storm) for key in ("on_time", "attempts"))
@@ -179,7 +185,7 @@ def overload(cluster: Cluster) -> str:
     return (
         f"{held:.0f} calls/s on time ({held / goodput:.0%} of the goodput) of {attempts:.0f} attempts/s, "
         f"{storm[0]['on_time'] / goodput:.0%} in the first second, on time by class {shares}, "
-        f"{admitted_late} admitted and missed, "
+        f"{admitted_late} admitted and missed, refused for {dict(refusals(cluster) - before)}, "
         f"first refusal p50 {refusal['p50_ms']:.1f}, p99 {refusal['p99_ms']:.1f} ms, "
         f"from its end {recovery(report, CALM_S, CALM_S + STORM_S)}"
     )

@@ -16,6 +16,8 @@ constexpr Duration kSettling = 2s;
 constexpr double kSurgeFactor = 2;
 constexpr int kFastestGrowth = 3;  // Of a queue in a surge, against the time that it has lasted.
 constexpr double kPlannedInSurgePercent = 70;
+constexpr double kRunning = 0.65;  // Of a deadline: the mean time of calls on a loop without rest.
+constexpr double kRunningInSurge = 0.35;
 constexpr double kPlannedPercent = 90;   // Of a deadline.
 constexpr double kTellingPercent = 10;   // Calls behind a shorter wait say little about those behind a long one.
 constexpr double kHeavyShedding = 0.25;  // From this share of refusals on, only the drawn limit counts.
@@ -92,13 +94,14 @@ Result<Admission::Pass> Admission::admit(const Applicant& call) {
     count(Cause::early_retry);
     return std::unexpected(EarlyRetries::refusal());
   }
-  if (flows_.size() > kRememberedFlows) flows_.clear();
+  if (flows_.size() > kRememberedFlows) std::erase_if(flows_, [](const auto& one) { return one.second.running == 0; });
   Flow& flow = flows_[call.flow];
   offered_.add(now);
   flow.offered.add(now);
   Result<Duration> wait = check_load(flow, call);
   if (wait) {
     admitted_.add(now);
+    ++flow.running;
     return Pass{call.flow, now, call.time_left, *wait};
   }
   early_retries_.note_refusal(call.identity, now);
@@ -119,9 +122,16 @@ Result<Duration> Admission::check_load(Flow& flow, const Applicant& call) {
                 "this route has {} ms of work queued, too much for a deadline of {} ms", wait / 1ms,
                 call.time_left / 1ms);
   }
-  if (throttle_.admit(now, env_.loop.rested())) return wait;
+  if (loop_has_room(flow, call.time_left, surge)) return wait;
   count(Cause::loop);
   return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
+}
+
+bool Admission::loop_has_room(const Flow& flow, Duration time_left, bool surge) {
+  const Instant now = env_.loop.now();
+  if (!unrest_.check(now, env_.loop.rested())) return true;
+  const double allowed_s = std::chrono::duration<double>(time_left).count() * (surge ? kRunningInSurge : kRunning);
+  return static_cast<double>(flow.running) < kFewCalls + flow.ended.rate_s(now) * allowed_s;
 }
 
 double Admission::allowed_percent(const Flow& flow, bool surge) {
@@ -140,9 +150,11 @@ double Admission::allowed_percent(const Flow& flow, bool surge) {
 
 // Rises quickly and falls slowly, and so follows the slower calls.
 void Admission::note_end(const Pass& pass) {
-  if (percent_of(pass.wait, pass.time_left) < kTellingPercent) return;
   const Instant now = env_.loop.now();
-  Flow& flow = flows_[pass.flow];
+  Flow& flow = flows_.at(pass.flow);
+  --flow.running;
+  flow.ended.add(now);
+  if (percent_of(pass.wait, pass.time_left) < kTellingPercent) return;
   if (now - std::exchange(flow.other_at, now) >= kLessonLife) flow.other_percent = 0;
   const double gap = percent_of(now - pass.at - pass.wait, pass.time_left) - flow.other_percent;
   flow.other_percent += gap / (gap > 0 ? 8 : 128);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "call/early_retries.h"
-#include "call/throttle.h"
+#include "call/unrest.h"
 #include "shard/protocol.h"
 
 namespace prometheus {
@@ -26,6 +26,9 @@ namespace th {
 //
 // While the flow is refusing calls, each draws a lower limit. With one limit for all, the flow would take every call
 // and then none.
+//
+// The queue may also be the coordinator's own loop, which no host reports. While that has no rest, a flow may have as
+// many calls running as it ends in a part of the deadline.
 class Admission {
  public:
   struct Applicant {
@@ -52,6 +55,7 @@ class Admission {
   // Whether it is an early retry while the flow turns new calls away.
   bool must_give_way(const Applicant& call) const;
   Result<Pass> admit(const Applicant& call);
+  // For every admitted call.
   void note_end(const Pass& pass);
 
  private:
@@ -90,6 +94,8 @@ class Admission {
     Reports queued;   // Backlog::queued_us
     Fading offered{std::chrono::milliseconds(250)};
     Fading refused{std::chrono::milliseconds(250)};
+    Fading ended{std::chrono::milliseconds(250)};
+    std::size_t running = 0;
     Instant refusing_until;
     double other_percent = 0;  // Of its deadline, what a slow call needs beyond the reported wait.
     Instant other_at;
@@ -97,10 +103,11 @@ class Admission {
 
   Result<Duration> check_load(Flow& flow, const Applicant& call);
   double allowed_percent(const Flow& flow, bool surge);
+  bool loop_has_room(const Flow& flow, Duration time_left, bool surge);
   void count(Cause cause) const;
 
   Env& env_;
-  Throttle throttle_;
+  Unrest unrest_;
   EarlyRetries early_retries_;
   Fading offered_{std::chrono::milliseconds(100)};
   Fading admitted_{std::chrono::seconds(2)};
