@@ -74,6 +74,7 @@ TEST_F(AdmissionTest, CallsThatNeedMuchTimeBesideTheWaitShortenIt) {
 TEST_F(AdmissionTest, InASurgeAQueueCountsForMoreThanItHasLasted) {
   run_at_usual_rate();
   EXPECT_EQ(offer(100, 1ms, 20ms, 2s), 100);
+  run_at_usual_rate();
   EXPECT_EQ(offer(100, 1ms, 200ms, 250ms), 100);
   EXPECT_EQ(offer(100, 1ms, 200ms, 500ms), 0);
 }
