@@ -116,6 +116,39 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
   for (const char* probe : probes) EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
+TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) {
+  constexpr std::array<std::int64_t, 6> kEnds{INT64_MIN, INT64_MIN + 1, -1, 0, INT64_MAX - 1, INT64_MAX};
+  int hits = 0;
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    const auto end_or = [&](std::int64_t usual) {
+      return host.random().chance(0.5) ? host.random().pick(kEnds) : usual;
+    };
+    for (std::uint32_t step = 0; step < 200; ++step) {
+      for (std::int64_t i = host.below(4); i > 0; --i) {
+        const std::int64_t order = end_or(host.clock());
+        host.insert_with(order, seed % 2 == 0 ? end_or(7) : 7);
+      }
+      if (step % 40 == 39 && step / 40 < kPartitions) host.widen(step / 40);
+      if (step == 180) host.expire(end_or(kSpan / 2));
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      std::string arguments = R"("k":3)";
+      for (const auto& [name, usual] : {std::pair("from", 500), {"to", 1500}, {"least", -5}, {"most", 10}}) {
+        if (host.random().chance(0.5)) arguments += fmt::format(R"(,"{}":{})", name, end_or(usual));
+      }
+      const Job job = Host::job_for(seed % kRoutes, arguments);
+      hits += host.expect_same_with_runner(job, host.versions()).on_copy ? 1 : 0;
+      if (step % 10 == 0) host.expect_same_with_keys(job, {1, 2, 3, host.below(900)});
+    }
+  }
+  EXPECT_GT(hits, 300);
+}
+
 TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;

@@ -75,6 +75,18 @@ class Host {
     put(clock() - 1, clock() - late_by);
   }
 
+  void insert_with(std::int64_t order, std::int64_t amount) {
+    accounts_.push_back(below(900));
+    put(clock() - 1, order, amount);
+  }
+
+  // One partition gets a column that no stage reads.
+  void widen(std::uint32_t partition) {
+    Schema wider = schema();
+    wider.columns.push_back({.id = ColumnId(8), .name = "note", .type = ColumnType::int64, .nullable = true});
+    TH_CHECK(replicas_[partition].apply(PutTable{kTable, 2, wider}));
+  }
+
   void expire(std::int64_t before) {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(ExpireRows{kTable, before}));
   }
@@ -195,9 +207,12 @@ class Host {
 
   void put(std::int64_t id, std::int64_t order) {
     const std::int64_t amount = below(random().chance(0.01) ? 2000 : 20) * (random().chance(refunds_) ? -1 : 1);
+    put(id, order, amount);
+  }
+  void put(std::int64_t id, std::int64_t order, std::int64_t amount) {
     rig::Row row{accounts_[id], id, order, amount, std::to_string(below(skewed_ ? 5 : 400))};
     row.emplace_back();
-    if (id % 7 != 0) row.back() = (id * 37 + amount) % 100;
+    if (id % 7 != 0) row.back() = (id * 37 + amount % 10'000) % 100;
     row.emplace_back(Real::of(id % 53 == 0 ? std::nan("") : static_cast<double>(amount % 9) / (id % 2 == 0 ? 4 : -4)));
     TH_CHECK(owner(id).apply(WriteRows{{}, kTable, OnConflict::replace, rig::batch_of(schema(), {row})}));
   }

@@ -50,7 +50,8 @@ struct Totals : Window {
       out.least.add(amount);
       out.by_label[label] += static_cast<double>(amount) / 7;
       out.by_remainder[account % 97] += amount;
-      out.wide += INT64_MAX / 2 - amount;
+      out.wide += INT64_MAX / 2;
+      out.wide += amount;
     }
   }
 };
