@@ -10,7 +10,7 @@ class Unrest {
   // `rested` is how long the loop has waited for events since it started.
   bool check(Instant now, Duration rested) {
     if (const Duration span = now - window_start_; span >= kWindow) {
-      if ((rested - rested_before_) * 8 >= span) rested_at_ = now;
+      if (window_start_ == Instant{} || (rested - rested_before_) * 8 >= span) rested_at_ = now;
       window_start_ = now;
       rested_before_ = rested;
     }

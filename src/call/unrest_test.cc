@@ -20,5 +20,7 @@ TEST(Unrest, BeginsAfterATenthOfASecondWithoutRestAndEndsWithRest) {
   EXPECT_FALSE(run(50, 200us));
 }
 
+TEST(Unrest, TheTimeBeforeTheLoopStartedDoesNotCount) { EXPECT_FALSE(Unrest().check(Instant(100h), 1s)); }
+
 }  // namespace
 }  // namespace th
