@@ -81,3 +81,14 @@ The machines were half idle in the second case, so the limit is the tunnelled ne
 things made it collapse. Waves kept leaving while earlier ones were stuck, and a relay that was silent for 100 ms had its whole cell run
 again, which cannot help when the relay is also a host that the call needs. A coordinator now keeps relayed waves as far apart as one takes
 to return, and gives up on a relay, as a relay does on a host, only after `suspect_after`.
+
+The next set of machines was about 1.5 times slower (a host took 0.22 cores for what had taken 0.14), and 3.3 nodes on one such core were too many.
+
+| b7361d3 and after | 700 calls/s: on time | 2,000 calls/s | A node's writes a second to relays and hosts |
+|---|---|---|---|
+| Waves up to 100 ms apart, replies held for 28 ms | 68% | 1%, 2% | 195-204 |
+| Replies held for as long as the gap, and turns of 1 s | 93% | 1% | 150 |
+
+Signs of life to every relay that was still owed a reply had outnumbered the waves. They now follow the gap, and a host answers as soon as it
+has a wave's worth, so that the longer hold costs no time. That was not enough for those machines. The same set had few stalls, and with one
+node each gave p99 90 ms at 2,000 calls/s: the tail is the machines'.

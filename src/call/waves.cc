@@ -118,18 +118,20 @@ void Waves::send_wave() {
   if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
-  const Duration gap = env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators());
-  const Duration hold = std::max(gap, std::exchange(least_hold_, {}));
   // Waves that would only queue behind each other, in the network or on the hosts, may as well be fewer and fuller.
   // Relayed ones cost the most, and about one is kept in flight.
   const Duration queueing = round_trip_.typical(now) * (relayed > 0 ? 3 : 1) / 4;
-  next_wave_ = now + std::max(gap, std::min(queueing, env_.limits.slowest_wave_gap));
+  const Duration gap = std::max(env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators()),
+                                std::min(queueing, env_.limits.slowest_wave_gap));
+  next_wave_ = now + gap;
+  // A host that is asked directly must speak up before it is doubted.
+  hold_ = std::max(relayed > 0 ? gap : std::min(gap, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
     host.legs = 0;
     if (!host.owes_reply()) host.heard = now;
-    host.outbox.hold_us = hold.count();
+    host.outbox.hold_us = hold_.count();
     bus_.send(node, host.outbox);
     host.outbox.orders.clear();
     host.outbox.questions.clear();
@@ -197,7 +199,7 @@ void Waves::watch() {
 
 bool Waves::is_hopeless(const Ask& ask, Duration silence) {
   const std::span<const PartitionId> partitions = ask.asker->partitions_of(ask.tag);
-  if (partitions.empty()) return silence > env_.limits.suspect_after;
+  if (partitions.empty()) return silence > env_.limits.suspect_after + hold_;
   bool moved = false;
   for (const PartitionId partition : partitions) {
     if (router_.leader(group_of(partition)) == ask.host) {

@@ -29,8 +29,8 @@ class Waves {
     virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
     // The partitions that a host was asked for directly. If it is silent and one of them has a new leader, the ask is
-    // lost. An ask without any, to or from a relay, is lost after Limits::suspect_after of silence, and tried another
-    // way.
+    // lost. An ask without any, to or from a relay, is lost after the hold and Limits::suspect_after of silence, and
+    // tried another way.
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
     // No reply will be passed on.
     virtual void on_lost(std::uint32_t tag) = 0;
@@ -103,6 +103,7 @@ class Waves {
   bool busy_ = false;
   bool wave_scheduled_ = false;
   Instant next_wave_;
+  Duration hold_{};  // Of the last wave.
   Duration least_hold_{};
   RoundTrip round_trip_;
   Timer wave_timer_;

@@ -159,7 +159,7 @@ struct Backlog {
   std::int64_t queued_us = 0;  // By the expected costs alone.
 };
 
-// A host sends one at least every Limits::heartbeat_interval while it owes a reply, so silence means failure.
+// A host sends one at least every Limits::heartbeat_interval, or hold, while it owes a reply, so silence means failure.
 struct Replies {
   static constexpr MessageKind kKind{301, Lane::calls};
   std::vector<Report> reports;

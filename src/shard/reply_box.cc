@@ -15,10 +15,10 @@ ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordi
     : env_(env), bus_(bus), scheduler_(scheduler), coordinator_(coordinator), timer_(env.loop) {}
 
 void ReplyBox::owe(std::size_t replies, Duration hold) {
-  hold_ = std::min(hold, env_.limits.heartbeat_interval);
+  hold_ = hold;
   if (replies == 0) return;
-  owed_ += replies;
-  flush_within(env_.limits.heartbeat_interval);
+  owed_.push_back(replies);
+  flush_within(longest_silence());
 }
 
 void ReplyBox::add(Report report) {
@@ -33,7 +33,7 @@ void ReplyBox::add(Answer answer) {
 
 void ReplyBox::add(Testimony testimony) {
   ready_.testimonies.push_back(std::move(testimony));
-  flush_within(owed_ > 0 ? hold_ : std::min(hold_, kTestimonyHold));
+  flush_within(owed_.empty() ? std::min(hold_, kTestimonyHold) : hold_);
 }
 
 void ReplyBox::pass_on(Backlog backlog) {
@@ -43,8 +43,11 @@ void ReplyBox::pass_on(Backlog backlog) {
   known->queued_us = std::max(known->queued_us, backlog.queued_us);
 }
 
+Duration ReplyBox::longest_silence() const { return std::max(hold_, env_.limits.heartbeat_interval); }
+
 void ReplyBox::paid_one() {
-  if (--owed_ > 0 && hold_ > Duration{}) return flush_within(hold_);
+  if (--owed_.front() > 0) return flush_within(hold_);
+  owed_.pop_front();
   if (std::exchange(flush_queued_, true)) return;
   env_.loop.at_end_of_turn([this] {
     flush_queued_ = false;
@@ -69,7 +72,7 @@ void ReplyBox::flush() {
   ready_.testimonies.clear();
   ready_.backlogs.clear();
   timer_.cancel();
-  if (owed_ > 0) flush_within(env_.limits.heartbeat_interval);
+  if (!owed_.empty()) flush_within(longest_silence());
 }
 
 }  // namespace th

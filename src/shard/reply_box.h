@@ -1,12 +1,14 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/protocol.h"
 #include "shard/scheduler.h"
 
 namespace th {
 
-// What this host owes one coordinator. Finished replies leave together: when nothing more is owed, or else after the
-// wave's hold, so that a slow call does not keep back the rest. Loop thread only.
+// What this host owes one coordinator. Finished replies leave together: once they are as many as the oldest wave asked
+// for, or else after the wave's hold, so that a slow call does not keep back the rest. Loop thread only.
 class ReplyBox {
  public:
   ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator);
@@ -22,6 +24,7 @@ class ReplyBox {
   Duration hold() const { return hold_; }
 
  private:
+  Duration longest_silence() const;
   void paid_one();
   void flush_within(Duration delay);
   void flush();
@@ -31,7 +34,7 @@ class ReplyBox {
   const Scheduler& scheduler_;
   const NodeId coordinator_;
   Replies ready_;
-  std::size_t owed_ = 0;
+  std::deque<std::size_t> owed_;  // By wave.
   Duration hold_{};
   Timer timer_;
   Instant due_;
