@@ -16,7 +16,8 @@ std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   for (const auto& [id, node] : catalog.nodes) {
     if (node.profile.role == NodeRole::data && expected_up(node.state)) hosts.push_back(id);
   }
-  std::ranges::stable_sort(hosts, {}, [&](NodeId id) -> const std::string& { return catalog.find(id)->profile.zone; });
+  std::ranges::sort(hosts, {},
+                    [&](NodeId id) { return std::pair(std::string_view(catalog.find(id)->profile.zone), id); });
   return hosts;
 }
 
