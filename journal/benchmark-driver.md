@@ -26,5 +26,9 @@ single runs of 3 to 15 s with different random calls, on a busy machine. Calls/s
 | DuckDB | 56 / 52 | 147 / 126 | 17 / 18 | 51 / 36 |
 
 The starting drivers were held to at most 4 clients here, so this shows only that ours are in the same range.
-ClickHouse's class C was lower in both of two runs (5.2 / 7.7 in the shorter), with a query of the same form. The cause
-was not found.
+ClickHouse's class C was lower in both of two runs (5.2 / 7.7 in the shorter), with a query of the same form. On 28 cores and
+4 hours of ledger, one after the other for 6 s each, class C gave 42.1 calls/s with ours and 38.7 with theirs, both on 26.3 cores. So it is not under-tuned.
+
+**Holds began cold.** Checking a trial leaves the cluster idle for about 10 s, and the next had 1 s to warm up. One search passed a probe at
+6,727 calls/s and then failed holds down to 2,799. Runs at 4,500 calls/s missed calls only in their first two seconds after such a gap. A hold now
+follows 4 s at its rate. The refusals on a cold cluster were [a fault of their own](overload.md).

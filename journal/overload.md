@@ -39,3 +39,39 @@ first refusal the usual threshold applies, so a steady load near the limit loses
 Between the storm's first and last seconds, refusals were then the main misses, and the median answer fell to about 370 ms. But no more
 calls were on time than before: the waste had not been the limit. The target of 90% is still missed. The first second, with its longer
 backlog, held 868 calls, and the others 1,481 on average.
+
+## A second round, at three times the goodput
+
+Single runs of the same scenario, each on another machine of one kind, some with much time stolen by their host. Each goodput is from
+a hold of 8 to 15 s. The product became four times faster after the first row, which moved the limit from the hosts' workers to the
+coordinators' loops. So the rows show what went wrong, and are no clean comparison.
+
+| Commit | Goodput | On time | First second | Admitted and missed | First refusal p99, ms |
+|---|---|---|---|---|---|
+| Surges, and retries held at the entry (bb3e970) | 1,334 | 112% | 122% | 134 | 48 |
+| The same on the faster product (fa67913) | 5,500, assumed | 84% | 124% | 1,333 | 92 |
+| A young queue counts less (26a38f6) | 5,188 | 62% | 63% | 2,925 | 804 |
+| Running calls bounded, no throttle (551e364) | 5,095 | 82% | 112% | 4,413 | 809 |
+| A lower bound in a surge (4c6effb) | 5,095, from the row above | 122% | 102% | 3,837 | 812 |
+| The same with `coordinators=8` | the same | 112% | 133% | 3,404 | 814 |
+
+The last two shares flatter: that search had 99.8% on time at 6,727 calls/s, and 6,241 a second is 93% of that.
+
+**Fewer attempts.** An early retry used to wait half a second at the coordinator, and so came twice. Now the coordinator refuses it at
+once, and the node that it entered through holds it. Attempts for each call fell from 2.4 to 1.6. A retry through the node that
+gave the first refusal is not hashed or forwarded at all. A first attempt still is, as is a retry through another node: only the
+coordinator can tell them apart, and a list of accounts is about 6 KB. Releasing all held calls at the storm's end cost 1,333 misses in one
+second (fa67913), so one with under half its time left now stays held.
+
+**A surge is not a failover.** Hosts capped a reported wait at the age of the queue, which spares the burst after a failover but halves
+the truth in a threefold overload. They now report both. The coordinator uses the full figure only when calls come at over twice the rate
+that it has been admitting. At the usual rate, it allows what recent calls had to spare. In full, the figure was too high on a cold
+cluster: 691 calls of a second were refused while p99 was 123 ms. So it counts for at most three times the queue's age.
+
+**The throttle is gone.** It cut the rate until the loop rested, and a loop that is refusing a storm does not rest: 3,100 calls/s
+got in, at a median of 90 ms. We inferred that cause, and added the metric of causes afterwards. Now a loop without rest may have as many calls of a route
+running as end in a fifth of the deadline, or 65% of it outside a surge. With 35% in a surge, the median was 450 ms and calls were late throughout.
+
+**Still missed.** Most of the admitted calls that miss do so in the first second, and they are over 1% of the refusals, so the p99 of a
+first refusal is the deadline. Probably they wait in the loops' queues before the coordinator sees them. The next step is to measure that
+time. Classes C and D also keep a larger share than A and B, since each route is judged alone.
