@@ -9,15 +9,10 @@
 namespace th {
 namespace {
 
-constexpr std::uint32_t kOrdersBeforeCaching = 3;
-constexpr Duration kIdleLife = 10s;  // Entries and families last one to two of these when unused.
-constexpr std::size_t kMostFamilies = 8192;
 constexpr std::size_t kFamilyEntries = 512;
 constexpr std::uint64_t kEntryOverheadBytes = 512;
 // An order's partial is kept if more than one row in this many had to be read.
 constexpr std::uint64_t kReadOneIn = 64;
-
-constexpr std::uint32_t kRestOrders = 400;
 
 struct FamilyName {
   Digest native;
@@ -32,7 +27,7 @@ struct FamilyName {
 CopyCache::CopyCache(Env& env)
     : env_(env),
       keeper_(env),
-      sweeper_(env.loop),
+      families_(env.loop, [this](Instant when) { drop_unused_since(when); }),
       hits_(env.metrics.counter("partial_cache_hits_total", "Orders that built on a cached partial")),
       misses_(env.metrics.counter("partial_cache_misses_total", "Orders that could have, and scanned everything")),
       size_gauge_(env.metrics.gauge("partial_cache_bytes", "Memory held by cached partials")) {}
@@ -49,27 +44,12 @@ std::optional<CopyPlan> CopyCache::plan(const Job& job, const Targets& targets, 
 
   const Digest name = sha256(encode(FamilyName{job.native, job.stage, job.args, job.budget, selection->graded}) +
                              encode(selection->fixed));
-  Family* const family = admit(name);
+  Family* const family = families_.admit(name);
   if (family == nullptr) return std::nullopt;
   CopyKeeper::Copy copy = keeper_.find({*selection, targets, shards, pinned});
   if (!copy.rows) return std::nullopt;
   auto base = find(*family, selection->box, copy.serial);
   return CopyPlan{*std::move(selection), std::move(copy), std::move(base), name, family->standing};
-}
-
-CopyCache::Family* CopyCache::admit(const Digest& name) {
-  if (families_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
-  if (families_.size() >= kMostFamilies && !families_.contains(name)) return nullptr;
-  Family& family = families_[name];
-  family.asked = env_.loop.now();
-  if (family.standing->take_rest()) family.resting_orders = kRestOrders;
-  if (family.resting_orders > 0) {
-    --family.resting_orders;
-    return nullptr;
-  }
-  if (family.orders == kOrdersBeforeCaching) return &family;
-  ++family.orders;
-  return nullptr;
 }
 
 std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::Box& box, std::uint64_t copy) {
@@ -83,7 +63,7 @@ std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::B
     } else if (*entry->partial->spoiled) {
       entry = drop(family, entry);
     } else {
-      entry->used = family.asked;
+      entry->used = env_.loop.now();
       return entry->partial;
     }
   }
@@ -91,9 +71,9 @@ std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::B
 }
 
 void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made) {
-  const auto found = families_.find(plan.family);
-  if (found == families_.end()) return;
-  Family& family = found->second;
+  Family* const found = families_.find(plan.family);
+  if (found == nullptr) return;
+  Family& family = *found;
   (plan.base ? hits_ : misses_).Increment();
   if (plan.base) TH_PROBE("copy_cache.hit");
   family.standing->succeed();
@@ -123,35 +103,27 @@ std::vector<CopyCache::Entry>::iterator CopyCache::drop(Family& family, std::vec
 
 void CopyCache::drop_unused_since(Instant when) {
   const std::uint64_t before_bytes = size_bytes_;
-  for (auto& [name, family] : families_) {
+  families_.for_each([&](Family& family) {
     std::erase_if(family.entries, [&](const Entry& entry) {
       if (entry.used <= when) size_bytes_ -= entry.size_bytes;
       return entry.used <= when;
     });
-  }
+  });
   size_gauge_.Decrement(static_cast<double>(before_bytes - size_bytes_));
 }
 
 // Frees an eighth at once, as it takes a look at every entry.
 void CopyCache::make_room() {
   std::vector<std::pair<Instant, std::uint64_t>> ages;
-  for (const auto& [name, family] : families_) {
+  families_.for_each([&](const Family& family) {
     for (const Entry& entry : family.entries) ages.emplace_back(entry.used, entry.size_bytes);
-  }
+  });
   std::ranges::sort(ages);
   std::uint64_t left_bytes = size_bytes_;
   for (const auto& [used, size_bytes] : ages) {
     left_bytes -= size_bytes;
     if (left_bytes <= env_.limits.partial_cache_bytes / 16 * 7) return drop_unused_since(used);
   }
-}
-
-void CopyCache::sweep() {
-  const Instant now = env_.loop.now();
-  drop_unused_since(now - kIdleLife);
-  std::erase_if(families_,
-                [&](const auto& each) { return each.second.entries.empty() && now - each.second.asked >= kIdleLife; });
-  if (!families_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
 }
 
 }  // namespace th

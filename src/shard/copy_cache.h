@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "shard/copy_keeper.h"
+#include "shard/families.h"
 #include "shard/standing.h"
 
 namespace th {
@@ -50,23 +49,19 @@ class CopyCache {
   struct Family {
     std::vector<Entry> entries;  // The most rows first.
     std::shared_ptr<Standing> standing = std::make_shared<Standing>();
-    Instant asked;
-    std::uint32_t orders = 0;
-    std::uint32_t resting_orders = 0;
+
+    bool take_rest() const { return standing->take_rest(); }
   };
 
-  Family* admit(const Digest& name);
   std::shared_ptr<const CopyPartial> find(Family& family, const rows::Box& box, std::uint64_t copy);
   std::vector<Entry>::iterator drop(Family& family, std::vector<Entry>::iterator entry);
   void drop_unused_since(Instant when);
   void make_room();
-  void sweep();
 
   Env& env_;
   CopyKeeper keeper_;
-  std::map<Digest, Family> families_;
+  Families<Family> families_;
   std::uint64_t size_bytes_ = 0;
-  Timer sweeper_;
   prometheus::Counter& hits_;
   prometheus::Counter& misses_;
   prometheus::Gauge& size_gauge_;

@@ -10,9 +10,6 @@
 namespace th {
 namespace {
 
-constexpr std::uint32_t kOrdersBeforeCaching = 3;
-constexpr Duration kIdleLife = 10s;  // Entries and families last one to two of these when unused.
-constexpr std::size_t kMostFamilies = 8192;
 constexpr std::size_t kFamilyEntries = 128;
 // A base may leave one part in this many of a range to be scanned.
 constexpr std::uint64_t kScannedOneIn = 16;
@@ -20,7 +17,6 @@ constexpr std::uint64_t kScannedOneIn = 16;
 // A family whose bases keep failing or going stale rests, so that it costs little more than it would with no cache.
 constexpr std::uint32_t kFallBackWeight = 4;
 constexpr std::uint32_t kSetbacksBeforeRest = 48;
-constexpr std::uint32_t kRestOrders = 400;
 
 std::uint64_t size_of(const CachedPartial& cached) {
   constexpr std::uint64_t kOverheadBytes = 1_KiB;
@@ -54,7 +50,7 @@ CachedPartial::CachedPartial(BasePartial made, TableId table, rows::Range window
 
 PartialCache::PartialCache(Env& env)
     : env_(env),
-      sweeper_(env.loop),
+      families_(env.loop, [this](Instant when) { drop_unused_since(when); }),
       hits_(env.metrics.counter("partial_cache_hits_total", "Orders that built on a cached partial")),
       misses_(env.metrics.counter("partial_cache_misses_total", "Orders that could have, and scanned everything")),
       size_gauge_(env.metrics.gauge("partial_cache_bytes", "Memory held by cached partials")) {}
@@ -76,7 +72,7 @@ Reuse PartialCache::plan(const Job& job, const Targets& targets, std::span<const
   partitions.reserve(shards.size());
   for (const Feed::Shard& shard : shards) partitions.push_back(targets.partitions[shard.position]);
   reuse.family = sha256(encode(common) + encode(partitions));
-  Family* const family = admit(reuse.family);
+  Family* const family = families_.admit(reuse.family);
   if (family == nullptr) return {};
 
   rows::Range orders;
@@ -90,20 +86,6 @@ Reuse PartialCache::plan(const Job& job, const Targets& targets, std::span<const
   reuse.base = find(*family, table, orders & reuse.window, shards);
   reuse.keep = !reuse.base;
   return reuse;
-}
-
-PartialCache::Family* PartialCache::admit(const Digest& name) {
-  if (families_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
-  if (families_.size() >= kMostFamilies && !families_.contains(name)) return nullptr;
-  Family& family = families_[name];
-  family.asked = env_.loop.now();
-  if (family.resting_orders > 0) {
-    --family.resting_orders;
-    return nullptr;
-  }
-  if (family.orders == kOrdersBeforeCaching) return &family;
-  ++family.orders;
-  return nullptr;
 }
 
 std::shared_ptr<const CachedPartial> PartialCache::find(Family& family, TableId table, rows::Range wanted,
@@ -137,16 +119,16 @@ void PartialCache::Family::set_back(std::uint32_t weight) {
   setbacks += weight;
   if (setbacks < kSetbacksBeforeRest) return;
   setbacks = kSetbacksBeforeRest / 2;
-  resting_orders = kRestOrders;
+  rest_due = true;
 }
 
 void PartialCache::learn(const Reuse& planned, bool fell_back, std::uint64_t rows,
                          std::shared_ptr<const CachedPartial> made) {
   const bool hit = planned.base && !fell_back;
   (hit ? hits_ : misses_).Increment();
-  const auto found = families_.find(planned.family);
-  if (found == families_.end()) return;
-  Family& family = found->second;
+  Family* const found = families_.find(planned.family);
+  if (found == nullptr) return;
+  Family& family = *found;
   if (fell_back) family.set_back(kFallBackWeight);
   if (hit) {
     TH_PROBE("partial_cache.hit");
@@ -168,18 +150,14 @@ void PartialCache::learn(const Reuse& planned, bool fell_back, std::uint64_t row
 }
 
 void PartialCache::drop(Entries::iterator entry) {
-  std::erase(families_.at(entry->family).entries, entry);
+  std::erase(families_.find(entry->family)->entries, entry);
   size_bytes_ -= size_of(*entry->partial);
   size_gauge_.Decrement(static_cast<double>(size_of(*entry->partial)));
   entries_.erase(entry);
 }
 
-void PartialCache::sweep() {
-  const Instant now = env_.loop.now();
-  while (!entries_.empty() && now - entries_.back().used >= kIdleLife) drop(std::prev(entries_.end()));
-  std::erase_if(families_,
-                [&](const auto& each) { return each.second.entries.empty() && now - each.second.asked >= kIdleLife; });
-  if (!families_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
+void PartialCache::drop_unused_since(Instant when) {
+  while (!entries_.empty() && entries_.back().used <= when) drop(std::prev(entries_.end()));
 }
 
 }  // namespace th

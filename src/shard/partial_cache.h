@@ -1,9 +1,10 @@
 #pragma once
 
 #include <list>
-#include <map>
+#include <utility>
 
 #include "partial/base_partial.h"
+#include "shard/families.h"
 #include "shard/feed.h"
 
 namespace prometheus {
@@ -52,25 +53,22 @@ class PartialCache {
   using Entries = std::list<Entry>;
   struct Family {
     std::vector<Entries::iterator> entries;
-    Instant asked;
-    std::uint32_t orders = 0;
     std::uint32_t setbacks = 0;
-    std::uint32_t resting_orders = 0;  // Still to run without the cache.
+    bool rest_due = false;
 
     void set_back(std::uint32_t weight);
+    bool take_rest() { return std::exchange(rest_due, false); }
   };
 
-  Family* admit(const Digest& name);
   std::shared_ptr<const CachedPartial> find(Family& family, TableId table, rows::Range wanted,
                                             std::span<const Feed::Shard> shards);
   void drop(Entries::iterator entry);
-  void sweep();
+  void drop_unused_since(Instant when);
 
   Env& env_;
-  std::map<Digest, Family> families_;
+  Families<Family> families_;
   Entries entries_;  // The most recently used first.
   std::uint64_t size_bytes_ = 0;
-  Timer sweeper_;
   prometheus::Counter& hits_;
   prometheus::Counter& misses_;
   prometheus::Gauge& size_gauge_;
