@@ -109,14 +109,14 @@ Json measure(Setup& setup, const RunOptions& options) {
   });
   const WriteLog writes = writing.get();
   Json report = watching.get();
-  setup.state.rows = progress.acknowledged;
-  setup.state.rows_sent = progress.sent;
-  setup.save();
-
   Records records;
   for (Caller& caller : callers) move_records(caller, records);
   top_up(callers[0], traffic, options, records);
   move_records(callers[0], records);
+  callers.clear();  // Under overload their connections may have taken every descriptor.
+  setup.state.rows = progress.acknowledged;
+  setup.state.rows_sent = progress.sent;
+  setup.save();
 
   report.update(summarise_calls(records, run_us, options.policy.deadline_ms));
   add_writes(report, writes, options.write_body_rows, run_us);
