@@ -14,7 +14,9 @@ constexpr Duration kSpared = 5s;
 std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   std::vector<NodeId> hosts;
   for (const auto& [id, node] : catalog.nodes) {
-    if (node.profile.role == NodeRole::data && expected_up(node.state)) hosts.push_back(id);
+    // An absent node may be cut off from the catalog's leader alone, and still lead its partitions.
+    const bool may_lead = expected_up(node.state) || node.state == NodeState::absent;
+    if (node.profile.role == NodeRole::data && may_lead) hosts.push_back(id);
   }
   std::ranges::sort(hosts, {},
                     [&](NodeId id) { return std::pair(std::string_view(catalog.find(id)->profile.zone), id); });
@@ -30,8 +32,15 @@ void Paths::follow(const Catalog& catalog) {
   }
   coordinators_ = std::max<std::int64_t>(std::ssize(coordinators), 1);
 
-  std::vector<NodeId> members = hosts_by_zone(catalog);
-  if (members == members_) return;
+  if (std::vector<NodeId> members = hosts_by_zone(catalog); members != members_) cut_cells(std::move(members));
+  present_ = 0;
+  for (Host& host : std::span(hosts_).first(members_.size())) {
+    host.absent = catalog.find(host.id)->state == NodeState::absent;
+    present_ += host.absent ? 0 : 1;
+  }
+}
+
+void Paths::cut_cells(std::vector<NodeId> members) {
   members_ = std::move(members);
   hosts_.clear();
   ranks_.clear();
@@ -57,7 +66,7 @@ void Paths::spare(NodeId node, Instant now) { hosts_[rank_of(node)].spared_until
 
 // None if no member will do.
 NodeId Paths::relay_of(Cell& cell, Instant now) {
-  const auto usable = [&](const Host& host) { return host.id != self_ && now >= host.shunned_until; };
+  const auto usable = [&](const Host& host) { return host.id != self_ && !host.absent && now >= host.shunned_until; };
   if (now < cell.turn_ends && usable(hosts_[cell.relay])) return hosts_[cell.relay].id;
   const std::uint32_t size = cell.end - cell.begin;
   for (const bool choosy : {true, false}) {
@@ -74,7 +83,7 @@ NodeId Paths::relay_of(Cell& cell, Instant now) {
 
 std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t reached, Instant now) {
   std::vector<std::pair<NodeId, std::span<const NodeId>>> stops;
-  if (members_.size() < limits_.relay_from_hosts || 3 * reached < 2 * std::ssize(members_)) return stops;
+  if (members_.size() < limits_.relay_from_hosts || 3 * reached < 2 * present_) return stops;
   for (Cell& cell : cells_) {
     const NodeId relay = relay_of(cell, now);
     if (relay) stops.emplace_back(relay, std::span(members_).subspan(cell.begin, cell.end - cell.begin));

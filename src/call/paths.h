@@ -62,10 +62,12 @@ class Paths {
   struct Host {
     NodeId id;
     Cell* cell = nullptr;  // Null for a node that the catalog does not expect to lead.
+    bool absent = false;
     Instant shunned_until;
     Instant spared_until;
   };
 
+  void cut_cells(std::vector<NodeId> members);
   std::uint32_t rank_of(NodeId node);
   NodeId relay_of(Cell& cell, Instant now);
 
@@ -73,6 +75,7 @@ class Paths {
   const NodeId self_;
   const std::uint64_t seed_;
   std::vector<NodeId> members_;
+  std::int64_t present_ = 0;  // Members that are not absent.
   std::vector<Cell> cells_;
   std::vector<Host> hosts_;  // By rank: the members, then strangers.
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;

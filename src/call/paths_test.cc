@@ -14,7 +14,6 @@ constexpr NodeId kSelf{5000};
 class PathsTest : public testing::Test {
  protected:
   void form(std::uint32_t hosts) {
-    Catalog catalog;
     for (std::uint32_t id = 1; id <= hosts; ++id) catalog.nodes[NodeId(id)].profile.zone = fmt::format("z{}", id % 2);
     catalog.nodes[kSelf].profile.role = NodeRole::gateway;
     paths.follow(catalog);
@@ -55,6 +54,7 @@ class PathsTest : public testing::Test {
     return nodes;
   }
 
+  Catalog catalog;
   Limits limits;
   Paths paths{limits, kSelf, 7};
   Targets targets;
@@ -96,6 +96,18 @@ TEST_F(PathsTest, AShunnedHostIsReachedThroughAnotherForAWhile) {
   for (const auto& [host, node] : split(Paths::Prefer::direct)) EXPECT_EQ(host == node, host != NodeId(2));
   now += 1min;
   EXPECT_EQ(split().at(NodeId(2)), NodeId(2));
+}
+
+TEST_F(PathsTest, AnAbsentHostIsReachedThroughARelayButIsNone) {
+  form(4);
+  catalog.nodes[NodeId(2)].state = NodeState::absent;
+  paths.follow(catalog);
+  for (int turn = 0; turn < 8; ++turn, now += limits.relay_turn) {
+    paths.shun(NodeId(2), now);
+    EXPECT_NE(split().at(NodeId(2)), NodeId(2));
+    paths.shun(NodeId(3), now + 1min);
+    EXPECT_NE(split().at(NodeId(3)), NodeId(2));
+  }
 }
 
 TEST_F(PathsTest, WithoutAUsableRelayOrACellHostsAreAskedDirectly) {
