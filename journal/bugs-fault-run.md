@@ -71,3 +71,44 @@ Four bugs were then planted in a scratch build, and run for one or two minutes. 
 | a deploy does not wait for the result groups | `deploy` 40 |
 
 A floor that is waited for but is zero went unreported, under an earlier form of that split. The simulator plants that one.
+
+## A host that counts as absent
+
+The checker does not judge how many calls are refused, so this passed every run. It showed when the calls of each long cut were counted.
+With the link between the catalog's leader and one host cut for 20 s, six times, none of 5,950 calls through other nodes failed in seconds 2 to 10,
+and 1,227 of 6,243 in seconds 10 to 20. The leader was also a coordinator. It marked the host absent, which took the host out of every cell, so it had no
+relay, though it still led partitions. Since 0902f05 an absent host stays in its cell, and the same six cuts fail none of 7,702 calls.
+Test: `AnAbsentHostIsReachedThroughARelayButIsNone`.
+
+One recovery after such a cut had taken 32 s, while calls were served from its fifth second on. It did not recur in 12 cuts made to
+find it (at most 3.6 s). The balancer planned three times in that stretch, and a follower can show as lagging for a moment while leaders move,
+which restarts the second of health that the run waits for. That is a likely cause, not a proven one.
+
+## The last pass
+
+On d9b01fe: 12 nodes for 12 minutes, 12 through relays for 8, and 50 for 8. On 0902f05, with the fix above: 12 nodes for 5 minutes, the same
+through relays, and the six long cuts. The runs on 12 nodes had `--load 100`. No promise was broken.
+
+| | d9b01fe | 0902f05 |
+|---|---|---|
+| **Faults** | 224 | 91 |
+| kills and stops, of one node or all | 47 | 17 |
+| reboots, of one node or all | 9 | 4 |
+| pauses, also with a cut | 47 | 20 |
+| cuts and splits, ambushes included | 83 | 36 |
+| old disks, empty disks, flipped bits | 16, 5, 5 | 6, 2, 2 |
+| nodes added, drained | 6, 6 | 2, 2 |
+| **Operations checked / broken** | | |
+| `P1` | 290,665 / 0 | 138,372 / 0 |
+| `P2`, `P2 order`, `P4`, each | 185,780 / 0 | 90,841 / 0 |
+| `P3` | 213,239 / 0 | 109,452 / 0 |
+| `P3 reuse` | 14,125 / 0 | 7,500 / 0 |
+| `P3 expiry` | 20,488 / 0 | 5,256 / 0 |
+| `P4 receipt` | 111,440 / 0 | 53,725 / 0 |
+| `top-K`, `deploy`, each | 140,508 / 0 | 68,970 / 0 |
+| `write once` | 111,999 / 0 | 53,018 / 0 |
+| `artifact` | 173,592 / 0 | 84,897 / 0 |
+| `errors` | 502,904 / 0 | 245,100 / 0 |
+| `progress` | 221 / 0 | 103 / 0 |
+
+On d9b01fe the simulator caught all seven planted bugs, and an upgrade from 0.1.0 with all nodes stopped kept each of 1,292 writes made across it.
