@@ -61,3 +61,5 @@ coordinator, the final audit retried every 200 ms and was rightly refused for th
 the same number of tries and the same ten seconds. The first form of this waited after every 503, which was less strict: it would have
 passed a node that still had no leader after two seconds. Seeds 1 to 100,000 but for 94,801 to 95,980 passed under that form (77d9459).
 Those 1,180, the two above and the first 2,000 were then run under the strict one.
+
+Seeds 1 to 100,000 passed on 0902f05, under the strict form of that rule and with relays in about half of them. Seeds 200,001 to 230,000 passed on 78a358b.

@@ -92,3 +92,28 @@ The next set of machines was about 1.5 times slower (a host took 0.22 cores for 
 Signs of life to every relay that was still owed a reply had outnumbered the waves. They now follow the gap, and a host answers as soon as it
 has a wave's worth, so that the longer hold costs no time. That was not enough for those machines. The same set had few stalls, and with one
 node each gave p99 90 ms at 2,000 calls/s: the tail is the machines'.
+
+## 5. Every run at 300 and 1,000 nodes after that
+
+| Set | Commit | Nodes, ledger, gateways | Offered | Held | On time | p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| 2 | 41d01f1 | 300, `full`, 3 | 2,000 | 20 s, 27 s | 100%, 100% | 37, 39 | 124, 139 |
+| 2 | | | 7,000 | 25 s | 100% | 65 | 206 |
+| 2 | | | 10,000 | 15 s, 22 s | 94.0%, 96.3% | 120, 111 | 683, 353 |
+| 3 | after b7361d3 | 300, `day`, 4 | 2,000 | 12 s | 100% | 52 | 90 |
+| 3 | | | 6,000; 9,000 | 25 s; 12 s | 97.0%; 89.5% | 140; 484 | 742; 791 |
+| 4 | d9b01fe | 300, `full`, 4 | 6,000 | 35 s, 60 s | 98.7%, 94.3% | 181, 222 | 535, 748 |
+| 4 | | | 5,000 | 60 s | 99.60% | 143 | 518 |
+| 4 | | | 2,000 | 60 s | 100% | 54 | 124 |
+| 4 | 0902f05 | | 2,000 | 60 s | 100% | 59 | 140 |
+| 4 | | 1,000 on 500 machines, `day`, 4 | 2,000 | 60 s | 97.7% | 159 | 741 |
+
+At 10,000 on set 2 the three gateways' loops were 82% busy and refused calls, which is why later runs have four. Sets 3 and 4 never got that far.
+They were slower for the same work: bulk loads ran at 3.3 and 1.4 M rows/s against 4.7. No commit ran on both a fast and a slow set, so **a slowdown in
+the code between 41d01f1 and d9b01fe is not ruled out**, though one machine shows none. On set 2, killing a whole zone missed no call.
+
+On set 4 the planner moved hundreds of leaders again and again, for predicted gains of 30-40%, and the hosts that lost a partition lost their table copies. Whether
+that did more harm than good was not tested.
+
+One attempt at the smaller clusters and the resize ran them beside three bulk loads through the same gateways. The loads starved everything else, and
+the resize missed 2.8% with writes timing out. It was repeated after the loads had ended.
