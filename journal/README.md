@@ -51,6 +51,7 @@ outline that was written before the code.
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
 | [everyday.md](everyday.md) | unsafe defaults, the commands' costs, and the full-size node |
 | [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |
+| [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |

@@ -20,3 +20,24 @@ standing queue. Over 60 s it failed at 1,873 (95.2% on time) and held 1,676. The
 
 65aa21b, shortly before [cached partials](avoiding-work.md), reached 805 on another such machine, so the gain probably comes mostly from them. A run
 of 372dbf1 with the cache off was meant to show that, but the nodes refused `partial_cache_bytes=0`.
+
+## Against d9b01fe
+
+The baseline and d9b01fe ran in turn on another Zen 3 machine, with the same set-up and d9b01fe's driver for both:
+`bench/run product --quick --step 1.5 --build BUILD --dir DIR`. That warms up for 5 s, probes for 2 s and holds for 8 s.
+Runs 1 and 2 followed the bulk load; the others a restart. No answer was wrong in the five runs that finished.
+
+| Run | Commit | Goodput, calls/s | p50, ms | p99, ms | p99.9, ms | Cores | Memory, MiB | Write p99, ms | Holds that failed | Waiting for the host, CPU s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | baseline | none: stopped at 145 s | | | | | | | not kept | 226 |
+| 2 | d9b01fe | 5,511 | 131 | 271 | 304 | 22.0 | 11,614 | 136 | | 200 |
+| 3 | baseline | 550 | 28 | 95 | 132 | 22.1 | 9,501 | 43 | 726, 660 | 134 |
+| 4 | d9b01fe | 5,270 | 52 | 158 | 182 | 22.6 | 11,407 | 68 | 5,798 | 92 |
+| 5 | baseline | 803 | 63 | 174 | 223 | 25.1 | 9,484 | 65 | | 3 |
+| 6 | d9b01fe | 5,798 | 73 | 177 | 213 | 23.4 | 12,201 | 71 | | 9 |
+
+Run 1 was still searching at its time limit, so the baseline has two results here instead of three. The host was busy during runs 1 to 4,
+which probably lowered run 3: the earlier machine gave the baseline 635 to 909. The fairest figure is therefore the quiet pair, runs 5 and 6,
+a **factor of 7.2**. The medians, 677 and 5,511, give 8.1. The lowest run of d9b01fe is 5.8 times the baseline's best on either machine.
+
+In run 2's warm-up, straight after the bulk load, 13% of 200 calls/s missed their deadline. After a restart d9b01fe missed none.
