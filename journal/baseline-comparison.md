@@ -41,3 +41,20 @@ which probably lowered run 3: the earlier machine gave the baseline 635 to 909. 
 a **factor of 7.2**. The medians, 677 and 5,511, give 8.1. The lowest run of d9b01fe is 5.8 times the baseline's best on either machine.
 
 In run 2's warm-up, straight after the bulk load, 13% of 200 calls/s missed their deadline. After a restart d9b01fe missed none.
+
+## Again, with the code of 0902f05
+
+On another machine, in turn: `bench/run product --goodput --seconds 5 --step 1.25 --probe 2 --precision 0.15`, from 500 calls/s for the baseline and from
+3,000 for the later code, at most 98 s a run. Runs 1 and 2 followed the bulk load; the others a restart. No checked answer was wrong.
+
+| Run | Commit | Goodput, calls/s | p50, ms | p99, ms | Cores | What failed |
+|---|---|---|---|---|---|---|
+| 1 | baseline | out of time | | | | a hold at 976 |
+| 2 | 0902f05 | 2,683 | 18 | 28 | 17.4 | the first probe, at 99.83% |
+| 3 | baseline | 873 | 93 | 271 | 25.5 | a probe at 976 |
+| 4 | 0902f05 | 2,683 | 18 | 26 | 17.2 | the first probe, at 98.14% |
+| 5 | baseline | 848 | 85 | 215 | 25.0 | a hold at 976 |
+| 6 | 0902f05 | 2,683 | 17 | 25 | 15.6 | the first probe, at 98.28% |
+
+That is a factor of 3.1, and only a lower bound. Starting at 3,000 was a mistake: the jump from the warm-up's rate failed each time, so the search never looked
+higher, and the holds left ten cores idle. It does show that a sudden jump in load on cool caches costs calls well below the goodput.
