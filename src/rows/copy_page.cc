@@ -22,17 +22,6 @@ Packed allocate(Buffer& buffer, std::uint32_t rows, ColumnType type) {
   return allocate(buffer, rows, type == ColumnType::boolean || type == ColumnType::string ? 1 : 8);
 }
 
-void store(const Packed& packed, const Buffer& buffer, std::size_t row, std::int64_t number) {
-  const std::uint64_t offset = Range{packed.base, number}.spread();
-  if (packed.width == 8) {
-    reinterpret_cast<std::uint64_t*>(buffer.data())[row] = offset;
-  } else if (packed.width == 4) {
-    reinterpret_cast<std::uint32_t*>(buffer.data())[row] = static_cast<std::uint32_t>(offset);
-  } else {
-    buffer.data()[row] = static_cast<std::byte>(offset);
-  }
-}
-
 // The rows by ascending value, sorted a byte at a time.
 std::vector<std::uint32_t> ascending(const Packed& values, std::uint32_t count) {
   std::vector<std::int64_t> numbers(count);

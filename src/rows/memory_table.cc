@@ -10,17 +10,6 @@ Packed allocate(Buffer& buffer, std::uint32_t rows, std::uint8_t width, std::int
   return {buffer.data(), base, width};
 }
 
-void store(const Packed& packed, const Buffer& buffer, std::size_t row, std::int64_t number) {
-  const std::uint64_t offset = Range{packed.base, number}.spread();
-  if (packed.width == 8) {
-    reinterpret_cast<std::uint64_t*>(buffer.data())[row] = offset;
-  } else if (packed.width == 4) {
-    reinterpret_cast<std::uint32_t*>(buffer.data())[row] = static_cast<std::uint32_t>(offset);
-  } else {
-    buffer.data()[row] = static_cast<std::byte>(offset);
-  }
-}
-
 std::string_view text_of(const Value& value) {
   const auto* text = std::get_if<std::string_view>(&value);
   return text != nullptr ? *text : std::string_view();

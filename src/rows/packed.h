@@ -103,4 +103,16 @@ constexpr std::int64_t flip_float_bits(std::int64_t bits) {
 }
 constexpr std::int64_t number_of(double value) { return flip_float_bits(std::bit_cast<std::int64_t>(value)); }
 
+// Writes one number into `buffer`, which `packed` views. Its width is 1, 4 or 8.
+inline void store(const Packed& packed, const Buffer& buffer, std::size_t row, std::int64_t number) {
+  const std::uint64_t offset = Range{packed.base, number}.spread();
+  if (packed.width == 8) {
+    reinterpret_cast<std::uint64_t*>(buffer.data())[row] = offset;
+  } else if (packed.width == 4) {
+    reinterpret_cast<std::uint32_t*>(buffer.data())[row] = static_cast<std::uint32_t>(offset);
+  } else {
+    buffer.data()[row] = static_cast<std::byte>(offset);
+  }
+}
+
 }  // namespace th::rows
