@@ -44,6 +44,26 @@ kept 5 to 8 of 120 partitions each, and none of 2,798 calls missed.
 **A returning node was given too much.** Between ceasing to be slow and taking its partitions back, it looked idle, and ended with
 157 of 1,200. A node that has partitions coming now takes no others.
 
+## Noise
+
+At 5,000 calls/s on 300 one-core virtual machines, about 600 of 1,200 leaders moved every minute, for predicted gains of 30-40%. The made-up
+hosts had only had 5% of noise, new in each window. `leader_planner_test` now also gives them speeds that wander by 16% over a minute, turns
+as relays, a fixed cost for each order, and 20 slow seconds after a change. That reproduced it. There were three causes:
+
+- A median of 28 s follows the wandering, and among 300 hosts one is always far out. Estimates are now means over five minutes.
+- The search went on until every host was within 80% of one that could not be helped. It now lowers its goal by 3% at a time, and keeps the
+  step with the best gain after a price for each hand-over.
+- Rests were for single partitions, so the next review moved others. The whole planner now rests.
+
+| Hosts | Hand-overs in the first 2 minutes, and the next 28: before | After | Busiest host: at the start, before, after |
+|---|---|---|---|
+| 12 | 327, 1,837 | 160, 0 | 0.53, 0.54, 0.47 |
+| 100 | 866, 3,617 | 194, 51 | 0.82, 0.57, 0.51 |
+| 300 | 151, 1,055 | 11, 0 | 1.43, 0.83, 0.83 |
+| 301 | 794, 2,984 | 22, 0 | 1.71, 0.83, 0.73 |
+
+At one and a half times the price, 100 hosts made only 144, but the stand-ins for a dead node were relieved by 8% and not 10%.
+
 ## Resizing
 
 12 to 24 one-core processes and back, with two gateways, all on four cores of a busy machine: `hour`, 150 calls/s, 5,000 rows/s.

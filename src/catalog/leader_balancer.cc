@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <set>
 
@@ -12,6 +13,7 @@ constexpr unsigned kLongestChain = 32;
 constexpr double kLeastStep = 0.005;  // Whoever takes over stays this far below the load that was relieved.
 constexpr std::size_t kStepsPerPartition = 4;
 constexpr int kMostPasses = 12;
+constexpr double kRung = 0.97;
 constexpr int kBisections = 40;
 
 class Leveler {
@@ -34,11 +36,10 @@ class Leveler {
     if (hosts_.empty()) return {};
     Leveled leveled{.fair = fair_load(), .most_before = most()};
     const double goal = std::max(leveling.over_fair * leveled.fair, leveling.of_busiest * heaviest_alone());
-    // Relieving the others may make room for a host that was stuck.
-    for (int passes = 0; passes < kMostPasses; ++passes) {
-      const std::vector<Host*> before = leader_;
-      make_pass(goal, leveling.of_busiest);
-      if (leader_ == before) break;
+    if (leveling.price > 0) {
+      descend_while_it_pays(goal, leveling);
+    } else {
+      descend(goal, leveling.of_busiest);
     }
     for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
       std::vector<NodeId>& members = partitions_[partition];
@@ -106,6 +107,34 @@ class Leveler {
 
   void undo_to(std::size_t length) {
     for (; trail_.size() > length; trail_.pop_back()) assign(trail_.back().first, *trail_.back().second);
+  }
+
+  void descend(double goal, double of_busiest) {
+    // Relieving the others may make room for a host that was stuck.
+    for (int passes = 0; passes < kMostPasses; ++passes) {
+      const std::vector<Host*> before = leader_;
+      make_pass(goal, of_busiest);
+      if (leader_ == before) break;
+    }
+  }
+
+  // The first rungs concern a few hosts, and the last nearly all.
+  void descend_while_it_pays(double lowest, Leveling leveling) {
+    const std::vector<Host*> start = leader_;
+    const double top = most();
+    std::vector<Host*> best = start;
+    double least_cost = 1;
+    for (double goal = top; goal > lowest && most() <= goal;) {
+      goal = std::max(lowest, kRung * most());
+      descend(goal, leveling.of_busiest);
+      const double moved =
+          std::inner_product(start.begin(), start.end(), leader_.begin(), 0.0, std::plus(), std::not_equal_to());
+      const double cost = most() / top + leveling.price * moved / static_cast<double>(start.size());
+      if (cost < least_cost) std::tie(least_cost, best) = std::tie(cost, leader_);
+    }
+    for (std::size_t partition = 0; partition < best.size(); ++partition) {
+      if (best[partition] != leader_[partition]) assign(partition, *best[partition]);
+    }
   }
 
   void make_pass(double goal, double of_busiest) {

@@ -26,6 +26,8 @@ struct Loads {
 struct Leveling {
   double over_fair = 1.02;  // Times the load that all would have if partitions could be split at will.
   double of_busiest = 0.5;  // Times the load of a host that cannot be relieved.
+  // Handing over a hundredth of the partitions must take this many hundredths off the greatest load.
+  double price = 0;
 };
 
 struct Leveled {

@@ -81,6 +81,14 @@ TEST(LevelingLeaders, SparesAHostThatHasOtherWork) {
   EXPECT_EQ(level_leaders(partitions, first_nodes(2), loads, {}).most_after, 3);
 }
 
+TEST(LevelingLeaders, MakesOnlyTheHandOversThatPayTheirPrice) {
+  for (const auto [price, most] : {std::pair(0.5, 12.0), {1.5, 14.0}, {5.0, 22.0}}) {
+    Placement partitions = partitions_of({{1, 2}, {1, 2}, {3, 4}, {3, 4}, {3, 4}, {3, 4}, {3, 4}, {4}, {5}, {5}});
+    const Loads loads{.weights = {12, 10, 3, 3, 3, 3, 2, 1, 1, 1}};
+    EXPECT_EQ(level_leaders(partitions, first_nodes(5), loads, {.of_busiest = 1, .price = price}).most_after, most);
+  }
+}
+
 TEST(LevelingLeaders, LeavesOtherNodesOut) {
   Placement partitions = partitions_of({{1, 3}, {1, 3}, {3, 2}, {3, 2}});
   const Placement before = partitions;

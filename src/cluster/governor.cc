@@ -128,7 +128,7 @@ void Governor::weigh(const std::vector<Beat>& beats) {
         planning_ = false;
         if (serial != plan_serial_ || moves.empty()) return;
         for (const auto& [group, members] : moves) stages_.front()[group.value] = members;
-        leader_planner_.moved(moves, context_.env.loop.now());
+        leader_planner_.moved(context_.env.loop.now());
         wake();
       });
 }

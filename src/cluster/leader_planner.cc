@@ -1,6 +1,7 @@
 #include "cluster/leader_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/check.h"
@@ -11,24 +12,26 @@
 namespace th::cluster {
 namespace {
 
-// Measurements are noisy, so they must show more than counts of rows.
+// Measurements are noisy, so they must show more than counts of rows. And with calls running, a hand-over has a price.
 struct Caution {
   Leveling leveling;
   double least_over_fair;
   double least_gain;
 };
 constexpr Caution kGuessed{{.over_fair = 1.02, .of_busiest = 0.5}, 1.06, 0.03};
-constexpr Caution kMeasured{{.over_fair = 1.03, .of_busiest = 0.8}, 1.15, 0.08};
+constexpr Caution kMeasured{{.over_fair = 1.03, .of_busiest = 1, .price = 1}, 1.15, 0.08};
 
 constexpr unsigned kLeastWindows = 3;
-constexpr unsigned kWindowsBetweenMoves = LoadModel::kWindowsKept / 2 + 1;  // Then they outvote the earlier ones.
-constexpr unsigned kWindowsToWaitForReturn = 8;                             // Of a preferred leader.
-constexpr double kLearnFrom = 1.0 / 8;                                      // Of the load that is worth balancing.
+constexpr unsigned kWindowsBetweenMoves = 4;
+constexpr unsigned kWindowsToWaitForReturn = 8;  // Of a preferred leader.
+constexpr double kLearnFrom = 1.0 / 8;           // Of the load that is worth balancing.
 constexpr double kExtraGain = 0.06;
 constexpr unsigned kMostRecentMoves = 3;
-constexpr int kFirstRestWindows = 2;
+constexpr Duration kRecent = 30min;
+// After leaders have moved, only a host in dire need moves any during a rest, which grows with each recent move.
+constexpr int kFirstRestWindows = 15;
 constexpr int kRestGrowth = 4;
-constexpr Duration kLongestRest = 30min;
+constexpr double kExtraGainAtRest = 0.45;
 
 }  // namespace
 
@@ -88,8 +91,8 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   std::optional<Loads> known = measured() ? model_.loads() : loads();
   if (!known) return std::nullopt;
 
-  if (now > moved_at_ + kLongestRest) recent_moves_ = 0;
-  LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, kExtraGain * recent_moves_};
+  if (now > moved_at_ + kRecent) recent_moves_ = 0;
+  LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, extra_gain(now)};
   for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
     const NodeId preferred = catalog->placement[group_of(id).value].front();
     if (leaders_[id.value] == preferred) continue;
@@ -98,15 +101,11 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
     std::erase(able, preferred);  // It looks idle, but has its own partitions coming.
   }
   review.able = std::move(able);
-  std::erase_if(rests_, [&](const auto& rest) { return rest.second.until + kLongestRest < now; });
-  for (const auto& [id, rest] : rests_) {
-    if (now < rest.until) review.held[id] = leaders_[id.value];
-  }
   rows_changed_ = false;
   return review;
 }
 
-void LeaderPlanner::moved(const Moves& moves, Instant now) {
+void LeaderPlanner::moved(Instant now) {
   if (!measured()) {
     TH_PROBE("cluster.leaders_moved_by_rows");
     return;
@@ -115,11 +114,12 @@ void LeaderPlanner::moved(const Moves& moves, Instant now) {
   recent_moves_ = std::min(recent_moves_ + 1, kMostRecentMoves);
   moved_at_ = now;
   next_review_at_ = windows_learnt_ + kWindowsBetweenMoves;
-  for (const auto& [group, members] : moves) {
-    Rest& rest = rests_[partition_of(group)];
-    rest.length = std::min(std::max(kRestGrowth * rest.length, kFirstRestWindows * limits_->load_window), kLongestRest);
-    rest.until = now + rest.length;
-  }
+}
+
+double LeaderPlanner::extra_gain(Instant now) const {
+  if (recent_moves_ == 0) return 0;
+  const auto rest = kFirstRestWindows * std::pow(kRestGrowth, recent_moves_ - 1) * limits_->load_window;
+  return now - moved_at_ < rest ? kExtraGainAtRest : kExtraGain * recent_moves_;
 }
 
 bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }

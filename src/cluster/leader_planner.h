@@ -30,21 +30,16 @@ class LeaderPlanner {
   std::optional<LeaderReview> observe(const std::shared_ptr<const Catalog>& catalog, const Samples& samples,
                                       const std::vector<NodeId>& slow, Instant now);
   // A review's moves were adopted.
-  void moved(const Moves& moves, Instant now);
+  void moved(Instant now);
 
   // For a plan that moves replicas. Empty while partitions cannot be told apart.
   std::optional<Loads> loads() const;
   const std::vector<std::uint64_t>& stored_bytes() const { return stored_bytes_; }
 
  private:
-  // A partition that keeps being moved is left alone for ever longer.
-  struct Rest {
-    Duration length{};
-    Instant until;
-  };
-
   bool note_sizes(const Catalog& catalog, const Samples& samples);
   bool measured() const;
+  double extra_gain(Instant now) const;
 
   const Limits* limits_;
   LoadModel model_;
@@ -52,7 +47,6 @@ class LeaderPlanner {
   std::vector<std::uint64_t> stored_bytes_;
   std::vector<NodeId> leaders_;
   std::vector<NodeId> able_;
-  std::map<PartitionId, Rest> rests_;
   unsigned recent_moves_ = 0;  // Reviews that moved leaders, with no long quiet since.
   Instant moved_at_;
   unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.

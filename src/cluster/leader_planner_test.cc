@@ -37,6 +37,9 @@ class Plant {
   double stored = 0;
   NodeId down;
   bool down_answers = false;
+  // As on virtual machines: speeds wander, hosts take turns as relays, part of an order's cost is the same for any
+  // number of partitions, and a host whose partitions have changed is slow for a while.
+  bool restless = false;
 
   void vary_speeds() {
     for (auto& [id, factor] : slowness) factor = std::uniform_real_distribution(1.0, 2.0)(random_);
@@ -64,8 +67,11 @@ class Plant {
     for (const Instant end = now_ + time; now_ < end; now_ += limits_.load_window) {
       const auto review = planner_.observe(std::make_shared<Catalog>(catalog), sample(), {}, now_);
       const Moves moves = review ? review->run() : Moves();
-      for (const auto& [group, members] : moves) catalog.placement[group.value] = members;
-      if (!moves.empty()) planner_.moved(moves, now_);
+      for (const auto& [group, members] : moves) {
+        warm_at_[members[0]] = warm_at_[leader(partition_of(group).value)] = now_ + 20s;
+        catalog.placement[group.value] = members;
+      }
+      if (!moves.empty()) planner_.moved(now_);
       moved += moves.size();
     }
     return moved;
@@ -86,6 +92,12 @@ class Plant {
       if (id == down && !down_answers) continue;
       samples[id] = {limits_.load_window.count(), 1, std::lround(0.1 * noise() * span_us)};
       moods[id] = noise();
+      if (!restless) continue;
+      // It forgets its past in about a minute, and is mostly within 20% of the host's usual speed.
+      drift_[id] = 0.93 * drift_[id] + std::normal_distribution(0.0, 0.06)(random_);
+      moods[id] *= std::exp(drift_[id]) * (now_ < warm_at_[id] ? 1.5 : 1);
+      samples[id].loop_us += std::lround(std::poisson_distribution(0.5)(random_) * 0.1 * factor * span_us);
+      samples[id].scan_us = std::lround(0.3 * busy * factor * moods[id] * span_us);
     }
     for (PartitionId id; id.value < rows.size(); id = id.next()) {
       HostSample& host = samples.at(leader(id.value));
@@ -103,6 +115,8 @@ class Plant {
   Limits limits_;
   LeaderPlanner planner_{limits_};
   Instant now_;
+  std::map<NodeId, double> drift_;
+  std::map<NodeId, Instant> warm_at_;
 };
 
 TEST(PlanningLeaders, GuessesFromRowsBeforeAnyCall) {
@@ -138,6 +152,21 @@ TEST(PlanningLeaders, GivesTheHottestPartitionAFastHostOfItsOwnAndThenStaysPut) 
       EXPECT_LE(plant.slowness[host], 1.15 * plant.slowness[other]);
     }
     EXPECT_EQ(plant.run(10min), 0);
+  }
+}
+
+TEST(PlanningLeaders, AmongRestlessHostsRelievesTheBusiestFewAndThenStaysPut) {
+  // With many partitions a host, the slow machines must give up more of them.
+  for (const auto [nodes, most_moves] : {std::pair(12U, 200U), {100, 300}, {300, 30}, {301, 30}, {302, 30}}) {
+    Plant plant(nodes, 1200, 10);
+    plant.vary_speeds();
+    plant.restless = true;
+    const double before = plant.most_busy();
+    const std::size_t at_first = plant.run(2min);
+    EXPECT_LE(plant.most_busy(), 0.9 * before) << nodes;
+    const std::size_t later = plant.run(28min);
+    EXPECT_LE(at_first + later, most_moves) << nodes;
+    EXPECT_LE(later, at_first / 3) << nodes;
   }
 }
 

@@ -11,6 +11,9 @@ namespace {
 constexpr std::uint64_t kWindowsRemembered = 150;
 // Runs account for at least this share of all work, and so do rows.
 constexpr double kLeastShare = 0.1;
+constexpr unsigned kWindowsAveraged = 75;
+constexpr std::size_t kWindowsInMedian = 7;
+constexpr double kBeyondWandering = 2.2;  // As a factor, up or down.
 constexpr std::size_t kLeastToCompare = 3;
 // In a guess, the cost of an empty partition as a share of the mean one's rows.
 constexpr double kGuessedRunCost = 0.25;
@@ -23,11 +26,6 @@ double median(const auto& numbers) {
   const auto middle = values.begin() + static_cast<std::ptrdiff_t>((values.size() - 1) / 2);
   std::ranges::nth_element(values, middle);
   return *middle;
-}
-
-void remember(std::deque<double>& recent, double value) {
-  recent.push_back(value);
-  if (recent.size() > LoadModel::kWindowsKept) recent.pop_front();
 }
 
 // A run that is too short for the clock still counts.
@@ -82,6 +80,20 @@ class Tariff {
 
 }  // namespace
 
+void LoadModel::Mean::add(double sample) {
+  samples_ = std::min(samples_ + 1, kWindowsAveraged);
+  value_ += (sample - value_) / samples_;
+}
+
+void LoadModel::Level::add(double sample) {
+  const bool few = recent_.size() < kWindowsInMedian;
+  if (!few) recent_.pop_front();
+  recent_.push_back(sample);
+  const double lately = median(recent_);
+  if (few || lately > kBeyondWandering * mean_.get() || mean_.get() > kBeyondWandering * lately) mean_ = {};
+  mean_.add(lately);
+}
+
 // Returns the host's work.
 double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, double>& counted) {
   std::vector<double> paces;
@@ -93,10 +105,10 @@ double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, doub
   for (const auto& [id, work] : counted) {
     Partition& partition = partitions_[id.value];
     if (work > 0 && paces.size() >= kLeastToCompare) {
-      remember(partition.dearness, time_of(host.led.at(id)) / work / usual_pace);
+      partition.dearness.add(time_of(host.led.at(id)) / work / usual_pace);
     }
-    const double weight = work * (partition.dearness.empty() ? 1 : median(partition.dearness));
-    remember(partition.weight, weight);
+    const double weight = work * partition.dearness.get_or(1);
+    partition.weight.add(weight);
     total += weight;
   }
   return total;
@@ -129,8 +141,8 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
   typical_ = {median(bases), median(slownesses)};
   for (const auto& [node, cost] : costs) {
     Host& host = hosts_[node];
-    remember(host.slowness, cost.slowness / typical_.slowness);
-    remember(host.extra_base, (cost.base - typical_.base) / typical_.slowness);
+    host.slowness.add(cost.slowness / typical_.slowness);
+    host.extra_base.add((cost.base - typical_.base) / typical_.slowness);
     host.window = window_;
   }
   std::erase_if(hosts_, [&](const auto& host) { return host.second.window + kWindowsRemembered < window_; });
@@ -139,10 +151,10 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
 
 Loads LoadModel::loads() const {
   Loads loads{.typical = typical_};
-  for (const Partition& partition : partitions_) loads.weights.push_back(median(partition.weight));
+  for (const Partition& partition : partitions_) loads.weights.push_back(partition.weight.get_or(0));
   for (const auto& [node, host] : hosts_) {
-    loads.hosts[node] = {std::max(0.0, typical_.base + median(host.extra_base) * typical_.slowness),
-                         median(host.slowness) * typical_.slowness};
+    loads.hosts[node] = {std::max(0.0, typical_.base + host.extra_base.get() * typical_.slowness),
+                         host.slowness.get_or(1) * typical_.slowness};
   }
   return loads;
 }
