@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "base/metrics.h"
 #include "fake/world.h"
 
 namespace th {
@@ -131,6 +134,107 @@ TEST_F(AdmissionTest, ARetryThatWaitedAsAskedCountsAsNew) {
 TEST_F(AdmissionTest, BoundsTheRunningCalls) {
   EXPECT_TRUE(admission.admit({kFlow, 800ms, world.limits().running_calls - 1, 7}));
   EXPECT_FALSE(admission.admit({kFlow, 800ms, world.limits().running_calls, 8}));
+}
+
+// A clock that the test moves, and whose time passes in work or in rest.
+class WorkingLoop final : public Loop {
+ public:
+  void pass(Duration span) {
+    now_ += span;
+    if (resting) rested_ += span;
+  }
+
+  Instant now() const override { return now_; }
+  Duration rested() const override { return rested_; }
+  std::int64_t wall_us() const override { return 0; }
+  std::uint64_t random() override { return 0; }
+  void post(Task /*task*/) override { ADD_FAILURE(); }
+  void at_end_of_turn(Task task) override { post(std::move(task)); }
+  TimerId start_timer(Duration /*delay*/, Task task) override { return post(std::move(task)), 1; }
+  void cancel_timer(TimerId /*id*/) override {}
+
+  bool resting = true;
+
+ private:
+  Instant now_{1h};
+  Duration rested_{};
+};
+
+// The coordinator's loop ends one call a millisecond, the oldest first. No host reports any wait.
+class BusyLoopTest : public testing::Test {
+ protected:
+  struct Outcome {
+    int refused = 0;
+    Duration last_took{};
+  };
+
+  // `per_10_ms` calls come evenly.
+  Outcome offer(int per_10_ms, Duration span) {
+    Outcome outcome;
+    for (int ms = 0; ms < span / 1ms; ++ms) {
+      for (int call = ms * per_10_ms / 10; call < (ms + 1) * per_10_ms / 10; ++call) outcome.refused += admit() ? 0 : 1;
+      loop.pass(1ms);
+      if (running.empty()) continue;
+      outcome.last_took = loop.now() - running.front().at;
+      admission.note_end(running.front());
+      running.pop_front();
+    }
+    return outcome;
+  }
+  bool admit() {
+    const auto pass = admission.admit({kFlow, 800ms, running.size(), ++calls});
+    if (pass) running.push_back(*pass);
+    return pass.has_value();
+  }
+  double refused_for(const char* cause) {
+    return env.metrics.counter("coordinator_refusals_total", "", {{"cause", cause}}).Value();
+  }
+
+  fake::World world;
+  WorkingLoop loop;
+  Env& fake = world.boot(NodeId(1));
+  Env env{fake.self,        fake.limits,     loop,          fake.executor, fake.network, fake.disk,
+          fake.boot_memory, fake.key_values, fake.compiler, fake.metrics};
+  Admission admission{env};
+  std::deque<Admission::Pass> running;
+  std::uint64_t calls = 0;
+};
+
+TEST_F(BusyLoopTest, NothingIsRefusedWhileItKeepsUp) {
+  loop.resting = false;
+  EXPECT_EQ(offer(10, 10s).refused, 0);
+}
+
+TEST_F(BusyLoopTest, ALittleTooMuchIsRefusedOnceCallsTakeTwoThirdsOfTheirDeadline) {
+  offer(10, 10s);
+  loop.resting = false;
+  EXPECT_EQ(offer(12, 2s).refused, 0);
+  offer(12, 2s);
+  const Outcome held = offer(12, 5s);
+  EXPECT_NEAR(held.refused, 1000, 20);
+  EXPECT_NEAR(held.last_took / 1.0ms, 520, 40);
+  EXPECT_GE(refused_for("loop"), held.refused);
+  EXPECT_EQ(refused_for("backlog") + refused_for("running_calls"), 0);
+}
+
+TEST_F(BusyLoopTest, InASurgeCallsTakeAFifthOfTheirDeadline) {
+  offer(10, 10s);
+  loop.resting = false;
+  offer(30, 1s);
+  const Outcome held = offer(30, 5s);
+  EXPECT_NEAR(held.refused, 10'000, 20);
+  EXPECT_NEAR(held.last_took / 1.0ms, 160, 30);
+}
+
+TEST_F(BusyLoopTest, TheBoundSparesOtherFlowsAndEndsWhenTheLoopRests) {
+  loop.resting = false;
+  offer(30, 5s);
+  while (admit()) ASSERT_LT(running.size(), 1000);
+  EXPECT_TRUE(admission.admit({FlowId(2), 800ms, running.size(), ++calls}));
+
+  loop.resting = true;
+  offer(30, 50ms);
+  EXPECT_EQ(offer(30, 1s).refused, 0);
 }
 
 }  // namespace
