@@ -55,7 +55,8 @@ class Ports:
     SIZE = 64
 
     def __init__(self) -> None:
-        blocks = list(range(20480, 32768, self.SIZE))
+        first, last = map(int, os.environ.get("TALLYHOST_TEST_PORTS", "20480-32767").split("-"))
+        blocks = list(range(first, last + 2 - self.SIZE, self.SIZE))
         random.SystemRandom().shuffle(blocks)
         for start in blocks:
             with contextlib.ExitStack() as probes, contextlib.suppress(OSError):
