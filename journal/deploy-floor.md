@@ -33,7 +33,7 @@ it passes take the check at apply.
 |---|---|
 | A removed service | As a deploy. A repeated removal raises the floors before it answers `404`, since the first may have been cut short. |
 | A dropped table | Partitions already refused its id. It now raises the floors too, so that no call plans with the old tables. |
-| An added column | A write already asks for a fresh catalog before it refuses or ignores a column. A key read asks too, but without the catalog's leader it uses its own copy and omits the column. |
+| An added column | A write already asks for a fresh catalog before it refuses or ignores a column. A key read takes its columns from the partition's leader, behind the fence. |
 | A revoked token or right | Closing this would need all 1,200 partitions, since writes pass no coordinator, and a revocation must work during an outage. So the answer names the nodes that have not heard. |
 | The same, used for a change | A request sent to a cut-off node waited there for up to 20 s, and could make a new token once the cut healed. Changes are now authorised on a fresh catalog. Found by reading. |
 

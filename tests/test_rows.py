@@ -171,6 +171,30 @@ def test_a_column_can_be_added(cluster, table):
     assert cluster.retrying("PUT", table.path, SCHEMA).status == 409
 
 
+def test_a_node_that_missed_changes_of_tables_reads_right_or_refuses_while_the_catalog_is_down(start_cluster):
+    cluster = start_cluster(nodes=5, partitions=20, replicas=1)
+    status = cluster.status()
+    keepers = status["catalog"]["replicas"]
+    stale, holder = [node for node in cluster.ids if node not in keepers][:2]
+    widened, remade = Table(cluster, "widened"), Table(cluster, "remade")
+    keys = (
+        key for key in range(1000) if cluster.retrying("GET", f"{widened.path}/rows?key={key}").ok()["node"] == holder
+    )
+    key = next(keys)
+    cluster.cli("drain", stale)
+    cluster.stop(stale)
+    wider = {**SCHEMA, "columns": [*SCHEMA["columns"], {"name": "note", "type": "string", "nullable": True}]}
+    cluster.create_table(widened.name, wider)
+    widened.post([{**row(key, 1), "note": "new"}]).ok()
+    cluster.retrying("DELETE", remade.path).ok()
+    cluster.create_table(remade.name, SCHEMA)
+
+    cluster.kill(*keepers)
+    cluster.start(stale)
+    assert widened.rows(key, node=stale)[0]["note"] == "new"
+    assert cluster.request("GET", f"{remade.path}/rows?key={key}", node=stale).status in (200, 503)
+
+
 def test_retention_drops_old_rows(start_cluster):
     cluster = start_cluster(limits={"expire_rows_interval": "200ms"})
     table = Table(cluster, "kept")

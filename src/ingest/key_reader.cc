@@ -6,6 +6,7 @@
 #include "ingest/cells.h"
 #include "ingest/ingest.h"
 #include "partition/partition.h"
+#include "rows/table_version.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -41,8 +42,10 @@ Value cell(std::span<const std::byte> chunk, std::size_t column, ColumnType type
 }
 
 Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, LeaderHint leader) {
-  const std::vector<Column>& columns = request.table.schema.columns;
-  ScanSpec spec{.table = request.table.id, .grouped = true};
+  const rows::TableVersion* const table = version.find(request.table);
+  if (table == nullptr) return fail(Code::not_found, "unknown_table", "the table has been dropped");
+  const std::vector<Column>& columns = table->layout->shape->schema.columns;
+  ScanSpec spec{.table = request.table, .grouped = true};
   std::vector<std::string> labels;
   for (const Column& column : columns) {
     spec.columns.push_back(column.id);
@@ -77,18 +80,21 @@ KeyReader::KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
 }
 
 void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done) {
-  // Without a leader for the catalog, the copy that is here serves: the partition refuses a table that is gone.
-  cluster_.refresh(std::min(timeout / 2, kRefreshPatience),
-                   [this, table = std::move(table), key = std::move(key), limit, deadline = env_.loop.now() + timeout,
-                    done = std::move(done)](Result<> fresh) mutable {
-                     const Catalog& catalog = *cluster_.catalog();
-                     const auto found = catalog.tables.find(table);
-                     if (found == catalog.tables.end())
-                       return done(fresh ? no_such_table(table) : std::unexpected(fresh.error()));
-                     Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
-                     if (!parsed) return done(std::unexpected(std::move(parsed).error()));
-                     ask({found->second, *std::move(parsed), limit}, deadline, std::move(done));
-                   });
+  const Instant deadline = env_.loop.now() + timeout;
+  cluster_.refresh(std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key),
+                                                             limit, deadline,
+                                                             done = std::move(done)](Result<> fresh) mutable {
+    // Without a leader for the catalog, the copy that is here serves. It cannot tell that a name has no table now.
+    Done<KeyRows> answer = [fresh = std::move(fresh), done = std::move(done)](Result<KeyRows> rows) mutable {
+      done(!rows && rows.error().code == Code::not_found && !fresh ? std::unexpected(fresh.error()) : std::move(rows));
+    };
+    const Catalog& catalog = *cluster_.catalog();
+    const auto found = catalog.tables.find(table);
+    if (found == catalog.tables.end()) return answer(no_such_table(table));
+    Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
+    if (!parsed) return answer(std::unexpected(std::move(parsed).error()));
+    ask({found->second.id, *std::move(parsed), limit}, deadline, std::move(answer));
+  });
 }
 
 void KeyReader::ask(ReadKey request, Instant deadline, Done<KeyRows> done) {

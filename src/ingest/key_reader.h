@@ -18,13 +18,13 @@ struct KeyRows {
 struct ReadKey {
   static constexpr MessageKind kKind{600, Lane::bulk};
   using Reply = KeyRows;
-  TableInfo table;
+  TableId table;
   PartitionKey key;
   std::uint32_t limit = 0;
 };
 
 // Reads the rows of one partition key, for debugging. The partition's leader reads them behind a fence, so they hold
-// every write that was acknowledged before. Loop thread only.
+// every write and column that was acknowledged before, whatever this node's catalog says. Loop thread only.
 class KeyReader {
  public:
   KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
