@@ -13,9 +13,6 @@ We reread each caveat in the docs, and timed everything that users run at two si
 | Only the root control group's CPU quota was read | a systemd unit's was missed | every ancestor's, in both versions |
 | The compiler may take 4 GiB beside the node | the kernel ends the largest process, and systemd then the unit | the compiler asks to go first. In a group of 100 MiB the deploy failed and the node lived |
 
-One is left. The first admin token follows from the secret, so that `init` can be repeated. A new cluster with the old secret
-therefore takes that token even if the old cluster had revoked it, and the restore page asks for a new secret.
-
 ## The worst gap was `tallyhost test`
 
 Nothing grew faster than its input. A load seemed to, at 17 times the CPU for ten times the rows in one run, but that ratio was 8 in the

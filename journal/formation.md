@@ -20,6 +20,9 @@ node at 40.
 
 **The first admin token is derived from the secret.** A random one is lost if the command dies between the cluster's
 forming and its printing, and then nobody can get in. Whoever has the secret can join as a node, so nothing is given away.
+At first it followed from the secret alone, and a new cluster with the old secret took a token that the old one had revoked. Now the cluster's id
+goes into it. That id is drawn after the request has named the token's hash, so the genesis holds a stand-in, and two ordinary changes of
+the catalog replace it. A new random token for each repeat would have made the secret a way in that nobody could revoke.
 
 **An earlier incarnation is admitted again.** An old disk may hold an incarnation that the catalog has replaced. It could
 be made to wipe itself, but it may be the last way back to a majority, and the rule for old disks already makes it safe.

@@ -1,6 +1,8 @@
 """`tallyhost cluster`: its files, its processes and its refusals."""
 
 import contextlib
+import hashlib
+import hmac
 import json
 import os
 import shutil
@@ -139,3 +141,46 @@ def test_init_forms_nodes_that_were_started_by_hand(tmp_path):
         assert "formed with other settings" in init(urls[1], partitions=9).stderr
         environment = {**os.environ, "TALLYHOST_URL": urls[1], "TALLYHOST_TOKEN": token}
         eventually(lambda: tallyhost("status", env=environment, check=False).stdout.count(" ready ") == 3)
+
+
+def test_a_cluster_formed_again_with_the_same_secret_refuses_the_earlier_first_token(start_cluster):
+    cluster = start_cluster(nodes=1)
+    secret = f"--secret-file={cluster.dir}/secret"
+    init = ["cluster", "init", f"--url={cluster.url()}", secret, "--nodes=1", "--partitions=12"]
+    first = cluster.token
+    assert tallyhost(*init).stdout.strip() == first
+    (listed,) = cluster.retrying("GET", "/v1/principals").ok()["principals"][0]["tokens"]
+    second = cluster.retrying("POST", "/v1/principals/admin/tokens").ok()["token"]
+    cluster.retrying("DELETE", f"/v1/principals/admin/tokens/{listed['id']}", token=second).ok()
+    repeat = tallyhost(*init, check=False)
+    assert cluster.retrying("GET", "/v1/cluster", token=first).status == 401
+
+    cluster.down()
+    cluster.wipe(1)
+    cluster.up()
+    assert cluster.retrying("GET", "/v1/cluster", token=first).status == 401
+    assert tallyhost(*init).stdout.strip() == cluster.token
+    assert (repeat.stdout, "has been revoked" in repeat.stderr) == ("", True)
+
+
+def test_up_finishes_a_formation_whose_token_it_did_not_get(start_cluster):
+    cluster = start_cluster(nodes=1)
+    token, file = cluster.token, cluster.dir / "cluster.json"
+    file.write_text(file.read_text().replace(token, ""))
+    assert cluster.up().token == token
+
+
+def test_init_can_be_repeated_on_a_cluster_that_release_0_2_0_formed(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.stop(1)
+    cluster.wipe(1)
+    cluster.start(1)
+    secret = (cluster.dir / "secret").read_bytes().strip()
+    forming, first = (
+        hmac.digest(secret, b"tallyhost %s token" % name, "sha256").hex() for name in (b"formation", b"first admin")
+    )
+    body = {"nodes": 1, "partitions": 12, "admin_token_sha256": hashlib.sha256(first.encode()).hexdigest()}
+    cluster.retrying("POST", "/v1/cluster/init", body, token=forming).ok()
+    flags = [f"--url={cluster.url()}", f"--secret-file={cluster.dir}/secret", "--nodes=1", "--partitions=12"]
+    assert tallyhost("cluster", "init", *flags).stdout.strip() == first
+    cluster.retrying("GET", "/v1/principals", token=first).ok()

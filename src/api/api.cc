@@ -88,7 +88,7 @@ struct Api::Parts {
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
     : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone),
-                        KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics)},
+                        KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token},
                        Access(options.formation_token)}) {
   serve_fences(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {

@@ -1,4 +1,5 @@
 #include "api/endpoints.h"
+#include "api/first_token.h"
 #include "api/json.h"
 #include "cluster/diagnosis.h"
 
@@ -84,6 +85,12 @@ Result<> form_cluster(ApiParts& parts, Exchange& exchange) {
   formation.nodes = TH_TRY(count_field(body, "nodes"));
   formation.partitions = TH_TRY(count_field(body, "partitions"));
   formation.replicas = TH_TRY(count_field(body, "replicas", formation.replicas));
+  if (!body.contains("admin_token_sha256")) {
+    form_with_first_token(parts, formation, exchange.answer<std::string>([](const std::string& token) {
+      return json_response({{"token", token}});
+    }));
+    return {};
+  }
   if (!from_hex(TH_TRY(text_field(body, "admin_token_sha256")), formation.admin_token)) {
     return fail(Code::bad_request, "bad_field", "admin_token_sha256 must be 64 hex digits");
   }

@@ -23,6 +23,7 @@ struct ApiParts {
   Ingest ingest;
   KeyReader key_reader;
   CallMetrics call_metrics;
+  Digest formation_token;  // See ApiOptions.
 };
 
 // A handler returns an error only if it has not taken Exchange::respond. After Code::not_found it runs once more

@@ -17,13 +17,7 @@ constexpr Duration kUpPatience = 180s;
 constexpr Duration kReadyPatience = 15s;  // Once every group has a leader, stragglers do not hold `up` back for long.
 constexpr Duration kBalancePatience = 2s;
 constexpr Duration kRequestPatience = 5s;
-constexpr Duration kInitPatience = 60s;
 constexpr Duration kPollGap = 20ms;
-
-Result<> perform(Client& client, const HttpRequest& request, Duration timeout) {
-  std::ignore = TH_TRY(client.send(request, timeout));
-  return {};
-}
 
 // Repeats `step` while it fails with a retryable error and every node runs.
 Result<> keep_trying(const LocalCluster& cluster, Clock::time_point deadline, Fn<Result<>()> step) {
@@ -41,19 +35,29 @@ Result<> check_led(const ClusterView& view) {
   return fail(Code::unavailable, "no_leader", "{}. {} The nodes are still running.", problem.what, problem.advice);
 }
 
-Result<> await_service(const LocalCluster& cluster) {
+Result<> await_formation(LocalCluster& cluster, Clock::time_point deadline) {
+  const ClusterFile& file = cluster.file();
+  for (const auto& node : file.nodes) {
+    HttpClient one(TH_TRY(parse_url(node.url)), file.ca);
+    TH_TRY(keep_trying(cluster, deadline, [&]() -> Result<> {
+      std::ignore = TH_TRY(one.send({"GET", "/healthz"}, kRequestPatience));
+      return {};
+    }));
+  }
+  if (!file.token.empty()) return {};
+  const std::string secret = TH_TRY(read_secret_file(cluster.secret_file()));
+  const Formation formation{static_cast<std::uint32_t>(file.nodes.size()), cluster.settings().partitions,
+                            cluster.settings().replicas};
+  return keep_trying(cluster, deadline, [&]() -> Result<> {
+    return cluster.keep_token(TH_TRY(form_cluster({.dir = cluster.dir()}, secret, formation)));
+  });
+}
+
+Result<> await_service(LocalCluster& cluster) {
   const auto deadline = Clock::now() + kUpPatience;
+  TH_TRY(await_formation(cluster, deadline));
   const std::vector<ClusterFile::Node>& nodes = cluster.file().nodes;
-  for (const auto& node : nodes) {
-    Client one = TH_TRY(Client::open({.url = node.url, .token = cluster.file().token, .ca = cluster.file().ca}));
-    TH_TRY(keep_trying(cluster, deadline, [&] { return perform(one, {"GET", "/healthz"}, kRequestPatience); }));
-  }
   Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
-  if (!cluster.formed()) {
-    const HttpRequest request = formation_request(TH_TRY(read_secret_file(cluster.secret_file())), nodes.size(),
-                                                  cluster.settings().partitions, cluster.settings().replicas);
-    TH_TRY(keep_trying(cluster, deadline, [&] { return perform(client, request, kInitPatience); }));
-  }
   std::optional<Clock::time_point> led_at;
   return keep_trying(cluster, deadline, [&]() -> Result<> {
     const ClusterView view = TH_TRY(view_cluster(client, kRequestPatience));
@@ -114,19 +118,14 @@ Result<> stop_node(const std::string& dir, NodeId id) {
 struct InitOptions {
   ClientOptions client;
   std::string secret_file;
-  std::uint32_t nodes = 0;
-  std::uint32_t partitions = 0;
-  std::uint32_t replicas = 3;
+  Formation formation;
 };
 
-Result<> init(InitOptions options) {
+Result<> init(const InitOptions& options) {
   const std::string secret = TH_TRY(read_secret_file(options.secret_file));
-  options.client.token = formation_token(secret);
-  Client client = TH_TRY(Client::open(options.client));
-  TH_TRY(
-      perform(client, formation_request(secret, options.nodes, options.partitions, options.replicas), kInitPatience));
+  const std::string token = TH_TRY(form_cluster(options.client, secret, options.formation));
   fmt::print(stderr, "The cluster is formed. Its admin token:\n");
-  fmt::print("{}\n", first_admin_token(secret));
+  fmt::print("{}\n", token);
   return {};
 }
 
@@ -170,9 +169,9 @@ void add_init(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   command.add_option("--url", options.client.url, "The URL of any node [TALLYHOST_URL]");
   command.add_option("--ca", options.client.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
   command.add_option("--secret-file", options.secret_file, "The secret that the nodes share")->required();
-  command.add_option("--nodes", options.nodes, "How many nodes to wait for, gateways included")->required();
-  command.add_option("--partitions", options.partitions, "Fixed for the cluster's life")->required();
-  command.add_option("--replicas", options.replicas, "Copies of each partition [3]");
+  command.add_option("--nodes", options.formation.nodes, "How many nodes to wait for, gateways included")->required();
+  command.add_option("--partitions", options.formation.partitions, "Fixed for the cluster's life")->required();
+  command.add_option("--replicas", options.formation.replicas, "Copies of each partition [3]");
   on_run(command, [arguments] { return init(arguments->init); });
 }
 

@@ -1,18 +1,24 @@
 #include "cli/formation.h"
 
+#include "cli/json_client.h"
 #include "os/secret.h"
 
 namespace th {
 
-std::string first_admin_token(std::string_view secret) { return to_hex(sign(secret, "tallyhost first admin token")); }
+Result<std::string> form_cluster(ClientOptions options, std::string_view secret, const Formation& formation) {
+  options.token = formation_token(secret);
+  Json body{{"nodes", formation.nodes}, {"partitions", formation.partitions}, {"replicas", formation.replicas}};
+  const auto send = [&] {
+    return request_json(options, {"POST", "/v1/cluster/init", {{"content-type", "application/json"}}, body.dump()});
+  };
+  const Result<Json> formed = send();
+  if (formed || formed.error().reason != "already_formed") return TH_TRY(formed).at("token").get<std::string>();
 
-HttpRequest formation_request(std::string_view secret, std::size_t nodes, std::uint32_t partitions,
-                              std::uint32_t replicas) {
-  return {.method = "POST",
-          .target = "/v1/cluster/init",
-          .headers = {{"authorization", "Bearer " + formation_token(secret)}, {"content-type", "application/json"}},
-          .body = fmt::format(R"({{"nodes": {}, "partitions": {}, "replicas": {}, "admin_token_sha256": "{}"}})", nodes,
-                              partitions, replicas, to_hex(sha256(first_admin_token(secret))))};
+  // Up to release 0.2.0 the first token followed from the secret alone, and counted among the cluster's settings.
+  std::string token = to_hex(sign(secret, "tallyhost first admin token"));
+  body["admin_token_sha256"] = to_hex(sha256(token));
+  std::ignore = TH_TRY(send());
+  return token;
 }
 
 }  // namespace th

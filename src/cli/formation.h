@@ -2,17 +2,13 @@
 
 #include <string>
 
-#include "base/result.h"
-#include "env/http.h"
+#include "cli/client.h"
+#include "cluster/options.h"
 
 namespace th {
 
-// A new cluster's admin token follows from its secret, so a formation that was cut short can be repeated without
-// losing the token. Whoever holds the secret could join as a node anyway.
-std::string first_admin_token(std::string_view secret);
-
-// POST /v1/cluster/init, with its authorization.
-HttpRequest formation_request(std::string_view secret, std::size_t nodes, std::uint32_t partitions,
-                              std::uint32_t replicas);
+// Forms the cluster whose nodes share `secret`, and returns its first admin token. Safe to repeat.
+// `options` need no token, and `formation` no admin_token.
+Result<std::string> form_cluster(ClientOptions options, std::string_view secret, const Formation& formation);
 
 }  // namespace th

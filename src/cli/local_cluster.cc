@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/contains.h"
-#include "cli/formation.h"
 #include "cli/node_process.h"
 #include "os/certificates.h"
 #include "os/control_group.h"
@@ -97,7 +96,6 @@ Result<> LocalCluster::load() {
 
 Result<> LocalCluster::create(const LocalRequest& request) {
   if (!fs::exists(secret_file())) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
-  file_.token = first_admin_token(TH_TRY(read_secret_file(secret_file())));
   return add_nodes(request.nodes.value_or(std::max(kDefaultNodes, request.replicas.value_or(0))),
                    request.gateways.value_or(0));
 }
@@ -106,6 +104,8 @@ Result<> LocalCluster::revise(const LocalRequest& request) {
   if (formed()) {
     TH_TRY(check_unchanged("--partitions", request.partitions, settings_.partitions));
     TH_TRY(check_unchanged("--replicas", request.replicas, settings_.replicas));
+  } else {
+    file_.token.clear();  // Any token there is of a cluster whose data is gone.
   }
   const auto gateways = static_cast<std::uint32_t>(settings_.gateways.size());
   const auto data_nodes = static_cast<std::uint32_t>(file_.nodes.size()) - gateways;
@@ -163,6 +163,11 @@ Result<> LocalCluster::save() const {
   return write_cluster_file(dir_, file_);
 }
 
+Result<> LocalCluster::keep_token(std::string token) {
+  file_.token = std::move(token);
+  return save();
+}
+
 Result<ClusterFile::Node> LocalCluster::find(NodeId id) const {
   const auto node = std::ranges::find(file_.nodes, id, &ClusterFile::Node::id);
   if (node != file_.nodes.end()) return *node;
@@ -170,8 +175,9 @@ Result<ClusterFile::Node> LocalCluster::find(NodeId id) const {
 }
 
 bool LocalCluster::formed() const {
-  return std::ranges::any_of(file_.nodes,
-                             [](const auto& node) { return fs::exists(node.data_dir + "/cluster/genesis"); });
+  return std::ranges::any_of(file_.nodes, [](const auto& node) {
+    return fs::exists(node.data_dir + "/cluster/genesis") || fs::exists(node.data_dir + "/cluster/catalog");
+  });
 }
 
 std::uint16_t LocalCluster::http_port(NodeId id) const {

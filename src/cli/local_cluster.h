@@ -38,8 +38,10 @@ class LocalCluster {
   const LocalSettings& settings() const { return settings_; }
   std::filesystem::path secret_file() const { return dir_ / "secret"; }
   Result<ClusterFile::Node> find(NodeId id) const;
-  // Whether any node has stored a genesis.
+  // Whether any node has entered a cluster.
   bool formed() const;
+  // Records the admin token, which is empty until the cluster has been formed.
+  Result<> keep_token(std::string token);
 
   // Starts those of the nodes that are not running, and returns them.
   Result<std::vector<ClusterFile::Node>> start(const std::vector<NodeId>& ids);
