@@ -101,17 +101,19 @@ void Calls::release(Number number, Pending& pending) {
 
 void Calls::forward(Number number, Pending& pending) {
   bus_.abandon(pending.ticket);
-  pending.asked = router_.leader(pending.message.group);
+  pending.asked = router_.way(pending.message.group);
   pending.asked_at = env_.loop.now();
   ++pending.tries;
   const Duration time_left = std::max(pending.deadline - pending.asked_at, Duration{});
   pending.message.time_left_us = (time_left - std::min(kReturnTrip, time_left / 8)).count();
-  pending.ticket = bus_.ask(pending.asked, pending.message, time_left + 1s,
-                            [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
+  pending.ticket =
+      detour::ask(bus_, pending.asked, pending.message, time_left + 1s,
+                  [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
 }
 
 void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   Pending& pending = pending_.at(number);
+  if (reply) router_.note_answer(pending.asked);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
     const auto* const start = std::get_if<StartCall>(&pending.message.wish);
     if (start != nullptr && !outcome->result && outcome->result.error().reason == "overloaded") {
@@ -122,12 +124,13 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   }
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
-  const bool new_guess = router_.leader(group) != std::exchange(pending.asked, NodeId{});
+  const bool new_guess = router_.way(group) != std::exchange(pending.asked, {});
   if (!new_guess) return router_.doubt(group);
   if (pending.tries == 1) forward(number, pending);
 }
 
-// Tries again for calls that were turned away, and for those whose coordinator is silent and has been replaced.
+// Tries again for calls that were turned away, and for those whose coordinator is silent and has a successor or a
+// detour.
 void Calls::watch() {
   const Instant now = env_.loop.now();
   for (auto& [number, pending] : pending_) {
@@ -138,8 +141,8 @@ void Calls::watch() {
       if (now >= *pending.held_until || (has_time && overload_of(call) == nullptr)) release(number, pending);
       continue;
     }
-    if (pending.asked && now - pending.asked_at < env_.limits.doubt_host_after) continue;
-    if (pending.asked == router_.leader(pending.message.group)) {
+    if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
+    if (pending.asked == router_.way(pending.message.group)) {
       router_.doubt(pending.message.group);
     } else {
       TH_PROBE("call_forwarded_again");
@@ -158,10 +161,10 @@ void Calls::give_up(Number number) {
     const Overload* const overload = overload_of(std::get<StartCall>(pending.message.wish).request);
     if (overload != nullptr) outcome.route = overload->route;
     outcome.result = std::unexpected(EarlyRetries::refusal());
-  } else if (pending.tries > 1 || !pending.asked) {
+  } else if (pending.tries > 1 || !pending.asked.to) {
     outcome.result = fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group);
   } else {
-    outcome.result = fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked);
+    outcome.result = fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked.to);
   }
   finish(number, std::move(outcome));
 }

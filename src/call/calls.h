@@ -30,7 +30,7 @@ class Calls {
     Instant deadline;
     Fn<void(CallOutcome)> done;
     Loop::TimerId timer = 0;
-    NodeId asked;  // None between tries.
+    Way asked;  // To no one between tries.
     Instant asked_at;
     Bus::Ticket ticket = 0;
     unsigned tries = 0;

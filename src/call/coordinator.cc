@@ -19,7 +19,7 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
   waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog); });
-  bus.serve<ToCoordinator>([this](NodeId, ToCoordinator message, Respond respond) {
+  detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
     if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
     accept({message.group, env_.loop.now() + Duration(message.time_left_us),
             std::get<StartCall>(std::move(message.wish)), std::move(respond)});

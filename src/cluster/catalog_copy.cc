@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "catalog/machine.h"
+#include "cluster/detour.h"
 
 namespace th::cluster {
 namespace {
@@ -24,8 +25,8 @@ Result<> write_catalog(FileSystem& disk, const std::string& name, const Catalog&
 }
 
 CatalogCopy::CatalogCopy(Env& env, Bus& bus, Replicas& replicas) : env_(env), bus_(bus), replicas_(replicas) {
-  bus.serve<FetchCatalog>(
-      [this](NodeId, FetchCatalog request, Done<Fetched> reply) { serve(request, std::move(reply)); });
+  detour::serve<FetchCatalog>(
+      bus, [this](NodeId, FetchCatalog request, Done<Fetched> reply) { serve(request, std::move(reply)); });
 }
 
 Result<> CatalogCopy::load() {
@@ -71,13 +72,18 @@ std::uint64_t CatalogCopy::absorb_local() {
 }
 
 void CatalogCopy::fetch(NodeId from, bool fence, Duration timeout, Done<Fetched> done) {
-  const FetchCatalog request{.version = diverged_ ? 0 : shared()->version, .fence = fence};
-  bus_.ask(from, request, timeout, [this, done = std::move(done)](Result<Fetched> fetched) mutable {
+  bus_.ask(from, request(fence), timeout, absorbing(std::move(done)));
+}
+
+FetchCatalog CatalogCopy::request(bool fence) const { return {diverged_ ? 0 : shared()->version, fence}; }
+
+Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
+  return [this, done = std::move(done)](Result<Fetched> fetched) mutable {
     if (!fetched) return done(std::move(fetched));
     absorb(std::exchange(fetched->update, {}));
     fetched->fenced = fetched->fenced && !diverged_;
     when_stored([done = std::move(done), fetched = *std::move(fetched)]() mutable { done(std::move(fetched)); });
-  });
+  };
 }
 
 void CatalogCopy::serve(FetchCatalog request, Done<Fetched> reply) {

@@ -24,6 +24,9 @@ class CatalogCopy {
   std::uint64_t absorb_local();
   // Takes what another node has. `done` runs once that is on disk, or could not be stored.
   void fetch(NodeId from, bool fence, Duration timeout, Done<Fetched> done);
+  // The two halves of fetch(), for an asker that sends the request itself.
+  FetchCatalog request(bool fence) const;
+  Done<Fetched> absorbing(Done<Fetched> done);
   void when_stored(Task done);
 
  private:

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/catalog_copy.h"
+#include "cluster/detour.h"
 
 namespace th::cluster {
 
@@ -12,12 +13,12 @@ class ProposalHost {
   explicit ProposalHost(Context context);
 
  private:
-  void on_propose(NodeId from, const Propose& message);
-  void answer(NodeId to, Proposed::Entry entry);
+  void on_propose(Way from, const Propose& message);
+  void answer(Way to, Proposed::Entry entry);
 
   Context context_;
   std::set<std::pair<NodeId, std::uint64_t>> running_;  // Bounded by what Replicas takes.
-  std::map<NodeId, Proposed> answers_;
+  std::map<Way, Proposed> answers_;
 };
 
 }  // namespace th::cluster

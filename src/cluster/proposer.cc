@@ -33,8 +33,8 @@ Proposer::Proposer(cluster::Context context, Router& router)
       pace_timer_(context.env.loop),
       tick_timer_(context.env.loop) {
   router.on_change([this] { on_router_change(); });
-  context.bus.on<cluster::Proposed>(
-      [this](NodeId from, cluster::Proposed proposed) { on_outcomes(from, std::move(proposed)); });
+  detour::on<cluster::Proposed>(
+      context.bus, [this](Way from, cluster::Proposed proposed) { on_outcomes(from, std::move(proposed)); });
   context.bus.on_peer_reset([this](NodeId host, Lane lane) {
     if (lane == Lane::bulk) on_reset(host);
   });
@@ -56,7 +56,7 @@ void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void
       held_bytes_ += size;
       ++batch->open;
       items_.emplace_hint(items_.end(), ++last_attempt_,
-                          Item{std::move(proposals[slot]), batch, slot, Stage::queued, {}, now + limits.suspect_after});
+                          Item{std::move(proposals[slot]), batch, slot, Stage::queued, now + limits.suspect_after});
       queued_.push_back(last_attempt_);
     }
   }
@@ -77,19 +77,20 @@ void Proposer::flush() {
   const Limits& limits = context_.env.limits;
   const std::uint64_t full_bytes = std::min(kFullMessageBytes, limits.message_bytes / 2);
   const Instant due = context_.env.loop.now() + limits.suspect_after;
-  std::map<NodeId, std::pair<cluster::Propose, std::uint64_t>> messages;
+  std::map<Way, std::pair<cluster::Propose, std::uint64_t>> messages;
   std::erase_if(queued_, [&](std::uint64_t attempt) {
     const auto position = items_.find(attempt);
     if (position == items_.end()) return true;
     Item& item = position->second;
-    item.target = router_.hint(item.proposal.group);
-    const NodeId host = item.target.leader;
+    item.way = router_.way(item.proposal.group);
+    item.term = router_.hint(item.proposal.group).term;
+    const NodeId host = item.way.to;
     if (!host || unanswered_bytes_[host] >= limits.proposal_window_bytes) return false;
 
     const Bytes& command = item.proposal.command;
-    auto& [message, size_bytes] = messages[host];
+    auto& [message, size_bytes] = messages[item.way];
     if (size_bytes > 0 && size_bytes + command.size() > full_bytes) {
-      context_.bus.send(host, std::exchange(message, {}));
+      detour::send(context_.bus, item.way, std::exchange(message, {}));
       size_bytes = 0;
     }
     message.entries.push_back({attempt, item.proposal.group, command, item.proposal.from_reserve});
@@ -99,14 +100,14 @@ void Proposer::flush() {
     item.due = due;
     return true;
   });
-  for (const auto& [host, message] : messages) context_.bus.send(host, message.first);
+  for (const auto& [way, message] : messages) detour::send(context_.bus, way, message.first);
   if (messages.size() > kUnpacedHosts) {
     pace_timer_.start(limits.host_message_cost * std::ssize(messages), [this] { flush(); });
   }
 }
 
 void Proposer::leave_host(Item& item) {
-  if (item.stage == Stage::sent) unanswered_bytes_[item.target.leader] -= item.proposal.command.size();
+  if (item.stage == Stage::sent) unanswered_bytes_[item.way.to] -= item.proposal.command.size();
 }
 
 // Under a new number, so that a late failure of the last attempt does not count against this one.
@@ -138,15 +139,16 @@ void Proposer::finish(Items::iterator position, Result<Bytes> outcome) {
   items_.erase(position);
 }
 
-void Proposer::on_outcomes(NodeId from, cluster::Proposed proposed) {
+void Proposer::on_outcomes(Way from, cluster::Proposed proposed) {
+  router_.note_answer(from);
   for (auto& [attempt, outcome, hint] : proposed.entries) {
     const auto position = items_.find(attempt);
-    if (position == items_.end() || position->second.target.leader != from) continue;
+    if (position == items_.end() || position->second.way.to != from.to) continue;
     Item& item = position->second;
     router_.learn(item.proposal.group, hint);
     if (outcome || outcome.error().code == Code::disk_full || outcome.error().code == Code::too_large) {
       finish(position, std::move(outcome));
-    } else if (router_.leader(item.proposal.group) != from) {
+    } else if (router_.leader(item.proposal.group) != from.to) {
       requeue(position);
     } else if (item.stage == Stage::sent) {
       item.overloaded = outcome.error().reason == "overloaded";
@@ -160,9 +162,9 @@ void Proposer::on_router_change() {
   for (auto next = items_.begin(); next != items_.end();) {
     const auto position = next++;
     const Item& item = position->second;
-    const LeaderHint hint = router_.hint(item.proposal.group);
+    const GroupId group = item.proposal.group;
     if (item.stage == Stage::queued) continue;
-    if (hint.leader != item.target.leader || (item.stage == Stage::resting && hint.term != item.target.term)) {
+    if (router_.way(group) != item.way || (item.stage == Stage::resting && router_.hint(group).term != item.term)) {
       requeue(position);
     }
   }
@@ -171,7 +173,7 @@ void Proposer::on_router_change() {
 
 void Proposer::on_reset(NodeId host) {
   for (auto& [attempt, item] : items_) {
-    if (item.stage != Stage::sent || item.target.leader != host) continue;
+    if (item.stage != Stage::sent || item.way.first_hop() != host) continue;
     item.overloaded = false;
     rest(item);
   }
@@ -179,7 +181,7 @@ void Proposer::on_reset(NodeId host) {
 
 void Proposer::tick() {
   const Instant now = context_.env.loop.now();
-  std::map<NodeId, cluster::Propose> inquiries;
+  std::map<Way, cluster::Propose> inquiries;
   for (auto next = items_.begin(); next != items_.end();) {
     const auto position = next++;
     Item& item = position->second;
@@ -191,10 +193,10 @@ void Proposer::tick() {
     } else if (now >= item.due) {
       item.due = now + context_.env.limits.suspect_after;
       router_.doubt(item.proposal.group);
-      if (item.stage == Stage::sent) inquiries[item.target.leader].overdue.push_back(position->first);
+      if (item.stage == Stage::sent) inquiries[item.way].overdue.push_back(position->first);
     }
   }
-  for (const auto& [host, inquiry] : inquiries) context_.bus.send(host, inquiry);
+  for (const auto& [way, inquiry] : inquiries) detour::send(context_.bus, way, inquiry);
   schedule_flush();
   if (!items_.empty()) tick_timer_.start(kTick, [this] { tick(); });
 }

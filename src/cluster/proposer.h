@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/catalog_copy.h"
+#include "cluster/detour.h"
 
 namespace th {
 
@@ -43,8 +44,9 @@ class Proposer {
     std::shared_ptr<Batch> batch;
     std::size_t slot = 0;
     Stage stage = Stage::queued;
-    LeaderHint target;  // Of the last attempt.
-    Instant due;        // When to try again if resting, and else when to suspect the host.
+    Instant due;  // When to try again if resting, and else when to suspect the host.
+    Way way;      // Of the last attempt, as is the term.
+    Term term;
     unsigned failures = 0;
     bool overloaded = false;  // The last refusal was for that.
   };
@@ -56,7 +58,7 @@ class Proposer {
   void requeue(Items::iterator position);
   void rest(Item& item);
   void finish(Items::iterator position, Result<Bytes> outcome);
-  void on_outcomes(NodeId from, cluster::Proposed proposed);
+  void on_outcomes(Way from, cluster::Proposed proposed);
   void on_router_change();
   void on_reset(NodeId host);
   void tick();

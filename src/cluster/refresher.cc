@@ -30,21 +30,20 @@ void Refresher::start_round() {
   if (waiters_.empty()) return void(failures_ = 0);
   if (!context_.catalog.formed()) return gap_timer_.start(kFirstTimeout, [this] { start_round(); });
   asking_ = true;
-  const NodeId leader = router_.leader(kCatalogGroup);
-  context_.catalog.fetch(leader, true, kFirstTimeout * (1 + failures_),
-                         [this, last = last_waiter_](Result<Fetched> fetched) {
-                           if (fetched) router_.learn(kCatalogGroup, fetched->hint);
-                           if (fetched && fetched->fenced) {
-                             failures_ = 0;
-                             while (!waiters_.empty() && waiters_.begin()->first <= last)
-                               settle(waiters_.begin()->first, {});
-                           } else {
-                             failures_ = std::min(failures_ + 1, kMostBackoff);
-                             router_.doubt(kCatalogGroup);
-                           }
-                           asking_ = false;
-                           gap_timer_.start(kRoundGap * (1 + failures_ * 2), [this] { start_round(); });
-                         });
+  auto end_round = [this, last = last_waiter_](Result<Fetched> fetched) {
+    if (fetched) router_.learn(kCatalogGroup, fetched->hint);
+    if (fetched && fetched->fenced) {
+      failures_ = 0;
+      while (!waiters_.empty() && waiters_.begin()->first <= last) settle(waiters_.begin()->first, {});
+    } else {
+      failures_ = std::min(failures_ + 1, kMostBackoff);
+      router_.doubt(kCatalogGroup);
+    }
+    asking_ = false;
+    gap_timer_.start(kRoundGap * (1 + failures_ * 2), [this] { start_round(); });
+  };
+  router_.ask_leader(kCatalogGroup, context_.catalog.request(/*fence=*/true), kFirstTimeout * (1 + failures_),
+                     context_.catalog.absorbing(end_round));
 }
 
 void Refresher::settle(std::uint64_t number, Result<> outcome) {

@@ -1,12 +1,15 @@
 #include "cluster/router.h"
 
+#include "base/check.h"
 #include "base/contains.h"
+#include "base/limits.h"
 
 namespace th {
 namespace {
 
 constexpr Duration kDoubtLasts = 500ms;
-constexpr Duration kAskInterval = 150ms;  // Only makes up for lost messages.
+constexpr Duration kAskInterval = 150ms;
+constexpr Duration kVouchLasts = kAskInterval * 3 / 2;  // A follower that misses a round is replaced.
 constexpr Duration kWatchLasts = 1s;
 constexpr Duration kAnnounceGap = 3ms;
 
@@ -17,8 +20,12 @@ Router::Router(cluster::Context context)
   context.catalog.on_change([this] { follow_catalog(); });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_local_change(group, hint); });
   context.bus.on<cluster::WhoLeads>([this](NodeId from, const cluster::WhoLeads& question) { answer(from, question); });
-  context.bus.on<cluster::Leaders>([this](NodeId, const cluster::Leaders& leaders) {
-    for (const auto& [group, hint] : leaders.hints) learn(group, hint);
+  context.bus.on<cluster::Leaders>([this](NodeId from, const cluster::Leaders& leaders) {
+    note_answer({from});
+    for (const auto& [group, hint] : leaders.hints) {
+      learn(group, hint);
+      note_vouch(hint.leader, from);
+    }
   });
 }
 
@@ -45,6 +52,45 @@ void Router::learn(GroupId group, LeaderHint hint) {
   changed();
 }
 
+Way Router::way(GroupId group) {
+  const auto silence = silent_.find(leader(group));
+  if (silence == silent_.end() || !silence->second.via) return {leader(group)};
+  doubt(group);
+  return {silence->first, silence->second.via};
+}
+
+void Router::watch(const std::shared_ptr<Asked>& asked, Task on_new_way) {
+  auto look = [this, asked, on_new_way = std::move(on_new_way)]() mutable {
+    if (way(asked->group) != asked->way) {
+      context_.bus.abandon(asked->ticket);
+      return on_new_way();
+    }
+    doubt(asked->group);
+    watch(asked, std::move(on_new_way));
+  };
+  asked->timer = context_.env.loop.start_timer(context_.env.limits.doubt_host_after, std::move(look));
+}
+
+void Router::note_answer(Way way) {
+  const auto silence = silent_.extract(way.first_hop());
+  if (silence && silence.mapped().via) changed();
+}
+
+void Router::note_vouch(NodeId leader, NodeId follower) {
+  const auto found = silent_.find(leader);
+  if (found == silent_.end() || follower == context_.env.self) return;
+  Silence& silence = found->second;
+  const Instant now = context_.env.loop.now();
+  if (now - silence.since < context_.env.limits.doubt_host_after) return;
+  if (follower != silence.via) {
+    if (silence.via && now - silence.vouched_at < kVouchLasts) return;
+    TH_PROBE("router.detour");
+    silence.via = follower;
+    changed();
+  }
+  silence.vouched_at = now;
+}
+
 void Router::changed() {
   if (std::exchange(change_pending_, true)) return;
   context_.env.loop.at_end_of_turn([this] {
@@ -64,6 +110,7 @@ void Router::doubt(GroupId group) {
 void Router::ask(const std::vector<GroupId>& groups) {
   std::map<NodeId, cluster::WhoLeads> questions;
   for (const GroupId group : groups) {
+    if (leader(group) != context_.env.self) silent_.try_emplace(leader(group), context_.env.loop.now());
     for (const NodeId node : context_.catalog->holders(group)) {
       questions[node].known.emplace_back(group, guesses_[group.value].term);
     }
@@ -73,9 +120,14 @@ void Router::ask(const std::vector<GroupId>& groups) {
 
 void Router::ask_again() {
   std::erase_if(doubted_until_, [now = context_.env.loop.now()](const auto& doubt) { return doubt.second <= now; });
-  if (doubted_until_.empty()) return;
   std::vector<GroupId> groups;
-  for (const auto& [group, until] : doubted_until_) groups.push_back(group);
+  std::map<NodeId, Silence> still_silent;
+  for (const auto& [group, until] : doubted_until_) {
+    groups.push_back(group);
+    still_silent.insert(silent_.extract(leader(group)));
+  }
+  silent_ = std::move(still_silent);
+  if (groups.empty()) return;
   ask(groups);
   ask_timer_.start(kAskInterval, [this] { ask_again(); });
 }
@@ -85,8 +137,9 @@ void Router::answer(NodeId from, const cluster::WhoLeads& question) {
   cluster::Leaders news;
   for (const auto& [group, term] : question.known) {
     const LeaderHint local = context_.replicas.hint(group);
-    if (local.leader == context_.env.self && local.term == term) {
-      news.hints.emplace_back(group, local);  // The asker may have paired this term with a guess from the placement.
+    if (local.leader && local.term == term) {
+      // The asker may not hear that leader, or may have paired this term with a guess from the placement.
+      news.hints.emplace_back(group, local);
     } else if (hint(group).term > term) {
       news.hints.emplace_back(group, hint(group));
     }

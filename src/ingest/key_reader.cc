@@ -74,9 +74,10 @@ Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, Le
 }  // namespace
 
 KeyReader::KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
-    : env_(env), bus_(bus), replicas_(replicas), cluster_(cluster) {
-  bus.serve<ReadKey>(
-      [this](NodeId /*from*/, ReadKey request, Done<KeyRows> done) { serve(std::move(request), std::move(done)); });
+    : env_(env), replicas_(replicas), cluster_(cluster) {
+  detour::serve<ReadKey>(bus, [this](NodeId /*from*/, ReadKey request, Done<KeyRows> done) {
+    serve(std::move(request), std::move(done));
+  });
 }
 
 void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done) {
@@ -103,16 +104,17 @@ void KeyReader::ask(ReadKey request, Instant deadline, Done<KeyRows> done) {
   if (left <= 0s)
     return done(
         fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.key.partition));
-  bus_.ask(cluster_.router().leader(group), request, std::min(left, kAskPatience),
-           Done<KeyRows>([this, request, group, deadline, done = std::move(done)](Result<KeyRows> rows) mutable {
-             if (rows ? !rows->json.empty() : !rows.error().retryable()) return done(std::move(rows));
-             if (rows) cluster_.router().learn(group, rows->leader);
-             cluster_.router().doubt(group);
-             env_.loop.start_timer(kRetryGap,
-                                   [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
-                                     ask(std::move(request), deadline, std::move(done));
-                                   });
-           }));
+  cluster_.router().ask_leader(
+      group, request, std::min(left, kAskPatience),
+      Done<KeyRows>([this, request, group, deadline, done = std::move(done)](Result<KeyRows> rows) mutable {
+        if (rows ? !rows->json.empty() : !rows.error().retryable()) return done(std::move(rows));
+        if (rows) cluster_.router().learn(group, rows->leader);
+        cluster_.router().doubt(group);
+        env_.loop.start_timer(kRetryGap,
+                              [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
+                                ask(std::move(request), deadline, std::move(done));
+                              });
+      }));
 }
 
 void KeyReader::serve(ReadKey request, Done<KeyRows> done) {

@@ -36,7 +36,6 @@ class KeyReader {
   void serve(ReadKey request, Done<KeyRows> done);
 
   Env& env_;
-  Bus& bus_;
   Replicas& replicas_;
   Cluster& cluster_;
   unsigned serving_ = 0;

@@ -52,6 +52,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "cluster.warmed_to_lead",
     "proposer.lost_message",
     "proposer.resent",
+    "router.detour",
     "call_forwarded_again",
     "coordinator_below_floor",
     "kept_tallies_gone",

@@ -101,12 +101,10 @@ def summary(record: Record) -> str:
     lines.append(f"the nodes counted at least: {', '.join(f'{name} {n}' for name, n in totals(record).items())}")
     for cut in record.named("lone_cut"):
         calls = [
-            call
-            for call in record.of_kind("call")
-            if cut["since"] + ROUTED_AFTER_S < call.sent < call.done < cut["at"] and call.url not in cut["urls"]
+            call for call in record.of_kind("call") if cut["since"] + ROUTED_AFTER_S < call.sent < call.done < cut["at"]
         ]
         refused = sum(call.inconclusive() for call in calls)
-        lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls via other nodes failed")
+        lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls failed")
     if healed := [event["after_s"] for event in record.named("healed")]:
         lines.append(f"slowest of {len(healed)} recoveries: {max(healed):.1f} s")
     for over in record.named("faults_over"):

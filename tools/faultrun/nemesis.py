@@ -255,7 +255,7 @@ class Nemesis:
         cut, since = links([coordinator], [host], way), self._client.record.now()
         self._cluster.switchboard.cut(cut)
         time.sleep(LONE_CUT_S)
-        self._client.record.event("lone_cut", since=since, urls=[coordinator.url, host.url])
+        self._client.record.event("lone_cut", since=since)
         self._cluster.switchboard.heal(cut)
 
     def _depose_unnoticed(self) -> None:
