@@ -19,6 +19,8 @@ struct Pace {
   Duration most_task = 500us;
   double slow_share = 0;
   Duration most_slow_task = 50ms;
+  // The loop stands for this long when it writes to a peer or reads what one wrote. A turn's messages share a write.
+  Duration socket_write{};
 };
 
 // One simulated machine: a disk, boot memory, clocks, and at most one running process.

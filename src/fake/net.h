@@ -16,6 +16,7 @@ struct Packet {
   NodeId to;
   Lane lane;
   Bytes bytes;
+  bool starts_write = false;  // See Pace::socket_write.
 
   // The MessageKind number of a message of wire/bus.h; 0 for a reply.
   std::uint16_t kind() const;

@@ -60,7 +60,10 @@ void Process::post(Pool pool, Task task) {
 void Process::send(NodeId to, Lane lane, Bytes message) {
   if (ended_) return;
   if (world_.net().needs_addresses && to != env_.self && !known_peers_.contains(to)) return report_reset(1us, to, lane);
-  world_.net().send({env_.self, to, lane, std::move(message)});
+  const bool starts_write = host_.pace.socket_write > 0us && to != env_.self &&
+                            std::exchange(written_at_[{to, lane}], scheduler_.now()) != scheduler_.now();
+  if (starts_write) spend(host_.pace.socket_write);
+  world_.net().send({env_.self, to, lane, std::move(message), starts_write});
 }
 
 void Process::identify(const std::string& address, Fn<void(NodeId)> done) {
@@ -68,15 +71,23 @@ void Process::identify(const std::string& address, Fn<void(NodeId)> done) {
 }
 
 void Process::receive(Packet packet) {
-  if (host_.paused()) {
-    return after(0us, [this, packet = std::move(packet)] {
-      known_peers_.insert(packet.from);
-      if (receiver_ != nullptr) receiver_->on_message(packet.from, packet.bytes);
-    });
+  if (host_.paused() || scheduler_.now() < loop_busy_until_) {
+    return after(0us, [this, packet = std::move(packet)] { deliver(packet); });
   }
-  known_peers_.insert(packet.from);
   world_.set_running(env_.self);
+  deliver(packet);
+}
+
+void Process::deliver(const Packet& packet) {
+  if (packet.starts_write) spend(host_.pace.socket_write);
+  known_peers_.insert(packet.from);
   if (receiver_ != nullptr) receiver_->on_message(packet.from, packet.bytes);
+}
+
+// All that is due at this instant still runs, as one turn of a real loop takes all that has arrived.
+void Process::spend(Duration time) {
+  if (scheduler_.now() >= loop_busy_until_) busy_since_ = loop_busy_until_ = scheduler_.now();
+  loop_busy_until_ += time;
 }
 
 void Process::report_reset(Duration delay, NodeId peer, Lane lane) {
@@ -111,8 +122,10 @@ bool Process::admit(Scheduler::EventId id, std::int64_t tag) {
     (timer ? held_timers_ : held_events_).push_back(id);
     return false;
   }
-  if (early > 0us) {
-    scheduler_.move(id, scheduler_.now() + early);
+  const bool waits_for_loop = tag > kFirstPoolTag && scheduler_.now() > busy_since_;
+  const Duration wait = std::max(early, waits_for_loop ? loop_busy_until_ - scheduler_.now() : 0us);
+  if (wait > 0us) {
+    scheduler_.move(id, scheduler_.now() + wait);
     return false;
   }
   world_.set_running(env_.self);

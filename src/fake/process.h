@@ -57,6 +57,8 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   static constexpr std::int64_t kFirstPoolTag = -2;
 
   bool admit(Scheduler::EventId id, std::int64_t tag) override;
+  void deliver(const Packet& packet);
+  void spend(Duration time);
   void ask_for_turn();
   void run_turn();
 
@@ -71,6 +73,9 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   std::vector<Task> posted_;
   std::vector<Task> end_of_turn_;
   std::vector<Task> running_;
+  Duration busy_since_{0};
+  Duration loop_busy_until_{0};
+  std::map<std::pair<NodeId, Lane>, Duration> written_at_;
   Duration log_busy_until_{0};
   std::vector<Scheduler::EventId> held_events_;
   std::vector<Scheduler::EventId> held_timers_;

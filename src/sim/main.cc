@@ -8,6 +8,7 @@
 #include "sim/random_run.h"
 #include "sim/scale.h"
 #include "sim/stage.h"
+#include "sim/zone_loss.h"
 
 namespace th::sim {
 namespace {
@@ -20,7 +21,7 @@ struct Options {
   bool show_counts = false;
   bool require_probes = false;
   std::vector<std::uint32_t> idle_sizes;
-  std::uint32_t zone_loss_hosts = 0;
+  ZoneTrial zone{.hosts = 0};
 };
 
 bool parse_range(std::string_view text, SweepOptions& sweep) {
@@ -39,8 +40,16 @@ void declare_options(CLI::App& app, Options& options) {
   });
   mode->add_option("--idle", options.idle_sizes, "Report the idle traffic of clusters with these many nodes")
       ->check(CLI::Range(3, 2000));
-  mode->add_option("--zone-loss", options.zone_loss_hosts, "Report what losing a third of this many hosts costs")
+  mode->add_option("--zone-loss", options.zone.hosts, "Report what losing a third of this many hosts costs")
       ->check(CLI::Range(6, 2000));
+  const std::map<std::string, ZoneFault> faults{
+      {"killed", ZoneFault::killed}, {"without-power", ZoneFault::without_power}, {"cut-off", ZoneFault::cut_off}};
+  app.add_option("--fault", options.zone.fault, "With --zone-loss: how the zone fails")
+      ->transform(CLI::CheckedTransformer(faults));
+  app.add_option("--lost-gateways", options.zone.lost_gateways, "With --zone-loss: of four")->check(CLI::Range(1, 2));
+  app.add_option("--calls", options.zone.calls_per_s, "With --zone-loss: calls a second")
+      ->check(CLI::Range(1, 100'000));
+  app.add_option("--trial", options.zone.seed, "With --zone-loss: the seed");
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
   app.add_option("--max-failures", options.sweep.most_failures, "Stop after this many")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", options.verbose, "With --seed: print faults, requests and the nodes' logs");
@@ -105,16 +114,15 @@ bool report_idle(const std::vector<std::uint32_t>& sizes) {
   return true;
 }
 
-bool report_zone_loss(std::uint32_t hosts) {
-  for (const bool power_loss : {false, true}) {
-    const Result<ZoneLoss> loss = measure_zone_loss(hosts, power_loss);
-    if (!loss) {
-      fmt::print("FAILED: {}\n", loss.error().detail);
-      return false;
-    }
-    fmt::print("{}: all groups led after {} ms; slowest call {} ms, {} failed; most messages a second {}, from {}\n",
-               power_loss ? "without power" : "killed", loss->until_led / 1ms, loss->slowest_call / 1ms,
-               loss->failed_calls, loss->messages_after, loss->messages_before);
+bool report_zone_loss(const ZoneTrial& trial) {
+  const Result<ZoneLoss> loss = measure_zone_loss(trial);
+  if (!loss) {
+    fmt::print("FAILED: {}\n", loss.error().detail);
+    return false;
+  }
+  fmt::print("all groups led after {} ms\nsecond missed median_ms slowest_ms\n", loss->until_led / 1ms);
+  for (const auto& [number, second] : loss->seconds) {
+    fmt::print("{:6} {:6} {:9} {:10}\n", number, second.missed, second.median / 1ms, second.slowest / 1ms);
   }
   return true;
 }
@@ -130,6 +138,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI11_PARSE(app, argc, argv);
   if (options.seed) return run_one(*options.seed, options) ? 0 : 1;
   if (!options.seeds.empty()) return run_many(options) ? 0 : 1;
-  if (options.zone_loss_hosts != 0) return report_zone_loss(options.zone_loss_hosts) ? 0 : 1;
+  if (options.zone.hosts != 0) return report_zone_loss(options.zone) ? 0 : 1;
   return report_idle(options.idle_sizes) ? 0 : 1;
 }
