@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kShunned = 2s;
 constexpr Duration kSpared = 5s;
+constexpr Duration kStillLeads = 50ms;
 
 std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   std::vector<NodeId> hosts;
@@ -64,15 +65,20 @@ std::uint32_t Paths::rank_of(NodeId node) {
 void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
 void Paths::spare(NodeId node, Instant now) { hosts_[rank_of(node)].spared_until = now + kSpared; }
 
-// None if no member will do.
+// None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
+// count as absent, and a cell may hold a dozen of them in a row.
 NodeId Paths::relay_of(Cell& cell, Instant now) {
   const auto usable = [&](const Host& host) { return host.id != self_ && !host.absent && now >= host.shunned_until; };
-  if (now < cell.turn_ends && usable(hosts_[cell.relay])) return hosts_[cell.relay].id;
+  const auto flaws = [&](const Host& host) {
+    return (now < host.leads_until ? 0 : 2) + (now < host.spared_until ? 1 : 0);
+  };
+  const Host& current = hosts_[cell.relay];
+  if (now < cell.turn_ends && usable(current) && now < current.leads_until) return current.id;
   const std::uint32_t size = cell.end - cell.begin;
-  for (const bool choosy : {true, false}) {
+  for (const int most_flaws : {0, 1, 2, 3}) {
     for (std::uint32_t step = 1; step <= size; ++step) {
       const std::uint32_t rank = cell.begin + (cell.relay - cell.begin + step) % size;
-      if (!usable(hosts_[rank]) || (choosy && now < hosts_[rank].spared_until)) continue;
+      if (!usable(hosts_[rank]) || flaws(hosts_[rank]) > most_flaws) continue;
       cell.relay = rank;
       cell.turn_ends = now + limits_.relay_turn;
       return hosts_[rank].id;
@@ -97,7 +103,11 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
   std::ranges::transform(wanted, ranks.begin(), [this](const Wanted& one) { return rank_of(one.host); });
   std::vector<std::uint32_t> starts(hosts_.size() + 1);
   Split split;
-  for (const std::uint32_t rank : ranks) split.hosts += starts[rank]++ == 0 ? 1 : 0;
+  for (const std::uint32_t rank : ranks) {
+    if (starts[rank]++ > 0) continue;
+    ++split.hosts;
+    hosts_[rank].leads_until = now + kStillLeads;
+  }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<std::uint32_t> sorted(wanted.size());
   for (std::size_t i = wanted.size(); i-- > 0;) sorted[--starts[ranks[i]]] = wanted[i].position;

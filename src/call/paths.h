@@ -63,6 +63,7 @@ class Paths {
     NodeId id;
     Cell* cell = nullptr;  // Null for a node that the catalog does not expect to lead.
     bool absent = false;
+    Instant leads_until;  // An order has lately been for it.
     Instant shunned_until;
     Instant spared_until;
   };

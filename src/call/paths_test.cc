@@ -90,6 +90,16 @@ TEST_F(PathsTest, EveryHostTakesATurnButThoseSpared) {
   EXPECT_FALSE(relays.contains(NodeId(7)));
 }
 
+TEST_F(PathsTest, AHostThatHasLostItsPartitionsIsNoRelay) {
+  form(100);
+  split();
+  for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value + 3) / 4 * 4);
+  for (int step = 0; step < 50; ++step) {
+    now += limits.relay_turn / 5;
+    for (const NodeId relay : receivers(split())) EXPECT_EQ(relay.value % 4, 0);
+  }
+}
+
 TEST_F(PathsTest, AShunnedHostIsReachedThroughAnotherForAWhile) {
   form(4);
   paths.shun(NodeId(2), now);

@@ -97,6 +97,16 @@ void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId fa
   });
 }
 
+bool Scatter::has_moved(std::uint32_t tag) const {
+  const Part& part = parts_[tag];
+  for (std::size_t leg = 0; leg < part.legs.size(); ++leg) {
+    for (std::uint32_t i = leg_begin(part.legs, leg); i < part.legs[leg].end; ++i) {
+      if (router_.leader(group_of(part.partitions[i])) != part.legs[leg].host) return true;
+    }
+  }
+  return false;
+}
+
 void Scatter::on_lost(std::uint32_t tag) {
   Part& part = parts_[tag];
   if (!part.legs.empty()) TH_PROBE("relay.lost");

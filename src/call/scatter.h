@@ -51,6 +51,7 @@ class Scatter final : Waves::Asker {
   void on_report(std::uint32_t tag, Report report) override;
   void on_lost(std::uint32_t tag) override;
   std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].led_partitions(); }
+  bool has_moved(std::uint32_t tag) const override;
 
   Env& env_;
   Router& router_;

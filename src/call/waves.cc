@@ -199,7 +199,9 @@ void Waves::watch() {
 
 bool Waves::is_hopeless(const Ask& ask, Duration silence) {
   const std::span<const PartitionId> partitions = ask.asker->partitions_of(ask.tag);
-  if (partitions.empty()) return silence > env_.limits.suspect_after + hold_;
+  if (partitions.empty()) {
+    return silence - hold_ > (ask.asker->has_moved(ask.tag) ? env_.limits.doubt_host_after : env_.limits.suspect_after);
+  }
   bool moved = false;
   for (const PartitionId partition : partitions) {
     if (router_.leader(group_of(partition)) == ask.host) {

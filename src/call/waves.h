@@ -32,6 +32,8 @@ class Waves {
     // lost. An ask without any, to or from a relay, is lost after the hold and Limits::suspect_after of silence, and
     // tried another way.
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
+    // Whether a partition that a relay was asked for has a new leader. A silent relay is then given up sooner.
+    virtual bool has_moved(std::uint32_t /*tag*/) const { return false; }
     // No reply will be passed on.
     virtual void on_lost(std::uint32_t tag) = 0;
   };

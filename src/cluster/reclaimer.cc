@@ -44,6 +44,12 @@ bool Reclaimer::newly_started() const {
   return context_.env.loop.now() < started_at_ + context_.env.limits.steady_after;
 }
 
+// The links of a node that was cut off come back one by one, and the cut may return.
+bool Reclaimer::is_cut_off() const {
+  const auto is_led = [this](GroupId group) { return bool(context_.replicas.hint(group).leader); };
+  return !away_.empty() && !newly_started() && std::ranges::none_of(context_.replicas.groups(), is_led);
+}
+
 void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
   if (newly_started() && prefers(group, hint.leader)) been_home_.insert(group);
   if (!prefers(group, context_.env.self)) return;
@@ -70,6 +76,7 @@ void Reclaimer::stumble() {
 void Reclaimer::tick(bool willing) {
   const Instant now = context_.env.loop.now();
   willing_ = willing;
+  if (is_cut_off()) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after);
   if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
   if (willing && now + kWarmAhead >= next_at_) warmer_.warm(away_);
   if (willing && newly_started()) return reclaim(away_.size());

@@ -20,6 +20,7 @@ class Reclaimer {
   void on_leader_change(GroupId group, LeaderHint hint);
   void stumble();
   bool newly_started() const;
+  bool is_cut_off() const;
   void reclaim(std::size_t most);
 
   Context context_;

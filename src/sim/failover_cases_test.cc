@@ -47,6 +47,19 @@ TEST_P(Failover, ALogThatStandsCostsLessThanTheDeadline) {
                        [&](NodeId node) { bed.host(node).stall(Pool::log, false); });
 }
 
+TEST_P(Failover, ANodeThatWasCutOffLeadsAgainOnlyOnceItHasBeenBackForAWhile) {
+  lift("reclaim");
+  const Duration steady_after = world.limits().steady_after;
+  world.run_for(2 * steady_after);
+  const NodeId node = bed.leader(kGroup);
+  net.isolate(node);
+  world.run_for(steady_after + 1s);
+  net.heal();
+  const auto leads_again = [&] { return bed.leader(kGroup) == node; };
+  EXPECT_FALSE(world.run_until(leads_again, steady_after - 500ms));
+  EXPECT_TRUE(world.run_until(leads_again, 3s));
+}
+
 using Repair = Script;
 
 TEST_P(Repair, LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority) {
