@@ -49,6 +49,8 @@ class LedgerPartition {
     return rank > 100 ? std::optional(id_of(rank)) : std::nullopt;
   }
 
+  std::int64_t any_account(fake::Random& random) const { return id_of(draw_rank(random)); }
+
   static std::int64_t draw_amount(fake::Random& random) {
     const double normal = std::sqrt(-2 * std::log(uniform(random))) * std::cos(2 * std::numbers::pi * uniform(random));
     return static_cast<std::int64_t>(std::exp(8 + 1.2 * normal)) * (random.chance(0.08) ? -1 : 1);
