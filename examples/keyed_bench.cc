@@ -89,13 +89,15 @@ class Bench {
     const std::int64_t filter = below(6);
     if (filter == 0) filters.push_back({"amount", ge, std::vector{Ledger::draw_amount(random())}});
     if (filter == 1) filters.push_back({"risk_score", ge, std::vector{below(1000)}});
-    if (filter == 2) filters.push_back({"country", eq, std::vector{std::string{'A', static_cast<char>('A' + below(8))}}});
+    if (filter == 2)
+      filters.push_back({"country", eq, std::vector{std::string{'A', static_cast<char>('A' + below(8))}}});
     return {.inputs = {bind_scan(kTable, Ledger::schema(), program_->manifest().stages[0].inputs[0], filters).value()},
             .budget = Limits().default_budget};
   }
 
   std::map<std::uint32_t, std::set<std::int64_t>> draw_keys(bool whales) {
-    const double all_rows = static_cast<double>(std::ranges::max(versions_, {}, &PartitionVersion::stored_rows)->stored_rows());
+    const double all_rows =
+        static_cast<double>(std::ranges::max(versions_, {}, &PartitionVersion::stored_rows)->stored_rows());
     std::map<std::uint32_t, std::set<std::int64_t>> keys;
     for (auto left = static_cast<int>(50 * std::pow(20, below(1000) / 1e3) / kPlayedOneIn); left > 0;) {
       const auto at = static_cast<std::uint32_t>(below(kPlayed));

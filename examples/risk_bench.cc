@@ -56,10 +56,15 @@ class Generator {
     for (const abi::ColumnUse& column : input.columns) {
       std::vector<std::int64_t> values(rows);
       std::ranges::generate(values, [&] { return draw(column.name); });
-      layout.push_back(column.name == "kind" ? kinds(bytes, values) : abi::ChunkColumn{append_array(bytes, values)});
+      layout.push_back(column.name == "kind" ? kinds(bytes, values) : numbers(bytes, values));
     }
     std::memcpy(bytes.data(), layout.data(), layout.size() * sizeof(abi::ChunkColumn));
     return {bytes, rows};
+  }
+
+  static abi::ChunkColumn numbers(Bytes& bytes, const std::vector<std::int64_t>& values) {
+    const auto [lowest, highest] = std::ranges::minmax(values);
+    return {append_array(bytes, values), 0, 0, append_array(bytes, std::vector{lowest, highest})};
   }
 
   static abi::ChunkColumn kinds(Bytes& bytes, const std::vector<std::int64_t>& codes) {

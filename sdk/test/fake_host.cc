@@ -15,6 +15,7 @@ struct Instance {
   std::vector<const test::Partition*> waiting;
   std::vector<std::span<const test::Row>> unread;  // By input.
   std::size_t chunk_rows = 0;
+  std::size_t chunks = 0;
   std::string output;
 };
 Instance instance;
@@ -68,6 +69,12 @@ std::string make_chunk(const abi::Input& input, std::span<const test::Row> rows)
     std::vector<std::uint8_t> nulls;
     for (const test::Row& row : rows) nulls.push_back(row[column].index() == 0 ? 1 : 0);
     if (std::ranges::count(nulls, 1) != 0) layout.back().nulls = append(chunk, nulls);
+    // Only some chunks have them, as a guest must do without.
+    if (input.columns[column].type == abi::ColumnType::int64 && layout.back().nulls == 0 && instance.chunks % 3 != 0) {
+      const auto value = [column](const test::Row& row) { return std::get<std::int64_t>(row[column]); };
+      const auto [lowest, highest] = std::ranges::minmax(rows, {}, value);
+      layout.back().bounds = append(chunk, std::vector{value(lowest), value(highest)});
+    }
   }
   std::memcpy(chunk.data(), layout.data(), layout.size() * sizeof(abi::ChunkColumn));
   return chunk;
@@ -93,6 +100,7 @@ std::uint32_t host::next_chunk(std::uint32_t input, void* buffer, std::uint32_t 
     if (chunk.size() > size) continue;
     chunk.copy(static_cast<char*>(buffer), size);
     unread = unread.subspan(rows);
+    ++instance.chunks;
     return static_cast<std::uint32_t>(rows);
   }
   return 0;

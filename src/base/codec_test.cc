@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <map>
+#include <random>
 
 #include "tallyhost/abi/messages.h"
 
@@ -41,6 +42,23 @@ TEST(Codec, RoundTripsEveryShape) {
   EXPECT_EQ(back->outcome.error().detail, "5 rows");
   EXPECT_EQ(back->plan->keys, sample().plan->keys);
   EXPECT_EQ(back->lowest, sample().lowest);
+}
+
+TEST(Codec, WritesIntegersOfEveryLengthSevenBitsAByte) {
+  std::mt19937_64 random(1);
+  std::vector<std::int64_t> values;
+  Bytes expected = encode(std::uint64_t{6400});
+  for (int i = 0; i < 6400; ++i) {
+    values.push_back(static_cast<std::int64_t>(random()) >> (i < 3200 ? i % 64 : i % 2));
+    std::uint64_t bits = abi::zigzag(values.back());
+    for (; bits >= 0x80; bits >>= 7) expected += static_cast<char>(bits | 0x80);
+    expected += static_cast<char>(bits);
+    EXPECT_EQ(decode<std::int64_t>(encode(values.back())), values.back());
+  }
+  EXPECT_EQ(encode(values), expected);
+  EXPECT_EQ(decode<std::vector<std::int64_t>>(expected), values);
+  EXPECT_FALSE(decode<std::uint64_t>(Bytes(10, '\xff')));
+  EXPECT_FALSE(decode<std::uint64_t>(Bytes(10, '\xff') + '\1'));
 }
 
 TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {

@@ -60,6 +60,16 @@ class ChunkBuffer {
     return type == ColumnType::float64 ? Cell(Real{number}) : Cell(number);
   }
 
+  bool has_true_extremes(std::size_t column, std::uint32_t rows) {
+    const auto header = at<abi::ChunkColumn>(0, column);
+    if (header.codes != 0 || header.bounds == 0) return true;
+    rows::Range range;
+    for (std::uint32_t row = 0; row < rows; ++row) range.include(at<std::int64_t>(header.values, row));
+    abi::Extremes given{};
+    std::memcpy(&given, &bytes()[header.bounds], sizeof given);
+    return given.lowest == range.min && given.highest == range.max;
+  }
+
   bool has_distinct_codes(std::size_t column) {
     const auto header = at<abi::ChunkColumn>(0, column);
     std::set<std::string> texts;
@@ -98,7 +108,7 @@ inline Result<Rows> drain(Scanner& scanner, const ScanSpec& spec, const Schema& 
     TH_CHECK(count <= abi::kChunkRows);
     rows.resize(rows.size() + count);
     for (std::size_t column = 0; column < spec.columns.size(); ++column) {
-      TH_CHECK(buffer.has_distinct_codes(column));
+      TH_CHECK(buffer.has_distinct_codes(column) && buffer.has_true_extremes(column, count));
       const ColumnType type = schema.find(spec.columns[column])->type;
       for (std::uint32_t row = 0; row < count; ++row)
         rows[rows.size() - count + row].push_back(buffer.cell(column, type, row));

@@ -71,7 +71,7 @@ class Block : public std::enable_shared_from_this<Block> {
   template <class Read>
   auto with_source(Read read) const;
 
-  mutable std::mutex mutex_;
+  alignas(64) mutable std::mutex mutex_;  // One cache line with the next two.
   mutable std::shared_ptr<CachedBlock> cached_;
   mutable std::atomic<const std::byte*> cached_hint_ = nullptr;  // Where it last was.
   mutable std::shared_ptr<const Bytes> image_;

@@ -44,12 +44,16 @@ ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> posi
   outputs_.reserve(positions.size());
   for (const std::uint32_t position : positions) {
     const Column& column = shape.schema.columns[position];
-    outputs_.push_back({column.type, width_of(column.type), column.nullable, shape.dictionaries[position].get()});
+    const std::uint8_t width = width_of(column.type);
+    // Guests are slow to find them, and have no use for those of keys or of columns with nulls.
+    const bool with_extremes =
+        width == 8 && column.type != ColumnType::float64 && !column.nullable && position != shape.partition;
+    outputs_.push_back({column.type, width, column.nullable, with_extremes, shape.dictionaries[position].get()});
   }
 }
 
 void ChunkWriter::lay_out(std::size_t buffer_bytes) {
-  const std::size_t header_bytes = aligned(outputs_.size() * sizeof(abi::ChunkColumn));
+  const std::size_t header_bytes = aligned(outputs_.size() * (sizeof(abi::ChunkColumn) + sizeof(abi::Extremes)));
   std::size_t fixed_bytes = header_bytes;
   std::size_t row_bytes = 0;
   std::size_t text_columns = 0;
@@ -175,6 +179,7 @@ void ChunkWriter::write_shared_texts(Output& output) {
 std::uint32_t ChunkWriter::finish() {
   if (rows_ == 0) return 0;
   auto* headers = array_at<abi::ChunkColumn>(buffer_, 0);
+  auto extremes = static_cast<std::uint32_t>(outputs_.size() * sizeof(abi::ChunkColumn));
   for (Output& output : outputs_) {
     if (output.dictionary != nullptr && !gathered_) write_shared_texts(output);
     if (output.type == ColumnType::float64) {
@@ -182,7 +187,13 @@ std::uint32_t ChunkWriter::finish() {
       std::transform(values, values + rows_, values, flip_float_bits);
     }
     const bool has_nulls = output.nullable && std::memchr(&buffer_[output.nulls], 1, rows_) != nullptr;
-    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, output.texts};
+    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes,
+                  output.with_extremes ? extremes : output.texts};
+    if (output.with_extremes) {
+      const Range range = range_of(array_at<std::int64_t>(buffer_, output.values), rows_);
+      *array_at<abi::Extremes>(buffer_, extremes) = {range.min, range.max};
+      extremes += sizeof(abi::Extremes);
+    }
   }
   return rows_;
 }

@@ -31,6 +31,7 @@ class ChunkWriter {
     ColumnType type = ColumnType::int64;
     std::uint8_t width = 0;
     bool nullable = false;
+    bool with_extremes = false;
     const SharedDictionary* dictionary = nullptr;
     std::uint32_t values = 0;  // Offsets in the buffer, like the next two.
     std::uint32_t nulls = 0;
@@ -43,7 +44,7 @@ class ChunkWriter {
   void gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
   void write_shared_texts(Output& output);
 
-  std::vector<Output> outputs_;
+  absl::InlinedVector<Output, 4> outputs_;
   std::span<std::byte> buffer_;
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t text_room_bytes_ = 0;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "rows/row_selector.h"
 #include "rows/search.h"
 

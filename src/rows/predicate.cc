@@ -1,5 +1,7 @@
 #include "rows/predicate.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cmath>
 
 #include "rows/kernels.h"
@@ -65,7 +67,7 @@ void keep_listed(const ColumnView& column, Run run, const abi::Values& sorted, s
 
 Predicate::Predicate(const Shape& shape, std::uint32_t position, Compare compare, const abi::Values& values)
     : position_(position), compare_(compare), dictionary_(shape.dictionaries[position].get()) {
-  std::vector<Range> equals;
+  absl::InlinedVector<Range, 1> equals;
   if (compare == Compare::is_null || compare == Compare::not_null) {
     test_ = compare == Compare::is_null ? Test::null : Test::not_null;
   } else if (const auto* texts = std::get_if<std::vector<std::string>>(&values); texts != nullptr && !texts->empty()) {

@@ -21,9 +21,9 @@ bool is_recent(std::span<const Segment> it_and_newer) {
 
 }  // namespace
 
-RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
+RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
                          std::span<const BoundFilter> filters)
-    : shape_(std::move(shape)), outputs_(positions.size()), positions_(std::move(positions)) {
+    : shape_(std::move(shape)), outputs_(positions.size()), positions_(positions.begin(), positions.end()) {
   for (const BoundFilter& filter : filters) {
     Predicate predicate(*shape_, shape_->position_of(filter.column).value_or(0), filter.compare, filter.values);
     if (const auto range = predicate.range(); range && predicate.position() == shape_->order) {

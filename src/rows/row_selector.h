@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "rows/cached_block.h"
 #include "rows/excerpt.h"
 #include "rows/predicate.h"
@@ -7,6 +9,8 @@
 #include "rows/table_version.h"
 
 namespace th::rows {
+
+using Positions = absl::InlinedVector<std::uint32_t, 8>;
 
 // Selected rows that lie together in one block or in the memory table.
 struct Piece {
@@ -24,7 +28,7 @@ class RowSelector {
   static constexpr std::uint32_t kPieceRows = 512;
 
   // `positions` are the columns to make available. The filters have passed check_filter().
-  RowSelector(std::shared_ptr<const Shape> shape, std::vector<std::uint32_t> positions,
+  RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
               std::span<const BoundFilter> filters);
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
@@ -63,8 +67,8 @@ class RowSelector {
 
   std::shared_ptr<const Shape> shape_;
   std::size_t outputs_;
-  std::vector<std::uint32_t> positions_;  // The outputs, then one for each predicate.
-  std::vector<Predicate> predicates_;
+  Positions positions_;  // The outputs, then one for each predicate.
+  absl::InlinedVector<Predicate, 1> predicates_;
   Range whole_window_ = Range::all();
 
   const TableVersion* version_ = nullptr;
@@ -82,7 +86,7 @@ class RowSelector {
   std::shared_ptr<CachedBlock> pinned_;
   std::shared_ptr<const Excerpt> excerpt_;
   std::uint64_t source_ = 0;
-  std::vector<const ColumnView*> views_;  // For positions_.
+  absl::InlinedVector<const ColumnView*, 6> views_;  // For positions_.
   const KeyIndex* key_index_ = nullptr;
   const ColumnView* key_column_ = nullptr;  // Set if each row's key must be checked.
   const Packed* order_column_ = nullptr;    // Set if each row must be checked against the window.

@@ -8,7 +8,7 @@ Result<std::uint32_t> position_of(const Shape& shape, TableId table, ColumnId co
   return fail(Code::not_found, "unknown_column", "table {} has no column {} on this partition", table, column);
 }
 
-std::size_t index_of(std::vector<std::uint32_t>& positions, std::uint32_t position) {
+std::size_t index_of(Positions& positions, std::uint32_t position) {
   const auto index = static_cast<std::size_t>(std::ranges::find(positions, position) - positions.begin());
   if (index == positions.size()) positions.push_back(position);
   return index;
@@ -19,7 +19,6 @@ std::size_t index_of(std::vector<std::uint32_t>& positions, std::uint32_t positi
 Result<std::unique_ptr<TableScan>> TableScan::bind(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape,
                                                    std::uint64_t most_grouped_rows) {
   Columns columns;
-  columns.positions.reserve(spec.columns.size() + spec.filters.size());
   for (const ColumnId id : spec.columns) columns.positions.push_back(TH_TRY(position_of(*shape, spec.table, id)));
   for (const BoundFilter& filter : spec.filters) {
     const std::uint32_t position = TH_TRY(position_of(*shape, spec.table, filter.column));

@@ -30,7 +30,7 @@ class TableScan {
  private:
   // The columns that a scan reads: its outputs, then any others that grouping needs.
   struct Columns {
-    std::vector<std::uint32_t> positions;
+    Positions positions;
     std::size_t group_key = 0;  // Like the next, counts among `positions`.
     std::vector<std::size_t> group_order;
   };

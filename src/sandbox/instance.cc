@@ -1,10 +1,16 @@
 #include "sandbox/instance.h"
 
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+#include <ranges>
 #include <system_error>
+
+#include "sandbox/in_handler.h"
 
 namespace th {
 namespace {
@@ -18,10 +24,16 @@ constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1. Earlier kern
 constexpr std::size_t kReservedBytes = kBelowMemoryBytes + kHugePageBytes + 8_GiB + kGuardBytes;
 static_assert(kGuardBytes + kStackBytes + TH_CONTROL_BELOW_MEMORY <= kBelowMemoryBytes);
 
-constexpr std::size_t kPieceBytes = 4_KiB;
+constexpr std::size_t kPageBytes = 4_KiB;
+constexpr std::size_t kLockablePages = 64;
+constexpr int kMostLockedRuns = 8;  // Each is a mapping, of which a process may have only so many.
 // Wiping this much takes longer than closing memory and opening it again.
 constexpr std::size_t kCloseAfterWipingBytes = 16_MiB;
 constexpr std::size_t kKeptClosedBytes = 8_MiB;
+
+TH_IN_HANDLER std::uint64_t pages_below(std::size_t page) {
+  return page >= kLockablePages ? ~std::uint64_t{0} : (std::uint64_t{1} << page) - 1;
+}
 
 std::unexpected<Error> no_memory() {
   return fail(Code::unavailable, "no_memory", "the node has no memory for an instance: {}",
@@ -67,8 +79,8 @@ Result<> Instance::grow_to(std::size_t size_bytes) {
 Image Instance::capture(std::size_t globals_bytes) const {
   const auto* bytes = reinterpret_cast<const char*>(memory_);
   Image image{.globals = Bytes(bytes - TH_GLOBALS_BELOW_MEMORY, globals_bytes), .memory_bytes = size_bytes_};
-  for (std::size_t offset = 0; offset < size_bytes_; offset += kPieceBytes) {
-    const std::string_view piece(bytes + offset, kPieceBytes);
+  for (std::size_t offset = 0; offset < size_bytes_; offset += kPageBytes) {
+    const std::string_view piece(bytes + offset, kPageBytes);
     if (piece.find_first_not_of('\0') == std::string_view::npos) continue;
     if (image.pieces.empty() || image.pieces.back().offset + image.pieces.back().bytes.size() != offset) {
       image.pieces.push_back({.offset = offset});
@@ -80,27 +92,71 @@ Image Instance::capture(std::size_t globals_bytes) const {
 
 Result<> Instance::reset(const Image& image) {
   const std::size_t used_bytes = size_bytes_;
-  const std::size_t dirty_bytes = open_bytes_;
+  const bool fresh = open_bytes_ == 0;
   TH_TRY(grow_to(image.memory_bytes));
-  // The end first, which leaves the busy start of the memory in the cache.
-  std::size_t end = std::max(dirty_bytes, image.memory_bytes);
-  for (auto piece = image.pieces.rbegin(); piece != image.pieces.rend(); ++piece) {
-    const std::size_t piece_end = piece->offset + piece->bytes.size();
-    std::memset(memory_ + piece_end, 0, end - piece_end);
-    std::memcpy(memory_ + piece->offset, piece->bytes.data(), piece->bytes.size());
-    end = piece->offset;
+  if (fresh) {
+    for (const Image::Piece& piece : image.pieces)
+      std::memcpy(memory_ + piece.offset, piece.bytes.data(), piece.bytes.size());
+    lock_first_pages(image.memory_bytes);
+  } else {
+    // The end first, which leaves the busy start of the memory in the cache.
+    std::size_t end = open_bytes_;
+    for (std::uint64_t locked = locked_; end > 0;) {
+      const std::size_t begin_page = std::bit_width(locked);
+      restore(image, begin_page * kPageBytes, end);
+      const std::size_t end_page = std::bit_width(~locked & pages_below(begin_page));
+      locked &= pages_below(end_page);
+      end = end_page * kPageBytes;
+    }
   }
-  std::memset(memory_, 0, end);
   std::memcpy(memory_ - TH_GLOBALS_BELOW_MEMORY, image.globals.data(), image.globals.size());
   close_unused(std::max(used_bytes, image.memory_bytes));
   use_huge_pages();
+  if (broken_) return no_memory();
   return {};
+}
+
+void Instance::restore(const Image& image, std::size_t begin, std::size_t end) {
+  for (const Image::Piece& piece : image.pieces | std::views::reverse) {
+    const std::size_t from = std::max(begin, piece.offset);
+    const std::size_t to = std::min(end, piece.offset + piece.bytes.size());
+    if (from >= to) continue;
+    std::memset(memory_ + to, 0, end - to);
+    std::memcpy(memory_ + from, piece.bytes.data() + (from - piece.offset), to - from);
+    end = from;
+  }
+  std::memset(memory_ + begin, 0, end - begin);
+}
+
+void Instance::lock_first_pages(std::size_t size_bytes) {
+  const std::size_t pages = std::min(size_bytes / kPageBytes, kLockablePages);
+  if (mprotect(memory_, pages * kPageBytes, PROT_READ) == 0) locked_ = pages_below(pages);
+}
+
+TH_IN_HANDLER bool Instance::unlock(const void* start, std::size_t size_bytes) {
+  const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(start) - reinterpret_cast<std::uintptr_t>(memory_);
+  const std::uint64_t locked = locked_;
+  if (offset >= kLockablePages * kPageBytes) return false;
+  std::uint64_t wanted =
+      locked & pages_below((offset + size_bytes + kPageBytes - 1) / kPageBytes) & ~pages_below(offset / kPageBytes);
+  if (wanted == 0) return false;
+  const std::uint64_t left = locked & ~wanted;
+  if (__builtin_popcountll(left & ~(left << 1)) > kMostLockedRuns) wanted = locked;
+  const std::size_t first = __builtin_ctzll(wanted);
+  const std::size_t pages = kLockablePages - __builtin_clzll(wanted) - first;
+  locked_ = locked & ~wanted;
+  if (syscall(SYS_mprotect, memory_ + first * kPageBytes, pages * kPageBytes, PROT_READ | PROT_WRITE) != 0)
+    broken_ = true;
+  return !broken_;
 }
 
 // A hash table of a few MiB misses the TLB on most probes otherwise.
 void Instance::use_huge_pages() {
   const std::size_t whole_bytes = open_bytes_ / kHugePageBytes * kHugePageBytes;
-  if (whole_bytes > huge_bytes_) madvise(memory_ + huge_bytes_, whole_bytes - huge_bytes_, kCollapseAdvice);
+  if (whole_bytes > huge_bytes_) {
+    unlock(memory_, whole_bytes);
+    madvise(memory_ + huge_bytes_, whole_bytes - huge_bytes_, kCollapseAdvice);
+  }
   huge_bytes_ = whole_bytes;
 }
 

@@ -24,6 +24,9 @@ struct Image {
 // Changing page protections is slow, so memory that one invocation grew stays open for the next. A stray access past
 // the guest's size may then not trap. It cannot leak, since reset() wipes all that is open, and whatever is closed
 // is zero. To keep that cheap, memory that goes unused for a while is closed again.
+//
+// A small guest never writes most of its first pages, such as its constants and the depths of its stack. They start
+// read-only, or locked, and reset() passes over those that still are.
 class Instance {
  public:
   static Result<std::unique_ptr<Instance>> create();
@@ -41,12 +44,20 @@ class Instance {
   // Whether a frame record at this address can be read.
   bool holds_frame(std::uintptr_t address) const;
 
+  // Lets these bytes be written, and returns whether that changed anything. The host calls it before it writes, and a
+  // signal handler when the guest does. If the system refuses, the instance is broken and must not be used again.
+  bool unlock(const void* start, std::size_t size_bytes);
+  bool broken() const { return broken_; }
+
   Result<> grow_to(std::size_t size_bytes);
   Image capture(std::size_t globals_bytes) const;
+  // Always to the same image.
   Result<> reset(const Image& image);
 
  private:
   explicit Instance(std::byte* reservation);
+  void restore(const Image& image, std::size_t begin, std::size_t end);
+  void lock_first_pages(std::size_t size_bytes);
   void close_unused(std::size_t used_bytes);
   void use_huge_pages();
 
@@ -56,6 +67,8 @@ class Instance {
   std::size_t open_bytes_ = 0;
   std::size_t resident_bytes_ = 0;
   std::size_t huge_bytes_ = 0;
+  volatile std::uint64_t locked_ = 0;  // A bit for each of the first pages.
+  volatile bool broken_ = false;
   // Since the last look at whether to close memory:
   std::size_t needlessly_wiped_bytes_ = 0;
   std::size_t largest_use_bytes_ = 0;

@@ -41,6 +41,7 @@ std::unique_ptr<Instance> InstancePool::take_idle() {
 }
 
 void InstancePool::give_back(std::unique_ptr<Instance> instance) {
+  if (instance->broken()) return;
   if (instance->resident_bytes() > kLargestKeptBytes || all_idle_bytes + weight(*instance) > kIdleBytes) return;
   all_idle_bytes += weight(*instance);
   const std::lock_guard lock(mutex_);

@@ -34,6 +34,10 @@ std::string_view describe(ThTrap trap) {
   return "unknown trap";
 }
 
+std::unexpected<Error> broken() {
+  return fail(Code::unavailable, "no_memory", "the node cannot open a page of an instance's memory");
+}
+
 }  // namespace
 
 Invocation::Invocation(const NativeCode& code, Instance& instance, const Allowance& allowance)
@@ -63,7 +67,7 @@ Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_vi
   }
   const auto size = static_cast<std::uint32_t>(input.size());
   const std::uint32_t address = TH_TRY(call(TH_ALLOC, size));
-  std::ranges::copy(std::as_bytes(std::span(input)), TH_TRY(guest_bytes(address, size)).begin());
+  std::ranges::copy(std::as_bytes(std::span(input)), TH_TRY(writable_bytes(address, size)).begin());
   std::ignore = TH_TRY(call(entry, index, address, size));
   return std::move(output_);
 }
@@ -137,7 +141,7 @@ Result<std::uint32_t> Invocation::next_chunk(std::uint32_t input, std::uint32_t 
   if (address % abi::kChunkAlignment != 0 || size < abi::chunk_buffer_bytes(columns)) {
     return trapped("next_chunk with a misaligned or short buffer");
   }
-  const std::uint32_t count = TH_TRY(rows_->next_chunk(input, TH_TRY(guest_bytes(address, size))));
+  const std::uint32_t count = TH_TRY(rows_->next_chunk(input, TH_TRY(writable_bytes(address, size))));
   partition_rows_ += count;
   if (partition_rows_ > budget_.rows) {
     return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
@@ -164,11 +168,19 @@ Result<std::span<std::byte>> Invocation::guest_bytes(std::uint32_t address, std:
   return std::span(instance_.memory() + address, size);
 }
 
+Result<std::span<std::byte>> Invocation::writable_bytes(std::uint32_t address, std::uint64_t size) {
+  const std::span<std::byte> bytes = TH_TRY(guest_bytes(address, size));
+  instance_.unlock(bytes.data(), bytes.size());
+  if (instance_.broken()) return broken();
+  return bytes;
+}
+
 Result<std::string_view> Invocation::guest_text(std::uint32_t address, std::uint32_t size) const {
   return std::string_view(reinterpret_cast<const char*>(TH_TRY(guest_bytes(address, size)).data()), size);
 }
 
 std::unexpected<Error> Invocation::stopped() const {
+  if (instance_.broken()) return broken();
   if (watch_.stop() == Stop::trap) return trapped(describe(watch_.trap()));
   if (watch_.stop() == Stop::cpu) {
     return fail(Code::budget, "cpu", "the function used more than its {} ms of CPU{}", budget_.cpu_ms, whereabouts());

@@ -31,6 +31,7 @@ class Invocation {
   std::unexpected<Error> guest_failure(std::uint32_t failure, std::string_view message) const;
 
   Result<std::span<std::byte>> guest_bytes(std::uint32_t address, std::uint64_t size) const;
+  Result<std::span<std::byte>> writable_bytes(std::uint32_t address, std::uint64_t size);
   Result<std::string_view> guest_text(std::uint32_t address, std::uint32_t size) const;
   std::unexpected<Error> stopped() const;
   std::unexpected<Error> trapped(std::string_view cause) const;

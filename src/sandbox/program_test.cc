@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <random>
 #include <thread>
 
 #include "base/codec.h"
@@ -136,6 +137,21 @@ TEST_F(ProgramTest, U3_AGlobalStartsAfreshFromItsInitialisedValue) {
 TEST_F(ProgramTest, U3_GrownMemoryIsAlwaysZero) {
   for (const std::uint32_t pages : {40, 40, 3, 60, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 60})
     EXPECT_EQ(answer('g', pages), 0);
+}
+
+TEST_F(ProgramTest, U3_WritesToAnyOfTheFirstPagesAreUndone) {
+  const std::uint64_t initial = answer('w');
+  std::mt19937 random(1);
+  for (int instance = 0; instance < 100; ++instance) {
+    for (int round = 0; round < 8; ++round) {
+      const std::uint32_t pages = instance % 10 == 0 ? 0x5555'5555U << round : 0x21U << random() % 32;
+      ASSERT_EQ(answer('w', pages), initial) << instance << ' ' << round;
+      if (round == instance % 20) answer('g', 40);
+      if (round == instance % 7) answer('s');
+    }
+    program->trim();
+    program->trim();
+  }
 }
 
 TEST_F(ProgramTest, U3_MemoryPastTheEndShowsNoEarlierData) {

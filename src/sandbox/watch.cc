@@ -10,14 +10,12 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "sandbox/in_handler.h"
 
 // The C library's own entry to sigaction(). ThreadSanitizer wraps the public one, and would hold a signal back until
 // instrumented code runs, which in a guest's endless loop is never.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" int __sigaction(int signal, const struct sigaction* action, struct sigaction* previous);
-
-// For the same reason, code that runs in a handler is not instrumented and calls nothing that a sanitizer wraps.
-#define TH_IN_HANDLER __attribute__((disable_sanitizer_instrumentation, no_sanitize("undefined", "coverage")))
 
 namespace th {
 namespace {
@@ -107,6 +105,7 @@ struct SignalHandlers {
     greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
     Watch* watch = this_thread.watch;
     if (watch == nullptr || info->si_code <= 0 || !in_guest(*watch, registers)) return pass_on(signal, info, context);
+    if (signal == SIGSEGV && watch->instance_.unlock(info->si_addr, 1)) return;
     if (signal == SIGILL) {
       const auto code = static_cast<std::uint32_t>(registers[REG_RAX]);
       watch->trap_ = code < TH_TRAP_EXHAUSTION ? static_cast<ThTrap>(code) : TH_TRAP_UNREACHABLE;
@@ -168,8 +167,9 @@ Result<> Watch::prepare_thread() {
               std::system_category().message(errno));
 }
 
-Watch::Watch(const ThModule& module, const Instance& instance, Duration cpu_limit, Duration time_left)
+Watch::Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left)
     : module_(module),
+      instance_(instance),
       control_(instance.control()),
       stack_floor_(instance.stack_floor()),
       cpu_limit_us_(cpu_limit.count()),

@@ -14,6 +14,7 @@ enum class Stop : std::uint8_t { none, trap, cpu, deadline };
 // Guest code has no checks of its own. A timer on the thread's CPU clock raises a signal every few milliseconds.
 // If a signal finds the thread in the guest's code and on its stack, where no lock is held, the handler makes start()
 // or resume() return. In host code it only sets stop(), and a fault there goes to the process's earlier handler.
+// A guest's first write to a page that its Instance has locked is no fault: the page is unlocked, and it goes on.
 //
 // Time counts from the first tick, so an invocation makes no system call, and one that ends within
 // kDeadlineGrace of CPU time is never stopped by its deadline. That keeps simulations deterministic.
@@ -24,7 +25,7 @@ class Watch {
   // Must succeed on a thread before its first Watch. Cheap to repeat.
   static Result<> prepare_thread();
 
-  Watch(const ThModule& module, const Instance& instance, Duration cpu_limit, Duration time_left);
+  Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left);
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;
   ~Watch();
@@ -41,6 +42,7 @@ class Watch {
   friend struct SignalHandlers;
 
   const ThModule& module_;
+  Instance& instance_;
   ThControl& control_;
   const std::uintptr_t stack_floor_;
   const std::int64_t cpu_limit_us_;

@@ -19,8 +19,8 @@ Feed::Feed(const Job& job) : job_(job) {
 }
 
 std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets, std::span<const Counted> counted) {
-  std::array<Scanner::Upcoming, Scanner::kMostUpcoming> upcoming;
-  std::size_t count = std::min(shards.size(), upcoming.size());
+  std::size_t count = std::min(shards.size(), Scanner::kMostUpcoming);
+  absl::InlinedVector<Scanner::Upcoming, Scanner::kMostUpcoming> upcoming(count);
   for (std::size_t at = 0; at < count; ++at) {
     const auto [position, version] = shards[at];
     upcoming[at].version = version;
@@ -36,6 +36,10 @@ Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std
   joined_rows_ = 0;
   rows_ = counted != nullptr ? counted->rows : 0;
   const rows::Bookmark* const except = counted != nullptr ? &counted->mark : nullptr;
+  if (targets.keys && except == nullptr && scanners_.size() == 1) {
+    const auto keys = integer_keys(targets, position);
+    if (!keys.empty() && scanners_[0].open_located(version, keys)) return {};
+  }
   if (targets.keys) targets.copy_keys(position, keys_);
   for (Scanner& scanner : scanners_) TH_TRY(scanner.open(version, targets.keys ? &keys_ : nullptr, except));
   return {};

@@ -12,6 +12,7 @@ namespace {
 // Partitions are joined for the function while they have this few rows together, and take this little time each.
 constexpr std::uint64_t kMostJoinedRows = 16384;
 constexpr Duration kQuickPartition = 100us;
+constexpr std::uint64_t kRowsLikeAVisit = 500;  // Finding a partition's rows takes as long as reading this many.
 
 // Deeper local tops take more room, so the order may yet pass without them.
 bool may_come_of_depth(const Error& error) {
@@ -33,11 +34,13 @@ class OrderRun::Slice final : RowSource {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
+      if (taken_ == 1) prefetch();  // The first rows arrive while the instance is reset.
       auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
                                                    {setup_.job.budget, setup_.deadline - now_});
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
+      price_closed();
       TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
     return partial;
@@ -63,9 +66,24 @@ class OrderRun::Slice final : RowSource {
 
   void close_shard() {
     if (!std::exchange(open_, false)) return;
+    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows()};
+    unpriced_.push_back(&run_.details_[shard_]);
+  }
+
+  // Partitions that were joined share their time, by their rows.
+  void price_closed() {
+    if (unpriced_.empty()) return;
     const Instant start = std::exchange(now_, run_.env_.loop.now());
-    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows(),
-                             static_cast<std::uint64_t>((now_ - start).count())};
+    double weight_left = 0;
+    for (const CoveredDetail* detail : unpriced_) weight_left += static_cast<double>(detail->rows + kRowsLikeAVisit);
+    auto left_us = static_cast<double>((now_ - start).count());
+    for (CoveredDetail* detail : unpriced_) {
+      const auto weight = static_cast<double>(detail->rows + kRowsLikeAVisit);
+      detail->run_us = static_cast<std::uint64_t>(left_us * (weight / weight_left));
+      left_us -= static_cast<double>(detail->run_us);
+      weight_left -= weight;
+    }
+    unpriced_.clear();
   }
 
   Error located(Error error) const {
@@ -79,8 +97,12 @@ class OrderRun::Slice final : RowSource {
   }
 
   Result<bool> next_partition() override {
-    if (!std::exchange(fresh_instance_, false) && !std::exchange(claimed_ahead_, false)) {
+    const bool fresh = std::exchange(fresh_instance_, false);
+    if (!fresh && std::exchange(claimed_ahead_, false)) {
+      price_closed();
+    } else if (!fresh) {
       close_shard();
+      price_closed();
       if (!stage().combine || !claim()) return false;
     }
     first_fed_ = last_fed_ = shard_;
@@ -129,7 +151,8 @@ class OrderRun::Slice final : RowSource {
   const Setup& setup_;
   Feed feed_;
   const Instant began_;
-  Instant now_;  // As of the last partition's end.
+  Instant now_;                                       // As of the last price_closed().
+  absl::InlinedVector<CoveredDetail*, 32> unpriced_;  // Of the partitions since then.
   std::size_t shard_ = 0;
   std::size_t first_fed_ = 0;  // The shards that the function takes for its current partition.
   std::size_t last_fed_ = 0;
@@ -141,7 +164,7 @@ class OrderRun::Slice final : RowSource {
   bool asked_for_help_ = false;
 };
 
-OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done)
+OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcome)> done)
     : env_(env),
       scheduler_(scheduler),
       setup_(std::move(setup)),

@@ -48,7 +48,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   // Calls `done` on the loop.
   static void start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done);
 
-  OrderRun(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done);
+  OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcome)> done);
 
  private:
   class Slice;

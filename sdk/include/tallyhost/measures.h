@@ -68,6 +68,9 @@ using Pair = long long __attribute__((vector_size(16), may_alias));
 // Whether every value is at least -bound and below bound, which is a power of two.
 template <class T>
 bool all_within(const Slice<T>& values, std::uint64_t bound) {
+  if (const abi::Extremes* given = values.extremes()) {
+    return given->lowest >= -static_cast<std::int64_t>(bound) && given->highest < static_cast<std::int64_t>(bound);
+  }
   std::uint64_t bits = 0;
 #pragma clang loop interleave_count(8)
   for (std::size_t row = 0; row < values.size(); ++row) bits |= static_cast<std::uint64_t>(to_int(values[row])) + bound;
@@ -169,6 +172,11 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   }
   template <Fits<T> Given>
   void add_all(const Slice<Given>& values) {
+    if (const abi::Extremes* given = values.extremes(); given != nullptr && !std::floating_point<T>) {
+      best_ = better(best_, kLowest ? given->lowest : given->highest);
+      seen_ = true;
+      return;
+    }
     // A new extreme soon becomes rare, and testing a block for one is much faster than a chain of selects.
     constexpr std::size_t kBlock = 32;
     std::int64_t best = best_;

@@ -38,15 +38,21 @@ template <class T>
 class Slice : public detail::Indexed<Slice<T>> {
  public:
   Slice() = default;
-  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t /*first_text_id*/)
-      : values_(detail::array_at<T>(chunk, detail::array_at<abi::ChunkColumn>(chunk, 0)[column].values)), rows_(rows) {}
+  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t /*first_text_id*/) : rows_(rows) {
+    const abi::ChunkColumn& layout = detail::array_at<abi::ChunkColumn>(chunk, 0)[column];
+    values_ = detail::array_at<T>(chunk, layout.values);
+    if (layout.bounds != 0) extremes_ = detail::array_at<abi::Extremes>(chunk, layout.bounds);
+  }
 
   std::size_t size() const { return rows_; }
   T operator[](std::size_t row) const { return values_[row]; }
   const T* data() const { return values_; }
+  // Null unless the runtime gave them, as it does for most columns of 64-bit integers.
+  const abi::Extremes* extremes() const { return extremes_; }
 
  private:
   const T* values_ = nullptr;
+  const abi::Extremes* extremes_ = nullptr;
   std::uint32_t rows_ = 0;
 };
 

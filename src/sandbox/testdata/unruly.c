@@ -58,6 +58,18 @@ static uint64_t grow_and_soil(uint32_t pages) {
   return seen;
 }
 
+// A hash of the initial memory, taken before it writes to each page whose bit is set in `pages`.
+static uint64_t hash_and_soil(uint32_t pages) {
+  uint64_t hash = 0;
+  for (uint32_t at = 1; at < 32 * 4096; ++at) {
+    if (at - (uint32_t)input >= sizeof(input)) hash = hash * 31 + *(volatile char*)at;
+  }
+  for (uint32_t page = 0; page < 32; ++page) {
+    if (pages >> page & 1) *(volatile char*)(page * 4096 + 2001) += 1;
+  }
+  return hash;
+}
+
 static uint64_t sum_rows(uint32_t work) {
   uint64_t sum = 0;
   while (next_partition()) {
@@ -114,6 +126,7 @@ static void obey(char order, uint32_t number) {
     case 's': return answer(sum_rows(number));
     case 'u': __builtin_trap();
     case 'v': return answer(wasm_i32x4_extract_lane(wasm_i32x4_mul(wasm_v128_load32_splat((void*)&counter), wasm_i32x4_splat((int)number)), 2));
+    case 'w': return answer(hash_and_soil(number));
     case 'x': return poke((uint32_t)past_end + number);
     case 'y': return answer(*(volatile char*)(past_end + number));
     default: return;

@@ -44,14 +44,40 @@ concept Wrapper = requires { typename T::Wrapped; };
 
 }  // namespace shape
 
+inline constexpr std::size_t kMostVarintBytes = 10;
+
+inline constexpr std::uint64_t kContinuationBits = 0x8080808080808080;
+
+// Returns the end of what it wrote. There is room for kMostVarintBytes.
+inline char* put_varint(char* out, std::uint64_t value) {
+  // Random ids fill all eight of their first bytes, which are then made at once.
+  if (value >> 56 != 0) {
+    std::uint64_t word = (value & 0x000000000fffffff) | (value & 0x00fffffff0000000) << 4;
+    word = (word & 0x00003fff00003fff) | (word & 0x0fffc0000fffc000) << 2;
+    word = (word & 0x007f007f007f007f) | (word & 0x3f803f803f803f80) << 1 | kContinuationBits;
+    std::memcpy(out, &word, sizeof word);
+    out[8] = static_cast<char>(value >> 56);
+    out[9] = 1;
+    return out + 9 + (value >> 63);
+  }
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out++ = static_cast<char>(value);
+  return out;
+}
+
+inline std::uint64_t zigzag(std::int64_t value) {
+  return (static_cast<std::uint64_t>(value) << 1) ^ static_cast<std::uint64_t>(value >> 63);
+}
+
 // Appends values to a string that the caller owns.
 class Writer {
  public:
   explicit Writer(std::string& out) : out_(out) {}
 
   void varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
-    out_.push_back(static_cast<char>(value));
+    if (value < 0x80) return out_.push_back(static_cast<char>(value));
+    std::array<char, kMostVarintBytes> bytes;
+    out_.append(bytes.data(), static_cast<std::size_t>(put_varint(bytes.data(), value) - bytes.data()));
   }
 
   template <class T>
@@ -63,8 +89,7 @@ class Writer {
     } else if constexpr (std::is_unsigned_v<T>) {
       varint(value);
     } else if constexpr (std::is_integral_v<T>) {
-      const auto wide = static_cast<std::int64_t>(value);
-      varint((static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63));
+      varint(zigzag(value));
     } else if constexpr (shape::Wrapper<T>) {
       put(value.value);
     } else if constexpr (shape::byte_array<T>) {
@@ -78,9 +103,24 @@ class Writer {
   }
 
  private:
+  // Lists of keys are long, and appending to a string costs more than encoding one.
+  void put_integers(const std::vector<std::int64_t>& values) {
+    std::array<char, 64 * kMostVarintBytes> bytes;
+    char* end = bytes.data();
+    const auto flush = [&] { out_.append(bytes.data(), std::exchange(end, bytes.data()) - bytes.data()); };
+    for (const std::int64_t value : values) {
+      if (end > &bytes[bytes.size() - kMostVarintBytes]) flush();
+      end = put_varint(end, zigzag(value));
+    }
+    flush();
+  }
+
   template <class T>
   void put_composite(const T& value) {
-    if constexpr (shape::is<T, std::vector> || shape::Map<T>) {
+    if constexpr (std::is_same_v<T, std::vector<std::int64_t>>) {
+      varint(value.size());
+      put_integers(value);
+    } else if constexpr (shape::is<T, std::vector> || shape::Map<T>) {
       varint(value.size());
       for (const auto& element : value) put(element);
     } else if constexpr (shape::is<T, std::pair>) {
@@ -172,7 +212,19 @@ class Reader {
   [[gnu::noinline]] std::uint64_t long_varint() {
     const std::string_view in = in_;
     std::uint64_t value = 0;
-    for (std::size_t size = 0; size < 10 && size < in.size(); ++size) {
+    if (in.size() >= kMostVarintBytes) std::memcpy(&value, in.data(), sizeof value);
+    if ((value & kContinuationBits) == kContinuationBits) {
+      // Whether a random id takes nine bytes or ten is a coin toss, so nothing branches on it.
+      const std::uint64_t ninth = static_cast<std::uint8_t>(in[8]);
+      const std::uint64_t tenth = static_cast<std::uint8_t>(in[9]) * (ninth >> 7);
+      value = (value & 0x007f007f007f007f) | (value & 0x7f007f007f007f00) >> 1;
+      value = (value & 0x00003fff00003fff) | (value & 0x3fff00003fff0000) >> 2;
+      value = (value & 0x000000000fffffff) | (value & 0x0fffffff00000000) >> 4;
+      in_.remove_prefix(9 + (ninth >> 7));
+      return require(tenth < 0x80) ? value | (ninth & 0x7f) << 56 | tenth << 63 : 0;
+    }
+    value = 0;
+    for (std::size_t size = 0; size < kMostVarintBytes && size < in.size(); ++size) {
       const auto byte = static_cast<std::uint8_t>(in[size]);
       value |= std::uint64_t{byte & 0x7fU} << (7 * size);
       if (byte >= 0x80) continue;

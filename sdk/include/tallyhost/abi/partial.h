@@ -183,10 +183,10 @@ class PartialWriter {
   template <class Key>
   void tally(const TallyHeader& header, std::size_t columns, std::size_t rows, Key key, std::string_view key_bytes,
              std::optional<Magnitudes> known = {}) {
-    small(header.name, header.key_kind, header.ranking, header.keep, columns);
+    text(header.name);
+    small(header.key_kind, header.ranking, header.keep, columns);
     ints(rows, key, known);
-    small(key_bytes.size());
-    if (!key_bytes.empty()) sink_(key_bytes);
+    text(key_bytes);
   }
 
   template <class Value>
@@ -211,11 +211,18 @@ class PartialWriter {
   }
 
  private:
+  // None of the values is signed.
   template <class... Values>
-  [[gnu::noinline]] void small(const Values&... values) {
-    scratch_.clear();
-    (Writer(scratch_).put(values), ...);
-    sink_(scratch_);
+  [[gnu::noinline]] void small(Values... values) {
+    std::array<char, kMostVarintBytes * sizeof...(Values)> bytes;
+    char* end = bytes.data();
+    ((end = put_varint(end, static_cast<std::uint64_t>(values))), ...);
+    sink_(std::string_view(bytes.data(), end));
+  }
+
+  void text(std::string_view bytes) {
+    small(bytes.size());
+    if (!bytes.empty()) sink_(bytes);
   }
 
   void ints(std::size_t count, const Ints& values, std::optional<Magnitudes> /*known*/) {
@@ -225,7 +232,8 @@ class PartialWriter {
 
   void ints(std::size_t count, IntPieces values, std::optional<Magnitudes> /*known*/) {
     small(sizeof(std::int64_t), count);
-    for (const auto piece : values.pieces) sink_({reinterpret_cast<const char*>(piece.data()), piece.size_bytes()});
+    for (const auto piece : values.pieces)
+      sink_(std::string_view(reinterpret_cast<const char*>(piece.data()), piece.size_bytes()));
   }
 
   template <class Get>
@@ -257,7 +265,6 @@ class PartialWriter {
   }
 
   Sink sink_;
-  std::string scratch_;
 };
 
 // Checks untrusted bytes so that every index into the views is in bounds. Repeated keys are not looked for.

@@ -3,6 +3,7 @@
 // Maps a measure, or a struct or array of measures, to the columns of one tally.
 
 #include <array>
+#include <functional>
 #include <tuple>
 
 #include "tallyhost/measures.h"
@@ -63,7 +64,7 @@ std::size_t count_columns() {
   return columns;
 }
 
-using Writer = abi::PartialWriter<Output>;
+using Writer = abi::PartialWriter<std::reference_wrapper<Output>>;
 
 template <class Value>
 void write_columns(Writer& out, const Value* values, std::size_t rows) {

@@ -2,10 +2,10 @@
 
 // The module's exports (abi/messages.h), and what the C++ library needs so that it imports nothing from WASI.
 
-#include <cstdlib>
 #include <new>
 
 #include "tallyhost/abi/codec.h"
+#include "tallyhost/detail/heap.h"
 #include "tallyhost/route.h"
 
 namespace tallyhost::detail {
@@ -30,8 +30,8 @@ inline abi::Manifest manifest() {
 
 inline void output_decision(Decision decision) {
   Plan* const plan = std::get_if<Plan>(&decision);
-  Output{}(abi::encode(plan != nullptr ? abi::Decision(std::move(*plan).finish())
-                                       : abi::Decision(std::get<Response>(std::move(decision)))));
+  output(abi::encode(plan != nullptr ? abi::Decision(std::move(*plan).finish())
+                                     : abi::Decision(std::get<Response>(std::move(decision)))));
 }
 
 template <class T>
@@ -56,7 +56,7 @@ struct ReductionView {
 TH_EXPORT("th_alloc") void* th_alloc(std::uint32_t size) { return ::operator new(size); }
 
 TH_EXPORT("th_manifest") void th_manifest() {
-  tallyhost::detail::Output{}(tallyhost::abi::encode(tallyhost::detail::manifest()));
+  tallyhost::detail::output(tallyhost::abi::encode(tallyhost::detail::manifest()));
 }
 
 TH_EXPORT("th_handle") void th_handle(std::uint32_t index, const char* data, std::uint32_t size) {
@@ -79,9 +79,14 @@ TH_EXPORT("th_reduce") void th_reduce(std::uint32_t stage, const char* data, std
 // Weak, so that each source file of a service may define them.
 // NOLINTBEGIN(misc-definitions-in-headers)
 __attribute__((weak)) void* operator new(std::size_t size) {
-  void* const memory = std::malloc(size == 0 ? 1 : size);
-  if (memory == nullptr) tallyhost::fail("out of memory", tallyhost::abi::Failure::memory);
-  return memory;
+  return tallyhost::detail::allocate(size, __STDCPP_DEFAULT_NEW_ALIGNMENT__);
+}
+__attribute__((weak)) void* operator new(std::size_t size, std::align_val_t alignment) {
+  return tallyhost::detail::allocate(size, static_cast<std::size_t>(alignment));
+}
+__attribute__((weak)) void operator delete(void* memory) noexcept { tallyhost::detail::release(memory); }
+__attribute__((weak)) void operator delete(void* memory, std::align_val_t) noexcept {
+  tallyhost::detail::release(memory);
 }
 __attribute__((weak)) void std::__libcpp_verbose_abort(const char* format, ...) {
   const std::string_view message = format;

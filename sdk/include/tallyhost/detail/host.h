@@ -2,8 +2,10 @@
 
 // The runtime's side of abi/messages.h. A native build, such as a unit test, defines these functions itself.
 
+#include <array>
 #include <cstdint>
 #include <string_view>
+#include <utility>
 
 #include "tallyhost/abi/messages.h"
 
@@ -32,10 +34,29 @@ namespace tallyhost {
 
 namespace detail {
 
-struct Output {
-  void operator()(std::string_view bytes) const {
-    host::output(bytes.data(), static_cast<std::uint32_t>(bytes.size()));
+inline void output(std::string_view bytes) { host::output(bytes.data(), static_cast<std::uint32_t>(bytes.size())); }
+
+// Gathers short pieces of output, since each call of the runtime is a switch of stacks.
+class Output {
+ public:
+  Output() = default;
+  Output(const Output&) = delete;
+  Output& operator=(const Output&) = delete;
+  ~Output() { flush(); }
+
+  [[gnu::noinline]] void operator()(std::string_view bytes) {
+    if (bytes.size() > held_.size() - size_) flush();
+    if (bytes.size() > held_.size()) return output(bytes);
+    size_ += bytes.copy(held_.data() + size_, bytes.size());
   }
+
+ private:
+  void flush() {
+    if (size_ != 0) output({held_.data(), std::exchange(size_, 0)});
+  }
+
+  std::size_t size_ = 0;
+  std::array<char, 1024> held_;
 };
 
 }  // namespace detail

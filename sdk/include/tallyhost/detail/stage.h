@@ -49,7 +49,8 @@ void write_member_tally(Writer& out, std::string_view name, Member& member) {
 
 template <class Partial>
 void write_partial(Partial& partial) {
-  Writer out(Partial::th_names().size(), Output{});
+  Output output;
+  Writer out(Partial::th_names().size(), output);
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
 }
 
