@@ -15,10 +15,10 @@ using rows::Range;
 constexpr Duration kSweepInterval = 10s;
 // When the partitions that a host leads change and room is short, the copy of the former ones goes after this.
 constexpr Duration kForsakenAfter = 250ms;
-// A host that has gained at most one partition for this many does without a new copy for a time, since they often go
-// back soon. The time varies, so that hosts do not all start afresh at once.
+// A host that has gained at most one partition for this many does without a new copy at first, since they often go back
+// soon. It makes one once it has scanned as much beside the old as this many whole orders for each unit of the price.
 constexpr std::size_t kGainedOneIn = 4;
-constexpr std::chrono::seconds kStandInTime = 60s;
+constexpr std::uint64_t kStandInOrders = 32;
 constexpr std::size_t kMostSubjects = 32;
 constexpr std::size_t kDemandsPerPrice = 8;
 // A copy that ends before it has served this many orders for each unit of its price was a loss.
@@ -89,9 +89,12 @@ CopyKeeper::Copy CopyKeeper::find(const Wish& wish) {
   }
   if (subject->meets(wish.selection)) return subject->serve(wish.selection, subject->asked);
   Copy part = find_part(wish);
-  const bool stands_in = part.rows && subject->asked < subject->lasting_from &&
-                         part.lacks.size() * kGainedOneIn <= wish.shards.size() - part.lacks.size();
-  if (!stands_in) note_unmet(*subject, wish);
+  subject->scanned_beside += part.lacks.size();
+  const bool stands_in = part.rows && part.lacks.size() * kGainedOneIn <= wish.shards.size() - part.lacks.size() &&
+                         subject->scanned_beside < kStandInOrders * env_.limits.table_copy_price * wish.shards.size();
+  if (stands_in) return part;
+  note_unmet(*subject, wish);
+  part.coming = subject->building;
   return part;
 }
 
@@ -144,14 +147,12 @@ CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
     if (subjects_.empty()) sweeper_.start(kSweepInterval, [this] { sweep(); });
     if (subjects_.size() >= kMostSubjects) {
       const auto idlest = std::ranges::min_element(subjects_, {}, [](const Subject& subject) {
-        return std::tuple(subject.building, subject.copy.rows != nullptr, subject.asked);
+        return std::tuple(subject.building != nullptr, subject.copy.rows != nullptr, subject.asked);
       });
       if (idlest->building) return nullptr;
       subjects_.erase(idlest);
     }
-    const Duration extra = std::chrono::seconds(env_.loop.random() % kStandInTime.count());
-    found =
-        subjects_.insert(subjects_.begin(), {.table = table, .lasting_from = env_.loop.now() + kStandInTime + extra});
+    found = subjects_.insert(subjects_.begin(), {.table = table});
     std::ranges::transform(wish.shards, std::back_inserter(found->partitions), partition_of);
   }
   subjects_.splice(subjects_.begin(), subjects_, found);
@@ -184,7 +185,9 @@ void CopyKeeper::note_unmet(Subject& subject, const Wish& wish) {
   // The versions of the order that starts a copy must be watched already.
   for (const auto& [table, index] : sources) table->history.watch();
   if (subject.unmet == 1) return;
-  if (auto demand = worth_copying(subject, *sources[0].table->layout->shape, sources)) {
+  const rows::Shape& shape = *sources[0].table->layout->shape;
+  if (auto demand = worth_copying(subject, shape, sources)) {
+    inherit(*demand, subject, shape, sources);
     build(subject, wish, *std::move(demand), std::move(sources));
   }
 }
@@ -210,13 +213,31 @@ std::optional<CopyKeeper::Demand> CopyKeeper::worth_copying(const Subject& subje
     include_all(copy.positions, demand->positions);
     copy.window.include(demand->window.min);
     const double rows = census.rows(copy.window);
-    // Stored values take about four bytes. There must be room for the copy that it replaces, and for sorted pages.
-    const double bytes = rows * static_cast<double>(4 * copy.positions.size());
-    if (3 * bytes > static_cast<double>(env_.limits.table_copy_bytes)) break;
+    if (!fits(copy, rows)) break;
     if (paid_rows > 0 && paid_rows >= rows * env_.limits.table_copy_price) best = copy;
   }
   if (best) best->window.min = with_margin(best->window.min, census.orders.max);
   return best;
+}
+
+// Stored values take about four bytes. There must be room for the copy that it replaces, and for sorted pages.
+bool CopyKeeper::fits(const Demand& demand, double rows) const {
+  const double bytes = rows * static_cast<double>(4 * demand.positions.size());
+  return 3 * bytes <= static_cast<double>(env_.limits.table_copy_bytes);
+}
+
+// Adds what the table's other copies have been asked for lately.
+void CopyKeeper::inherit(Demand& demand, const Subject& heir, const rows::Shape& shape,
+                         rows::TableCopy::Sources sources) const {
+  for (const Subject& other : subjects_) {
+    const auto& old = other.copy.rows;
+    if (other.table != heir.table || !old || env_.loop.now() - other.asked >= kSweepInterval) continue;
+    if (old->form().shape.get() != &shape || !heir.unshared.empty()) continue;
+    Demand wider = demand;
+    wider.window.include(old->from());
+    include_all(wider.positions, old->form().positions);
+    if (fits(wider, Census(sources, wider.window.min).rows(wider.window))) demand = std::move(wider);
+  }
 }
 
 void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
@@ -225,7 +246,7 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
     const bool forsaken = other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter;
     if (forsaken && !room_->fits(room_->most_bytes / 2)) other.copy = {};
   }
-  subject.building = true;
+  subject.building = std::make_shared<bool>(true);
   subject.demands.clear();
   room_->most_bytes = env_.limits.table_copy_bytes;
   auto form = std::make_shared<const rows::CopyForm>(sources[0].table->layout->shape, std::move(demand.positions),
@@ -238,7 +259,7 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
       [this, &subject](std::shared_ptr<rows::TableCopy> made) {
         builds_.Increment();
         size_gauge_.Set(static_cast<double>(room_->used_bytes));
-        subject.building = false;
+        *std::exchange(subject.building, nullptr) = false;
         subject.served = 0;
         subject.orders_to_pay_off = kOrdersToPayOff * env_.limits.table_copy_price;
         if (made->end() != rows::TableCopy::End::none) return bury(subject, *made);

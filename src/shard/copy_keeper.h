@@ -18,7 +18,8 @@ std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> sha
 
 // Decides which table copies a host has. A copy is of exactly the partitions of some orders. It is made once orders
 // without it have read its rows several times over, and ends when none asks for it. It also serves orders with a few
-// more partitions, as when the host stands in for another. Loop thread only.
+// more partitions, as when the host stands in for another. When a host's partitions change, its new copy has the rows
+// and columns of the old from the start: each new copy costs all cached partials. Loop thread only.
 class CopyKeeper {
  public:
   struct Wish {
@@ -30,7 +31,8 @@ class CopyKeeper {
   struct Copy {
     std::shared_ptr<rows::TableCopy> rows;  // Null if there is none.
     std::uint64_t serial = 0;
-    std::vector<std::size_t> lacks;  // Which of the order's shards it does not have, ascending.
+    std::vector<std::size_t> lacks;      // Which of the order's shards it does not have, ascending.
+    std::shared_ptr<const bool> coming;  // Set if one of all its shards is being made, and true until that is over.
   };
 
   explicit CopyKeeper(Env& env);
@@ -48,9 +50,9 @@ class CopyKeeper {
     TableId table;
     std::vector<PartitionId> partitions;
     Instant asked;
-    Instant lasting_from;  // If it is still asked for then, it is more than a stand-in.
+    std::uint64_t scanned_beside = 0;  // Partitions, by orders that ran on the copy of another subject.
     Copy copy;
-    bool building = false;
+    std::shared_ptr<bool> building;  // Null unless a copy is being made.
     std::uint64_t served = 0;
     std::uint64_t orders_to_pay_off = 0;
     // The lowest order that the copy was asked for since the last sweep, and between earlier ones.
@@ -74,6 +76,8 @@ class CopyKeeper {
   void note_unmet(Subject& subject, const Wish& wish);
   std::optional<Demand> worth_copying(const Subject& subject, const rows::Shape& shape,
                                       rows::TableCopy::Sources sources) const;
+  void inherit(Demand& demand, const Subject& heir, const rows::Shape& shape, rows::TableCopy::Sources sources) const;
+  bool fits(const Demand& demand, double rows) const;
   void build(Subject& subject, const Wish& wish, Demand demand, std::vector<rows::TableCopy::Source> sources);
   void sweep();
 

@@ -1,6 +1,7 @@
 #include "shard/order_runner.h"
 
 #include "base/check.h"
+#include "base/limits.h"
 #include "base/metrics.h"
 
 namespace th {
@@ -23,12 +24,43 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler)
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
+  choose_way(std::move(setup), std::move(done));
+  release_waiting();
+}
+
+void OrderRunner::choose_way(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (stage_of(setup).additive && stage_of(setup).combine) {
     if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
-      return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
+      if (!plan->copy.coming) return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
+      return waiting_.push_back({std::move(setup), *std::move(plan), std::move(done)});
     }
   }
   run_on_partitions(std::move(setup), std::move(done));
+}
+
+void OrderRunner::release_waiting() {
+  while (!waiting_.empty()) {
+    const bool made = !*waiting_.front().plan.copy.coming;
+    if (!made && ahead_of_copy_ >= env_.executor.width(Pool::scan)) return;
+    auto [setup, plan, done] = std::move(waiting_.front());
+    waiting_.pop_front();
+    if (made) {
+      TH_PROBE("order_waited_for_copy");
+      choose_way(std::move(setup), std::move(done));
+      continue;
+    }
+    ++ahead_of_copy_;
+    auto then = [this, done = std::move(done)](OrderRun::Outcome outcome) mutable {
+      --ahead_of_copy_;
+      done(std::move(outcome));
+      release_waiting();
+    };
+    if (plan.copy.rows) {
+      start_on_copy(std::move(setup), std::move(plan), std::move(then));
+    } else {
+      run_on_partitions(std::move(setup), std::move(then));
+    }
+  }
 }
 
 Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
@@ -86,13 +118,17 @@ void OrderRunner::start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(Or
   const FlowId flow = setup.job.flow;
   const Duration cost = expected(setup, Way::on_copy);
   auto attempt = std::make_unique<Attempt>(std::move(setup), std::move(plan), std::move(done));
-  scheduler_.submit(flow, cost, Scheduler::Place::back,
-                    [&env = env_, conclude, attempt = std::move(attempt)]() mutable {
-                      const Instant start = env.loop.now();
-                      attempt->result = run_on_copy(env, attempt->setup, attempt->plan);
-                      attempt->worked = env.loop.now() - start;
-                      env.loop.post([conclude, attempt = std::move(attempt)] { conclude(*attempt, *attempt->result); });
-                    });
+  scheduler_.submit(
+      flow, cost, Scheduler::Place::back,
+      [&env = env_, &recent = recent_, known = recent_.count(), conclude, attempt = std::move(attempt)]() mutable {
+        const Instant start = env.loop.now();
+        recent.improve(attempt->plan, known);
+        const auto& result = attempt->result.emplace(run_on_copy(env, attempt->setup, attempt->plan));
+        if (result && !result->made->partial.outgrown(env.limits.whole_tally_keys))
+          recent.add(attempt->plan, result->made);
+        attempt->worked = env.loop.now() - start;
+        env.loop.post([conclude, attempt = std::move(attempt)] { conclude(*attempt, *attempt->result); });
+      });
 }
 
 }  // namespace th

@@ -1,12 +1,18 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/copy_run.h"
 #include "shard/cost_estimate.h"
+#include "shard/recent_partials.h"
 
 namespace th {
 
 // Runs each order the cheapest way that gives the same outcome: on a table copy, on its partitions beside a cached
 // partial, or on all their rows. Loop thread only.
+//
+// While the copy that orders need is being made, only as many of them run without it as there are workers. The others
+// wait here, where the way is still open: in the workers' queue they would stay dear long after the copy was ready.
 class OrderRunner {
  public:
   OrderRunner(Env& env, Scheduler& scheduler);
@@ -17,6 +23,14 @@ class OrderRunner {
  private:
   enum class Way : std::uint8_t { all_rows, keys, beside_partial, on_copy };
 
+  struct Waiting {
+    OrderRun::Setup setup;
+    CopyPlan plan;
+    Fn<void(OrderRun::Outcome)> done;
+  };
+
+  void choose_way(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+  void release_waiting();
   void run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
   void start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(OrderRun::Outcome)> done);
   Duration expected(const OrderRun::Setup& setup, Way way);
@@ -25,6 +39,9 @@ class OrderRunner {
   Scheduler& scheduler_;
   PartialCache partials_;
   CopyCache copies_;
+  RecentPartials recent_;
+  std::deque<Waiting> waiting_;  // Empty unless some order runs ahead of its copy.
+  unsigned ahead_of_copy_ = 0;
   std::map<std::pair<FlowId, Way>, CostEstimate> shard_costs_;
   prometheus::Counter& on_copy_;
 };

@@ -180,6 +180,38 @@ TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions(0)).on_copy);
 }
 
+TEST(OrderRunner, ABurstOnAColdHostWaitsForTheCopyAndBuildsOnItself) {
+  int with_copy = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    host.world().limits().scan_slice = 60ms;
+    std::vector<Job> jobs;
+    for (int i = 0; i < 200; ++i) {
+      const std::string window = fmt::format(R"("k":2,"from":{})", host.below(kSpan / 16));
+      jobs.push_back(Host::job_for(seed % kRoutes, window + random_filter(host, 0)));
+    }
+    const auto outcomes = host.expect_same_in_a_burst(jobs);
+    if (!reaches_copy(host, jobs[0])) continue;  // It has too many labels, and the copy that they waited for failed.
+    ++with_copy;
+    EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& one) { return one.on_copy && one.cached_rows > 0; }), 130);
+  }
+  EXPECT_GT(with_copy, 10);
+  EXPECT_LT(with_copy, 20);
+}
+
+TEST(OrderRunner, TheCopyOfOtherPartitionsHasTheRowsAndColumnsOfTheLast) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job rare = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  const Job usual = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan * 3 / 4));
+  ASSERT_TRUE(reaches_copy(host, rare));
+  const double copies = host.count("table_copies_total");
+  for (int i = 0; i < 60; ++i) host.expect_same_with_runner(usual, host.versions(1));
+  EXPECT_TRUE(host.expect_same_with_runner(rare, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
 TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;

@@ -187,6 +187,24 @@ class Host {
         << "stage " << job.stage << " at " << clock();
     return outcome;
   }
+  // All arrive before any has run.
+  std::vector<OrderRun::Outcome> expect_same_in_a_burst(std::span<const Job> jobs) {
+    const Versions all = versions();
+    std::vector<OrderRun::Outcome> outcomes(jobs.size());
+    std::size_t left = jobs.size();
+    for (std::size_t at = 0; at < jobs.size(); ++at) {
+      runner_.run(setup_for(jobs[at], all), [&, at](OrderRun::Outcome outcome) {
+        outcomes[at] = std::move(outcome);
+        --left;
+      });
+    }
+    TH_CHECK(world_.run_until([&] { return left == 0; }));
+    for (std::size_t at = 0; at < jobs.size(); ++at) {
+      EXPECT_EQ(seen(outcomes[at], jobs[at]).partial, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
+    }
+    return outcomes;
+  }
+  double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
   int fall_backs = 0;
