@@ -190,16 +190,16 @@ bool moves_under_way(const Catalog& catalog) {
 }
 
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
-                 std::size_t most_per_node, const std::set<NodeId>& busy) {
+                 std::size_t most_per_node, const std::map<NodeId, std::size_t>& room) {
   const auto is_down = [&](NodeId id) { return !expected_up(catalog.nodes.at(id).state); };
   std::map<NodeId, std::size_t> arriving;
-  std::set<NodeId> engaged;
+  std::map<NodeId, std::size_t> engaged;
   const auto begin_move = [&](NodeId leader, const Nodes& newcomers) {
     for (const NodeId id : newcomers) ++arriving[id];
-    engaged.insert(newcomers.begin(), newcomers.end());
-    if (!newcomers.empty()) engaged.insert(leader);
+    for (const NodeId id : newcomers) ++engaged[id];
+    if (!newcomers.empty()) ++engaged[leader];
   };
-  const auto is_taxed = [&](NodeId id) { return busy.contains(id) && engaged.contains(id); };
+  const auto is_taxed = [&](NodeId id) { return room.contains(id) && engaged[id] >= room.at(id); };
   for (const auto& [group, before] : catalog.moving) {
     // A move without a quorum is stuck, and must not hold up the others.
     if (contains(settled, group) || !has_quorum(catalog, before)) continue;

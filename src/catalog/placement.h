@@ -21,10 +21,10 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options);
 std::vector<NodeId> partition_leaders(const Catalog& catalog, const Placement& placement);
 
 // The next steps from the catalog's placement towards `target`, repairs first, such that no node has more than
-// `most_per_node` replicas on their way to it. Repairs aside, a `busy` node takes part in one move at a time, as
-// its destination or as the group's leader. The `settled` groups have just arrived.
+// `most_per_node` replicas on their way to it. Repairs aside, a node that is in `room` takes part in at most that
+// many moves at a time, as their destination or as the group's leader. The `settled` groups have just arrived.
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
-                 std::size_t most_per_node, const std::set<NodeId>& busy = {});
+                 std::size_t most_per_node, const std::map<NodeId, std::size_t>& room = {});
 
 // Whether some group is on the move and has the nodes that it needs to arrive.
 bool moves_under_way(const Catalog& catalog);

@@ -100,19 +100,19 @@ TEST(Stages, ALoneReplicaMovesWithItsLeadership) {
   EXPECT_EQ(plan_stages(catalog, target, {}), std::deque{target});
 }
 
-TEST(PacingMoves, ABusyNodeTakesPartInOneAtATimeUnlessItIsARepair) {
+TEST(PacingMoves, ANodeTakesPartInNoMoreThanItHasRoomForUnlessItIsARepair) {
   Catalog catalog = planned(6, 120);
   add_nodes(catalog, 1);
   const NodeId newcomer(7);
   const Placement grown = plan_placement(catalog, {});
-  const auto arrivals = [&](const Placement& target, const std::set<NodeId>& busy) {
-    return std::ranges::count_if(next_moves(catalog, target, {}, 4, busy),
+  const auto arrivals = [&](const Placement& target, const std::map<NodeId, std::size_t>& room) {
+    return std::ranges::count_if(next_moves(catalog, target, {}, 4, room),
                                  [&](const auto& move) { return contains(move.second, newcomer); });
   };
   EXPECT_EQ(arrivals(grown, {}), 4);
-  EXPECT_EQ(arrivals(grown, {newcomer}), 1);
+  for (const std::size_t room : {1, 3, 9}) EXPECT_EQ(arrivals(grown, {{newcomer, room}}), std::min(room, 4UL));
   catalog.nodes[NodeId(1)].state = NodeState::dead;
-  EXPECT_EQ(arrivals(plan_placement(catalog, {}), {newcomer}), 4);
+  EXPECT_EQ(arrivals(plan_placement(catalog, {}), {{newcomer, 1}}), 4);
 }
 
 }  // namespace

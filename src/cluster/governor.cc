@@ -11,10 +11,11 @@ namespace {
 constexpr Duration kFencePatience = 1s;
 constexpr Duration kLeastGap = 20ms;
 constexpr Duration kMovingGap = 250ms;
-constexpr Duration kReplanInterval = 10min;  // Sizes drift.
-constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
-constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
-constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
+constexpr Duration kReplanInterval = 10min;    // Sizes drift.
+constexpr Duration kStalledAfter = 2min;       // As are moves to a full disk.
+constexpr int kSweepsBeforePlan = 2;           // Nodes tend to come and go in batches.
+constexpr int kSweepsForNewLeaders = 4;        // To take over and fill their caches.
+constexpr std::uint32_t kPercentForAMove = 5;  // Of a node's time.
 
 Bytes roster_of(const Catalog& catalog) {
   Bytes roster;
@@ -68,6 +69,7 @@ void Governor::start_round() {
     if (std::exchange(term_, fences[0].hint.term) != term_) {
       liveness_.start_over(steward_.bulletin() != nullptr ? steward_.bulletin()->slow : std::vector<NodeId>());
       leader_planner_ = LeaderPlanner(context_.env.limits);
+      notice_ = {};
       roster_.clear();
     }
     const bool founded = context_.catalog.absorb_local() > 0;
@@ -90,7 +92,8 @@ bool Governor::plan_due() {
 
 void Governor::sweep() {
   const bool wants_samples = plan_due() || context_.env.loop.now() >= sample_at_;
-  const Bulletin bulletin{{context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), wants_samples};
+  const Bulletin bulletin{
+      {context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), wants_samples, notice_.to_lead()};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
                    swept(*before, beats, wants_samples);
@@ -103,7 +106,8 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
   advance();
-  const Govern govern = decide(before, beats);
+  Govern govern = decide(before, beats);
+  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now());
   if (govern.empty()) return end_round();
   governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
@@ -153,13 +157,13 @@ void Governor::plan() {
 void Governor::advance() {
   const Catalog& catalog = *context_.catalog;
   const Instant now = context_.env.loop.now();
-  if (stages_.size() <= 1 || now < stage_lasts_until_) return;
+  if (stages_.size() <= 1) return;
+  if (!notice_.to_lead().empty()) stage_lasts_until_ = now + kSweepsForNewLeaders * context_.env.limits.sweep_interval;
+  if (now < stage_lasts_until_) return;
   if (moves_under_way(catalog) && now < governed_at_ + kStalledAfter) return;
   if (!next_moves(catalog, stages_.front(), {}, context_.env.limits.moves_per_node).empty()) return;
   TH_PROBE("cluster.next_stage");
-  const bool only_leaders_change = std::ranges::equal(stages_[0], stages_[1], std::ranges::is_permutation);
   stages_.pop_front();
-  if (only_leaders_change) stage_lasts_until_ = now + kSweepsForNewLeaders * context_.env.limits.sweep_interval;
 }
 
 Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) const {
@@ -175,11 +179,9 @@ Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) c
     }
   }
   if (govern.states.empty() && !stages_.empty() && stages_.front() != catalog.placement) {
-    std::set<NodeId> busy;
-    for (const Beat& beat : beats) {
-      if (beat.busy) busy.insert(beat.member.node);
-    }
-    govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, busy);
+    std::map<NodeId, std::size_t> room;
+    for (const Beat& beat : beats) room[beat.member.node] = std::max(beat.slack_percent / kPercentForAMove, 1U);
+    govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, room);
   }
   return govern;
 }
@@ -196,7 +198,8 @@ void Governor::end_round() {
   Duration gap = context_.env.limits.sweep_interval;
   if (woken_) gap = kLeastGap;
   // Every round of moves is a new catalog for every node to store, so they come no faster than this.
-  if (!context_.catalog->moving.empty()) gap = std::min(context_.env.limits.sweep_interval, kMovingGap);
+  if (!context_.catalog->moving.empty() || !notice_.to_lead().empty())
+    gap = std::min(context_.env.limits.sweep_interval, kMovingGap);
   timer_.start(gap, [this] { start_round(); });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/commands.h"
+#include "cluster/leader_notice.h"
 #include "cluster/leader_planner.h"
 #include "cluster/liveness.h"
 #include "cluster/steward.h"
@@ -32,6 +33,7 @@ class Governor {
   const Steward& steward_;
   Liveness liveness_;
   LeaderPlanner leader_planner_;
+  LeaderNotice notice_;
   Instant sample_at_;
   Term term_;
   bool in_round_ = false;

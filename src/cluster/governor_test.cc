@@ -76,6 +76,30 @@ TEST(Governing, NoNodeLeadsFarMoreThanItsShareWhileTheClusterIsResized) {
   EXPECT_LE(most_led_until_settled(), 48);
 }
 
+TEST(Governing, PlannedLeadersTakeOverTogetherOnceTheLastIsWarm) {
+  TestBed bed;
+  bed.zones = 3;
+  ASSERT_TRUE(bed.start(6, 240));
+  const auto led_by_new = [&] {
+    std::size_t count = 0;
+    for (PartitionId id; id.value < 240; id = id.next()) count += bed.leader_of(group_of(id)) > 6 ? 1 : 0;
+    return count;
+  };
+  const std::uint64_t notices = probe_counter("cluster.notice_to_lead");
+  bed.boot(7, 12);
+  ASSERT_TRUE(bed.world.run_until([&] { return probe_counter("cluster.notice_to_lead") > notices; }));
+  bed.host(9).stall(Pool::storage);
+  bed.world.run_for(8s);
+  EXPECT_EQ(led_by_new(), 0);
+  bed.host(9).stall(Pool::storage, false);
+  ASSERT_TRUE(bed.world.run_until([&] { return led_by_new() > 0; }, 2s));
+  bed.world.run_for(50ms);
+  const std::size_t at_once = led_by_new();
+  EXPECT_GT(at_once, 90);
+  bed.world.run_for(3s);
+  EXPECT_EQ(led_by_new(), at_once);
+}
+
 TEST(Governing, ANodeThatStaysAwayIsReplacedAndGetsItsShareBack) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 30s;
@@ -154,7 +178,7 @@ TEST(Governing, ANewGatewayTakesOverTheResultGroups) {
   EXPECT_EQ(bed.led_by(5), kResultGroups);
 }
 
-TEST(Leadership, ReturnsGraduallyAndOnlyToAWarmNode) {
+TEST(Leadership, ReturnsAtOnceAndOnlyToAWarmNode) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, 300));
   const std::size_t share = bed.led_by(2);
@@ -166,7 +190,8 @@ TEST(Leadership, ReturnsGraduallyAndOnlyToAWarmNode) {
   EXPECT_EQ(bed.led_by(2), 0);
   bed.cluster(2).set_warm(true);
   ASSERT_TRUE(bed.eventually([&] { return bed.led_by(2) > 0; }));
-  EXPECT_LT(bed.led_by(2), share / 2);
+  bed.world.run_for(100ms);
+  EXPECT_EQ(bed.led_by(2), share);
   ASSERT_TRUE(bed.settle());
   EXPECT_EQ(bed.led_by(2), share);
 }

@@ -73,6 +73,7 @@ struct Bulletin {
   std::vector<NodeId> slow;
   std::optional<std::int64_t> wall_us;  // The median of the nodes' clocks, a sweep ago.
   bool wants_samples = false;
+  std::map<NodeId, std::vector<GroupId>> to_lead;  // The placement will say so once these nodes have warmed up.
 };
 
 struct News {
@@ -105,7 +106,8 @@ struct Beat {
   std::int64_t wall_us = 0;
   std::int64_t lag_us = 0;           // Of its loop and its log.
   std::vector<GroupId> settled;      // Moving groups that it leads, and that have arrived.
-  bool busy = false;                 // With calls, so that copying replicas would delay them.
+  std::uint32_t slack_percent = 0;   // Of its time, what is free for copying replicas.
+  bool warming = false;              // For Bulletin::to_lead.
   std::optional<HostSample> sample;  // If wanted.
   std::int64_t trip_us = 0;          // Its share of the round trip, filled in by the asker.
 };

@@ -7,7 +7,6 @@
 namespace th::cluster {
 namespace {
 
-constexpr std::size_t kGroupsAtOnce = 16;
 constexpr Duration kWarmAhead = 2s;
 constexpr int kMostPatience = 8;
 constexpr Duration kForgivenAfter = 2min;
@@ -24,15 +23,20 @@ Reclaimer::Reclaimer(Context context)
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
       if (prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
     }
+    // Waiting for the next tick would spread the nodes' hand-overs over its length.
+    if (!coming_.empty()) reclaim_if_due();
+    for (const auto& [from, reclaim] : std::exchange(asked_, {})) hand_over(from, reclaim);
   });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
-  context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) {
-    for (const GroupId group : reclaim.groups) {
-      // If the asker has led the group since this node started, the two did not start together.
-      if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
-      if (prefers(group, from) && context_.replicas.leads(group)) context_.replicas.transfer(group, from);
-    }
-  });
+  context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) { hand_over(from, asked_[from] = reclaim); });
+}
+
+void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
+  for (const GroupId group : reclaim.groups) {
+    // If the asker has led the group since this node started, the two did not start together.
+    if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
+    if (prefers(group, to) && context_.replicas.leads(group)) context_.replicas.transfer(group, to);
+  }
 }
 
 bool Reclaimer::prefers(GroupId group, NodeId node) const {
@@ -77,25 +81,35 @@ void Reclaimer::tick(bool willing) {
   const Instant now = context_.env.loop.now();
   willing_ = willing;
   if (is_cut_off()) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after);
+  asked_.clear();
   if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
-  if (willing && now + kWarmAhead >= next_at_) warmer_.warm(away_);
-  if (willing && newly_started()) return reclaim(away_.size());
-  if (now >= next_at_ && !warmer_.busy()) reclaim(kGroupsAtOnce);
+  reclaim_if_due();
 }
 
-void Reclaimer::reclaim(std::size_t most) {
+bool Reclaimer::prepare(std::vector<GroupId> coming) {
+  coming_ = std::move(coming);
+  warm();
+  return !coming_.empty() && warmer_.working();
+}
+
+void Reclaimer::warm() {
+  if (!willing_ || context_.env.loop.now() + kWarmAhead < next_at_) return;
+  std::set<GroupId> groups = away_;
+  groups.insert(coming_.begin(), coming_.end());
+  warmer_.warm(groups, away_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
+}
+
+void Reclaimer::reclaim_if_due() {
+  warm();
+  if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy())) return;
   std::map<NodeId, Reclaim> requests;
-  auto next = away_.upper_bound(cursor_);
-  for (std::size_t seen = 0, asked = 0; seen < away_.size() && asked < most; ++seen) {
-    if (next == away_.end()) next = away_.begin();
-    cursor_ = *next++;
-    const std::optional<GroupStatus> status = context_.replicas.status(cursor_);
+  for (const GroupId group : away_) {
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
     // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
     if (status->has_backlog) continue;
     if (!contains(status->members.voters, context_.replicas.self())) continue;
-    requests[status->hint.leader].groups.push_back(cursor_);
-    ++asked;
+    requests[status->hint.leader].groups.push_back(group);
   }
   for (auto& [leader, request] : requests) {
     request.newly_started = newly_started();

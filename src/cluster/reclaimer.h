@@ -6,7 +6,7 @@
 
 namespace th::cluster {
 
-// Asks for the leaderships that the placement gives to this node, in one quick run, once it has been steady for a
+// Asks for the leaderships that the placement gives to this node, all at once, once it has been steady for a
 // while and has warmed its caches. Each time it loses them again, the wait doubles. Nodes that started together do not
 // wait. Loop thread only.
 class Reclaimer {
@@ -14,20 +14,25 @@ class Reclaimer {
   explicit Reclaimer(Context context);
 
   void tick(bool willing);
+  // The placement is about to give it these groups. Returns whether it is still warming up for them.
+  bool prepare(std::vector<GroupId> coming);
 
  private:
   bool prefers(GroupId group, NodeId node) const;
   void on_leader_change(GroupId group, LeaderHint hint);
+  void hand_over(NodeId to, const Reclaim& reclaim);
   void stumble();
   bool newly_started() const;
   bool is_cut_off() const;
-  void reclaim(std::size_t most);
+  void warm();
+  void reclaim_if_due();
 
   Context context_;
   Warmer warmer_;
   std::set<GroupId> away_;       // Preferred here and led elsewhere.
   std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
-  GroupId cursor_;
+  std::vector<GroupId> coming_;
+  std::map<NodeId, Reclaim> asked_;  // Since the last tick. The asker may have got a new placement a moment sooner.
   bool willing_ = true;
   int patience_ = 1;  // In units of Limits::steady_after.
   std::optional<Instant> stumbled_at_;

@@ -58,13 +58,15 @@ Beat Steward::hear(const News& news) {
             .version = context_.catalog->version,
             .wall_us = loop.wall_us(),
             .lag_us = (loop_lag_ + log_lag_).count(),
-            .busy = work_a_tick_ > kTick / 2};
+            .slack_percent = static_cast<std::uint32_t>(100 * std::max(kTick - work_a_tick_, 0us) / kTick)};
   if (!news.bulletin || beat.version < news.version) return beat;
 
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
   beat.settled = mover_.settled();
   check_strays();
+  const auto coming = bulletin_->to_lead.find(context_.env.self);
+  beat.warming = reclaimer_.prepare(coming != bulletin_->to_lead.end() ? coming->second : std::vector<GroupId>());
   if (bulletin_->wants_samples) beat.sample = meter_.take();
   return beat;
 }

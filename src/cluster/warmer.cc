@@ -7,10 +7,11 @@ namespace {
 
 constexpr Duration kAskTimeout = 500ms;
 constexpr Duration kLongestWait = 3s;
+constexpr int kGentleRest = 3;  // Times as long as the work before it.
 
 }  // namespace
 
-Warmer::Warmer(Context context) : context_(context) {
+Warmer::Warmer(Context context) : context_(context), rest_(context.env.loop) {
   context.bus.serve<AskHeat>([this](NodeId, const AskHeat& question, Done<AskHeat::Reply> reply) {
     AskHeat::Reply heats;
     for (const GroupId group : question.groups) {
@@ -23,7 +24,8 @@ Warmer::Warmer(Context context) : context_(context) {
 
 bool Warmer::busy() const { return working() && context_.env.loop.now() < working_since_ + kLongestWait; }
 
-void Warmer::warm(const std::set<GroupId>& groups) {
+void Warmer::warm(const std::set<GroupId>& groups, Pace pace) {
+  pace_ = pace;
   std::erase_if(begun_, [&](GroupId group) { return !groups.contains(group); });
   if (working()) return;
   std::map<NodeId, AskHeat> questions;
@@ -55,12 +57,16 @@ void Warmer::warm_next() {
   auto& [group, heat] = queue_.front();
   offload(
       context_.env, Pool::storage,
-      [machine = context_.replicas.machine(group), heat = std::move(heat)] {
+      [&loop = context_.env.loop, machine = context_.replicas.machine(group), heat = std::move(heat)] {
+        const Instant began = loop.now();
         if (machine) machine->warm(heat);
+        return loop.now() - began;
       },
-      [this] {
-        queue_.pop_front();
-        warm_next();
+      [this](Duration took) {
+        rest_.start(pace_ == Pace::gentle ? kGentleRest * took : 0us, [this] {
+          queue_.pop_front();
+          warm_next();
+        });
       });
 }
 

@@ -31,6 +31,7 @@ class EchoMachine final : public StateMachine {
   Fn<Result<Checkpoint>()> freeze(Purpose /*purpose*/) override {
     return [checkpoint = Checkpoint{.index = applied_, .meta = encode(commands)}] { return checkpoint; };
   }
+  Bytes heat() const override { return "hot"; }
 
   std::vector<Bytes> commands;
 
