@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 
 #include <mutex>
@@ -67,6 +68,34 @@ rocksdb::Status write_batch(rocksdb::DB& database, rocksdb::WriteBatch& batch) {
   const rocksdb::Status status = database.Write(options, &batch);
   // After a failed flush, RocksDB refuses writes until it is told to try again.
   return status.IsIOError() && database.Resume().ok() ? database.Write(options, &batch) : status;
+}
+
+// An iterator of RocksDB 7.8 that heeds erased ranges can pass over a file that it cannot read, and still report
+// success. So the keys come from one that ignores those ranges. The other only spares a look-up for each key that is
+// not erased.
+rocksdb::Status scan_range(rocksdb::DB& database, rocksdb::Slice from, rocksdb::Slice to,
+                           Fn<bool(std::string_view key, std::string_view value)>& visit) {
+  rocksdb::ManagedSnapshot instant(&database);
+  rocksdb::ReadOptions options;
+  options.snapshot = instant.snapshot();
+  options.iterate_upper_bound = &to;
+  options.fill_cache = false;
+  rocksdb::ReadOptions with_erased = options;
+  with_erased.ignore_range_deletions = true;
+  const std::unique_ptr<rocksdb::Iterator> all(database.NewIterator(with_erased));
+  const std::unique_ptr<rocksdb::Iterator> kept(database.NewIterator(options));
+  kept->Seek(from);
+  for (all->Seek(from); all->Valid(); all->Next()) {
+    while (kept->Valid() && kept->key().compare(all->key()) < 0) kept->Next();
+    if (!kept->Valid() || kept->key() != all->key()) {
+      Bytes value;
+      rocksdb::Status found = database.Get(options, all->key(), &value);
+      if (found.IsNotFound()) continue;
+      if (!found.ok()) return found;
+    }
+    if (!visit(all->key().ToStringView(), all->value().ToStringView())) break;
+  }
+  return all->status();
 }
 
 bool is_damage(const rocksdb::Status& status) { return status.IsCorruption() || status.IsPathNotFound(); }
@@ -151,16 +180,7 @@ Result<> RocksStore::write(const std::vector<Change>& batch) {
 
 Result<> RocksStore::scan(std::string_view from, std::string_view to,
                           Fn<bool(std::string_view key, std::string_view value)> visit) {
-  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
-    const rocksdb::Slice end(to);
-    rocksdb::ReadOptions options;
-    options.iterate_upper_bound = &end;
-    options.fill_cache = false;
-    const std::unique_ptr<rocksdb::Iterator> cursor(database.NewIterator(options));
-    cursor->Seek(from);
-    while (cursor->Valid() && visit(cursor->key().ToStringView(), cursor->value().ToStringView())) cursor->Next();
-    return cursor->status();
-  });
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return scan_range(database, from, to, visit); });
 }
 
 Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {

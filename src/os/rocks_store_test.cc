@@ -1,9 +1,11 @@
 #include "os/rocks_store.h"
 
 #include <gmock/gmock.h>
+#include <rocksdb/db.h>
 
 #include <fstream>
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "os/test_support.h"
 
@@ -85,6 +87,48 @@ TEST_F(Rocks, R4_AFlippedBitInATableSetsTheStoreAside) {
   std::fstream(file_named(".sst"), std::ios::in | std::ios::out).seekp(50'000).put('\xff').flush();
   expect_set_aside();
   EXPECT_TRUE(fs::exists(folder / "results.damaged"));
+}
+
+// Three files side by side in one level, as in a store that has been compacted.
+std::vector<fs::path> write_level(const fs::path& folder) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  rocksdb::DB* opened = nullptr;
+  TH_CHECK(rocksdb::DB::Open(options, folder, &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  for (int key = 0; key < 3000; ++key) {
+    TH_CHECK(database->Put({}, fmt::format("k{:04}", key), Bytes(64, 'v')).ok());
+    if (key % 1000 == 999) TH_CHECK(database->CompactRange({}, nullptr, nullptr).ok());
+  }
+  rocksdb::ColumnFamilyMetaData layout;
+  database->GetColumnFamilyMetaData(&layout);
+  std::vector<fs::path> files;
+  for (const auto& file : layout.levels.at(1).files) files.push_back(folder / file.relative_filename);
+  return files;
+}
+
+TEST_F(Rocks, R4_AScanNeverPassesOverDamage) {
+  for (const std::size_t file : {0, 1, 2}) {
+    for (const int offset : {10, 20'000}) {
+      for (const auto& [from, to] : {std::pair("a", "b"), {"k0000", "k0010"}, {"k0990", "k1010"}}) {
+        store.reset();
+        fs::remove_all(folder / "results");
+        const std::vector<fs::path> files = write_level(folder / "results");
+        reopen();
+        ASSERT_TRUE(store->erase_range(from, to) && store->write({{"k2999", "newer"}}));
+        std::fstream(files.at(file), std::ios::in | std::ios::out).seekp(offset).put('\xff').flush();
+        const Result<> scanned = store->scan("a", "z", [](auto /*key*/, auto /*value*/) { return true; });
+        EXPECT_TRUE(!scanned && scanned.error().code == Code::corrupt) << file << " " << offset << " " << from;
+      }
+    }
+  }
+}
+
+TEST_F(Rocks, AScanGivesWhatWasWrittenAgainInsideAnErasedRange) {
+  write_level(folder / "results");
+  ASSERT_TRUE(store->erase_range("k0001", "k2999") && store->write({{"k1000", "again"}, {"k2999", std::nullopt}}));
+  EXPECT_THAT(keys(), ElementsAre("k0000", "k1000"));
 }
 
 TEST_F(Rocks, R4_ADamagedManifestSetsTheStoreAside) {
