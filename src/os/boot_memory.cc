@@ -5,7 +5,6 @@
 
 #include <cstdlib>
 
-#include "base/hash.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
 
@@ -56,14 +55,26 @@ void remove_orphans() {
   }
 }
 
+// Leaves the node's mark in this folder alone.
+Result<> claim(const fs::path& folder, const Digest& node) {
+  const std::string mark = "node-" + to_hex(node);
+  PosixFiles all(root());
+  for (const std::string& name : TH_TRY(all.list(""))) {
+    std::error_code ignored;
+    if (name != folder.filename() && fs::exists(root() / name / mark, ignored)) TH_TRY(all.remove(name));
+  }
+  return write_private_file(folder / mark, "");
+}
+
 }  // namespace
 
-Result<fs::path> open_boot_memory(const fs::path& data_dir) {
+Result<fs::path> open_boot_memory(const fs::path& data_dir, const Digest& node) {
   const fs::path owner = resolved(data_dir);
   const fs::path folder = folder_of(owner);
   TH_TRY(make_private(root()));
   remove_orphans();
   TH_TRY(make_private(folder));
+  TH_TRY(claim(folder, node));
   std::error_code ignored;
   fs::create_directory_symlink(owner, folder / kOwnerLink, ignored);
 

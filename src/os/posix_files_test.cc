@@ -65,20 +65,28 @@ class BootMemory : public testing::Test {
   test::TempFolder folder;
 };
 
+TEST_F(BootMemory, ANodeThatRunsOnAnotherFolderLosesTheMemoryOfItsEarlierOne) {
+  const fs::path earlier = open_boot_memory(folder / "one", Digest{1}).value();
+  const fs::path neighbour = open_boot_memory(folder / "two", Digest{2}).value();
+  ASSERT_TRUE(open_boot_memory(folder / "copy", Digest{1}));
+  EXPECT_FALSE(fs::exists(earlier));
+  EXPECT_TRUE(fs::exists(neighbour));
+}
+
 TEST_F(BootMemory, BelongsToOneDataFolderHoweverItIsSpelled) {
-  const fs::path one = open_boot_memory(folder / "one").value();
-  EXPECT_EQ(open_boot_memory(folder / "two/../one/").value(), one);
-  EXPECT_NE(open_boot_memory(folder / "two").value(), one);
+  const fs::path one = open_boot_memory(folder / "one", Digest{1}).value();
+  EXPECT_EQ(open_boot_memory(folder / "two/../one/", Digest{1}).value(), one);
+  EXPECT_NE(open_boot_memory(folder / "two", Digest{2}).value(), one);
 }
 
 TEST_F(BootMemory, GoesSomeTimeAfterItsDataFolder) {
-  const fs::path one = open_boot_memory(folder / "one").value();
-  const fs::path two = open_boot_memory(folder / "two").value();
+  const fs::path one = open_boot_memory(folder / "one", Digest{1}).value();
+  const fs::path two = open_boot_memory(folder / "two", Digest{2}).value();
   fs::remove(folder / "one");
-  ASSERT_TRUE(open_boot_memory(folder.path()));
+  ASSERT_TRUE(open_boot_memory(folder.path(), Digest{3}));
   EXPECT_TRUE(fs::exists(one));
   for (const fs::path& old : {one, two}) fs::last_write_time(old.parent_path(), fs::file_time_type::clock::now() - 1h);
-  ASSERT_TRUE(open_boot_memory(folder.path()));
+  ASSERT_TRUE(open_boot_memory(folder.path(), Digest{3}));
   EXPECT_FALSE(fs::exists(one));
   EXPECT_TRUE(fs::exists(two));
 }
@@ -86,7 +94,7 @@ TEST_F(BootMemory, GoesSomeTimeAfterItsDataFolder) {
 TEST_F(BootMemory, RefusesARootThatOthersCanWrite) {
   fs::create_directory(folder / "boot");
   fs::permissions(folder / "boot", fs::perms::all);
-  EXPECT_EQ(open_boot_memory(folder / "one").error().reason, "boot_memory");
+  EXPECT_EQ(open_boot_memory(folder / "one", Digest{1}).error().reason, "boot_memory");
 }
 
 }  // namespace

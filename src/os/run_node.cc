@@ -39,7 +39,8 @@ Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
     resources.client_tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::clients));
   }
   resources.lock = TH_TRY(lock_data_folder(config.data_dir));
-  resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir));
+  const Digest node = sign(resources.credentials.secret, fmt::format("tallyhost node {}", config.id));
+  resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir, node));
   resources.clients = TH_TRY(Listener::bind(loop, config.listen));
   resources.peers = TH_TRY(Listener::bind(loop, config.peer_listen));
   return resources;
