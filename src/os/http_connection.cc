@@ -40,6 +40,10 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     return 0;
   }
   if (state_ == State::idle) {
+    // Some clients end a body with an extra line end, which a server should pass over (RFC 9112, section 2.2).
+    const std::size_t start = bytes.find_first_not_of("\r\n");
+    if (start == std::string_view::npos) return bytes.size();
+    if (start > 0) return start + on_input(bytes.substr(start));
     state_ = State::reading;
     parser_.emplace(home_.limits);
     screened_ = head_only_ = false;

@@ -153,6 +153,12 @@ TEST_P(Http, HeadGetsTheLengthWithoutTheBodyAndHttp10IsClosed) {
   EXPECT_THAT(old.read(), EndsWith("[/old]"));
 }
 
+TEST_P(Http, EmptyLinesAroundRequestsArePassedOver) {
+  start();
+  EXPECT_THAT(exchange(post_head("/1", 1) + "x\r\n" + post_head("/2", 1) + "y\r\n"),
+              testing::ContainsRegex(R"(\[/1x\].*\[/2y\]$)"));
+}
+
 TEST_P(Http, ATargetMayBeAWholeUrl) {
   start();
   EXPECT_THAT(exchange("GET HTTP://db1:7101/a?b HTTP/1.1\r\n\r\n"), EndsWith("[/a?b]"));

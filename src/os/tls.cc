@@ -99,7 +99,8 @@ const BIO_METHOD* TlsSession::buffers_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side) : session_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context, Side side, std::uint64_t key_life_bytes)
+    : session_(SSL_new(context.context_.get())), key_life_bytes_(key_life_bytes) {
   BIO* const buffers = BIO_new(buffers_method());
   TH_CHECK(session_ != nullptr && buffers != nullptr);
   BIO_set_data(buffers, this);
@@ -138,9 +139,15 @@ Result<> TlsSession::encrypt(std::string_view plain) {
     early_text_ += plain;
     return {};
   }
+  if (plain.empty()) return {};
+  key_used_bytes_ += plain.size();
+  if (key_used_bytes_ > key_life_bytes_ && SSL_version(session_) == TLS1_3_VERSION) {
+    if (SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return failure();
+    key_used_bytes_ = plain.size();
+  }
   output_.reserve(output_.size() + plain.size() + plain.size() / 512 + 64);
   std::size_t count = 0;
-  if (!plain.empty() && SSL_write_ex(session_, plain.data(), plain.size(), &count) != 1) return failure();
+  if (SSL_write_ex(session_, plain.data(), plain.size(), &count) != 1) return failure();
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/limits.h"
 #include "base/result.h"
 
 namespace th {
@@ -43,7 +44,9 @@ class TlsSession {
  public:
   enum class Side : std::uint8_t { dialling, accepting };
 
-  TlsSession(const TlsContext& context, Side side);
+  // AES-GCM loses its margin of safety after about 360 GiB under one key (RFC 8446, section 5.5), which a connection
+  // between nodes outlives, and OpenSSL changes no key unasked.
+  TlsSession(const TlsContext& context, Side side, std::uint64_t key_life_bytes = 64_GiB);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -64,6 +67,8 @@ class TlsSession {
   std::unexpected<Error> failure() const;
 
   SSL* session_;
+  const std::uint64_t key_life_bytes_;
+  std::uint64_t key_used_bytes_ = 0;
   std::string_view input_;
   Bytes output_;
   Bytes early_text_;
