@@ -1,3 +1,5 @@
+#include <optional>
+
 #include <filesystem>
 
 #include "cli/commands.h"
@@ -15,21 +17,28 @@ struct CertsOptions {
   unsigned days = kCertificateDays;
 };
 
-// The secret is kept with the authority, so that every folder issued from it gets the same one.
-Result<> provide_secret(const std::filesystem::path& folder, const std::filesystem::path& home) {
-  Result<std::string> secret = read_local_file(home / "secret");
-  if (!secret && secret.error().code == Code::not_found) {
-    secret = make_secret() + "\n";
-    TH_TRY(write_private_file(home / "secret", *secret));
+// The secret is kept with the authority, so that every folder issued from it gets the same one. None is ever replaced,
+// so a new authority takes over that of the first folder that it issues.
+Result<std::string> choose_secret(const std::filesystem::path& folder, const std::filesystem::path& home) {
+  std::optional<std::string> chosen;
+  for (const std::filesystem::path& path : {home / "secret", folder / "secret"}) {
+    const Result<std::string> found = read_local_file(path);
+    if (!found && found.error().code == Code::not_found) continue;
+    if (chosen && *chosen != TH_TRY(found)) {
+      return fail(Code::conflict, "other_secret", "{} differs from {}; delete the one that the cluster is not to use",
+                  path.string(), (home / "secret").string());
+    }
+    chosen = TH_TRY(found);
   }
-  return write_private_file(folder / "secret", TH_TRY(secret));
+  return chosen.value_or(make_secret() + "\n");
 }
 
 Result<> make(const CertsOptions& options) {
   const std::filesystem::path folder = options.dir;
   const std::filesystem::path home = options.authority.empty() ? options.dir : options.authority;
+  const std::string secret = TH_TRY(choose_secret(folder, home));
   TH_TRY(make_certificates(folder, options.hosts, options.days, home));
-  TH_TRY(provide_secret(folder, home));
+  for (const std::filesystem::path& place : {home, folder}) TH_TRY(write_private_file(place / "secret", secret));
   fmt::print(
       "Wrote a certificate for {} days to {}.\n"
       "  Nodes need    ca.pem, node.pem, node.key and secret: --tls-dir DIR --secret-file DIR/secret\n"
@@ -51,7 +60,8 @@ void add_certs_command(CLI::App& app) {
   command.add_option("--days", options->days, "How long the certificate lasts")
       ->check(CLI::Range(1, 3650))
       ->capture_default_str();
-  command.add_option("--authority", options->authority, "The folder of the authority and the secret [--dir]");
+  command.add_option("--authority", options->authority, "The folder of the authority and the secret [--dir]")
+      ->check(not_empty());
   on_run(command, [options] { return make(*options); });
 }
 

@@ -10,16 +10,19 @@ void on_run(CLI::App& command, std::function<Result<>()> run) {
   });
 }
 
+CLI::Validator not_empty() {
+  return {[](const std::string& value) { return value.empty() ? "it is empty" : ""; }, ""};
+}
+
 void add_client_options(CLI::App& command, ClientOptions& options) {
   const std::string group = "Cluster";
-  auto* const dir = command.add_option("--dir", options.dir, "The folder of a local cluster")->group(group);
-  command.add_option("--url", options.url, "Nodes' URLs, separated by commas [TALLYHOST_URL]")
-      ->group(group)
-      ->excludes(dir);
+  auto* const dir = command.add_option("--dir", options.dir, "The folder of a local cluster");
+  auto* const url = command.add_option("--url", options.url, "Nodes' URLs, separated by commas [TALLYHOST_URL]");
   auto* const token =
-      command.add_option("--token", options.token, "A bearer token; other users can see arguments [TALLYHOST_TOKEN]")
-          ->group(group);
-  command.add_option("--token-file", options.token_file, "A file that holds the token")->group(group)->excludes(token);
+      command.add_option("--token", options.token, "A bearer token; other users can see arguments [TALLYHOST_TOKEN]");
+  auto* const token_file = command.add_option("--token-file", options.token_file, "A file that holds the token");
+  for (CLI::Option* const option : {dir, url->excludes(dir), token, token_file->excludes(token)})
+    option->group(group)->check(not_empty());
   command.add_option("--ca", options.ca, "The authority of the nodes' certificates [TALLYHOST_CA]")->group(group);
 }
 

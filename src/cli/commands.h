@@ -11,6 +11,9 @@ namespace th {
 // Gives a subcommand its work. An error is printed as one line, and the program exits with status 1.
 void on_run(CLI::App& command, std::function<Result<>()> run);
 
+// For an option whose default would act on something else, as when a script gives a variable that is not set.
+CLI::Validator not_empty();
+
 struct ClientOptions;
 // Adds --dir, --url, --token, --token-file and --ca.
 void add_client_options(CLI::App& command, ClientOptions& options);

@@ -1,6 +1,7 @@
 #include "os/certificates.h"
 
 #include <absl/strings/ascii.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -79,23 +80,33 @@ Result<> write_certificate(const fs::path& path, const Certificate& certificate)
   return {};
 }
 
+Buffer reader_of(const std::string& pem) { return Buffer(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size()))); }
+
+// While a cluster changes its authority, ca.pem holds two. Null if this key's is not among them.
+Certificate find_certificate(const std::string& pem, const Key& key) {
+  const Buffer reader = reader_of(pem);
+  Certificate found;
+  do {
+    found.reset(PEM_read_bio_X509(reader.get(), nullptr, nullptr, nullptr));
+  } while (found && X509_check_private_key(found.get(), key.get()) != 1);
+  ERR_clear_error();
+  return found;
+}
+
 Result<Identity> load_authority(const fs::path& folder) {
-  const std::string pem =
-      TH_TRY(read_local_file(folder / kAuthorityFile)) + "\n" + TH_TRY(read_local_file(folder / kAuthorityKeyFile));
-  const auto reader = [&pem] { return Buffer(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size()))); };
-  Identity authority{Key(PEM_read_bio_PrivateKey(reader().get(), nullptr, nullptr, nullptr)),
-                     Certificate(PEM_read_bio_X509(reader().get(), nullptr, nullptr, nullptr))};
-  if (!authority.key || !authority.certificate ||
-      X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
-    return tls_failure("cannot use the authority in " + folder.string());
-  }
-  return authority;
+  const std::string key_pem = TH_TRY(read_local_file(folder / kAuthorityKeyFile));
+  Key key(PEM_read_bio_PrivateKey(reader_of(key_pem).get(), nullptr, nullptr, nullptr));
+  if (!key) return tls_failure("cannot use the authority in " + folder.string());
+  Certificate certificate = find_certificate(TH_TRY(read_local_file(folder / kAuthorityFile)), key);
+  if (!certificate) return fail(Code::failed, "tls", "in {}, ca.key belongs to nothing in ca.pem", folder.string());
+  return Identity{std::move(key), std::move(certificate)};
 }
 
 // An authority is never replaced: the certificates that it has signed would stop working.
 Result<Identity> open_authority(const fs::path& folder) {
   std::error_code ignored;
-  if (fs::exists(folder / kAuthorityFile, ignored)) return load_authority(folder);
+  if (fs::exists(folder / kAuthorityFile, ignored) || fs::exists(folder / kAuthorityKeyFile, ignored))
+    return load_authority(folder);
   Identity authority = TH_TRY(issue("Tallyhost authority " + make_secret().substr(0, 8), kAuthorityDays,
                                     {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                      {NID_key_usage, "critical,keyCertSign,cRLSign"},
@@ -104,6 +115,16 @@ Result<Identity> open_authority(const fs::path& folder) {
   TH_TRY(write_key(folder / kAuthorityKeyFile, authority.key));
   TH_TRY(write_certificate(folder / kAuthorityFile, authority.certificate));
   return authority;
+}
+
+// A ca.pem that is there stays as it is, since other nodes may have the certificates of any authority in it.
+Result<> trust(const fs::path& folder, const Identity& authority) {
+  const fs::path path = folder / kAuthorityFile;
+  const Result<std::string> trusted = read_local_file(path);
+  if (!trusted && trusted.error().code == Code::not_found) return write_certificate(path, authority.certificate);
+  if (find_certificate(TH_TRY(trusted), authority.key)) return {};
+  return fail(Code::conflict, "other_authority",
+              "{} is of another authority; append the new one's ca.pem to it, or delete it", path.string());
 }
 
 Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
@@ -139,7 +160,7 @@ Result<> make_certificates(const fs::path& folder, const std::vector<std::string
                                       {NID_authority_key_identifier, "keyid"},
                                       {NID_subject_alt_name, names}},
                                      &authority));
-  TH_TRY(write_certificate(folder / kAuthorityFile, authority.certificate));
+  TH_TRY(trust(folder, authority));
   TH_TRY(write_key(folder / kKeyFile, node.key));
   return write_certificate(folder / kCertificateFile, node.certificate);
 }

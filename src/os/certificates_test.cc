@@ -35,6 +35,29 @@ TEST(Certificates, RenewingOrIssuingElsewhereKeepsTheAuthority) {
   EXPECT_FALSE(make_certificates(folder / "db2", {"db2.example"})) << "it must not invent a second authority";
 }
 
+TEST(Certificates, NoAuthorityIsLostWhileItIsChanged) {
+  const test::TempFolder folder;
+  ASSERT_TRUE(make_certificates(folder / "old", {"a"}) && make_certificates(folder / "new", {"a"}));
+  EXPECT_EQ(make_certificates(folder / "old", {"a"}, 30, folder / "new").error().reason, "other_authority");
+  const std::string both =
+      read_local_file(folder / "new/ca.pem").value() + read_local_file(folder / "old/ca.pem").value();
+  ASSERT_TRUE(write_private_file(folder / "old/ca.pem", both));
+  for (const char* const authority : {"old", "new"}) {
+    ASSERT_TRUE(make_certificates(folder / "old", {"a"}, 30, folder / authority));
+    EXPECT_EQ(read_local_file(folder / "old/ca.pem").value(), both);
+    EXPECT_EQ(load_error(folder / "old"), "");
+  }
+}
+
+TEST(Certificates, AnAuthoritysKeyOutlivesTheLossOfItsCertificate) {
+  const test::TempFolder folder;
+  ASSERT_TRUE(make_certificates(folder.path(), {"a"}));
+  const std::string key = read_local_file(folder / "ca.key").value();
+  fs::remove(folder / "ca.pem");
+  EXPECT_FALSE(make_certificates(folder.path(), {"a"}));
+  EXPECT_EQ(read_local_file(folder / "ca.key").value(), key);
+}
+
 TEST(Certificates, AHostCannotAddNamesOfItsOwn) {
   const test::TempFolder folder;
   for (const char* const host : {"a,DNS:b", "a:7101", ""}) {
