@@ -145,6 +145,7 @@ TEST(Cells, I1_TimesAreExactOrRefused) {
                       {"2026-03-24T10:00:00 05:30", "!not an offset"},
                       {"2026-03-24 10:00:00", "!timezone=UTC"},
                       {"2026-03-24 11:00:00", instant, {{"timezone", "Europe/Paris"}}},
+                      {"2026-03-24 15:30:00", instant, {{"timezone", " 05:30"}}},
                       {"2026-03-29 02:30:00", "!skipped", {{"timezone", "Europe/Paris"}}},
                       {"2026-10-25 02:30:00", "!repeated", {{"timezone", "Europe/Paris"}}},
                       {"infinite-future", "!not a date"}});

@@ -59,7 +59,8 @@ class JsonRows {
 
   Result<Value> read_field(const Column& column, const JsonField& field, std::uint64_t line) {
     using enum JsonField::Kind;
-    if (field.kind == null || (field.kind == string && field.text == options_.null_text)) return Value();
+    const bool empty_text = column.type == ColumnType::string && field.text.empty();  // Also under an empty `null=`.
+    if (field.kind == null || (field.kind == string && field.text == options_.null_text && !empty_text)) return Value();
     if (field.kind == string) return cells_.read(column, field.text, line);
     if (field.kind == nested) return bad_value("an object or array cannot be stored as {}", spell_type(column));
     if (column.type == ColumnType::string)

@@ -32,7 +32,8 @@ bool choose(Target& target, std::string_view value,
   return found != choices.end();
 }
 
-std::optional<absl::TimeZone> parse_zone(const std::string& name, ZoneFinder* find_zone) {
+std::optional<absl::TimeZone> parse_zone(std::string name, ZoneFinder* find_zone) {
+  std::ranges::replace(name, ' ', '+');  // As it was typed into a query.
   if (const auto offset_s = parse_offset(name)) return absl::FixedTimeZone(*offset_s);
   return find_zone != nullptr ? find_zone(name) : std::nullopt;
 }

@@ -108,6 +108,8 @@ TEST(ReadRows, OptionsSettleWhatIsRefused) {
                    {{"unknown_columns", "ignore"}, {"decimal_mark", "comma"}, {"null", "NA"}, {"spaces", "trim"}}),
               ElementsAre("2: 1 1234.0 null", "3: 2 2.0 \"a\""));
   EXPECT_THAT(read(Format::csv, "account_id,rate,note\n1,2,NULL\n", {{"null", ""}}), ElementsAre("2: 1 2.0 \"NULL\""));
+  EXPECT_THAT(read(Format::json, R"({"account_id": 1, "rate": 2, "note": ""})", {{"null", ""}}),
+              ElementsAre("1: 1 2.0 \"\""));
   EXPECT_THAT(read(Format::json, R"({"x":{"y":["}"]},"account_id":1,"rate":1.234})",
                    {{"unknown_columns", "ignore"}, {"decimal_mark", "comma"}}),
               ElementsAre("1: 1 1.234 null"));
