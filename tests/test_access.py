@@ -119,6 +119,24 @@ def test_the_commands_rotate_a_token_and_the_log_tells_of_it(cluster, ledger):
     assert not any(token in cluster.log(node) for token in (old, new, cluster.token) for node in cluster.ids)
 
 
+def test_a_token_given_in_place_of_its_id_stays_out_of_the_log(cluster):
+    token = make_token(cluster, "careless")["token"]
+    assert cluster.retrying("DELETE", f"/v1/principals/careless/tokens/{token}").status == 404
+    eventually(lambda: "audit: DELETE /v1/principals/careless/tokens/* by admin: 404" in cluster.log(1))
+    assert token not in cluster.cli("token", "revoke", "careless", token).stdout
+    assert cluster.retrying("GET", "/v1/cluster", token=token).status == 401
+
+
+def test_a_node_that_was_away_lists_the_tokens_made_meanwhile(start_cluster):
+    cluster = start_cluster(nodes=5)
+    away = next(node for node in cluster.ids if node not in cluster.status()["catalog"]["replicas"])
+    cluster.stop(away)
+    made = make_token(cluster, "meanwhile")
+    cluster.cli("cluster", "start-node", away)
+    first_answer = eventually(lambda: cluster.request("GET", "/v1/principals", node=away))
+    assert made["id"] in first_answer.body.decode()
+
+
 def test_no_retry_undoes_a_rollback_and_no_repeated_deploy_hides_its_target(cluster, ledger, tmp_path):
     (tmp_path / "bad.wasm").write_bytes(RISK_SERVICE.read_bytes() + b"\0\2\1y")
     cluster.cli("deploy", RISK_SERVICE, "--name=undone")

@@ -11,6 +11,9 @@ namespace th {
 // What an endpoint asks of its caller. The last four apply to the table or service named in the path.
 enum class Need : std::uint8_t { nothing, formation_token, any_token, admin, call, write, read, deploy };
 
+// A token is named by the start of its hash.
+inline std::string token_id(const Digest& hash) { return to_hex(std::span(hash).first<8>()); }
+
 struct Caller {
   std::shared_ptr<const Catalog> catalog;  // Owns what the other two point to.
   std::string_view name;

@@ -4,17 +4,12 @@
 namespace th {
 namespace {
 
-constexpr std::size_t kTokenIdBytes = 8;
-
 struct RightList {
   const char* name;
   std::vector<std::string> Rights::* subjects;
 };
 constexpr std::array<RightList, 4> kRightLists{
     {{"call", &Rights::call}, {"write", &Rights::write}, {"read", &Rights::read}, {"deploy", &Rights::deploy}}};
-
-// A token is named by the start of its hash.
-std::string token_id(const Digest& hash) { return to_hex(std::span(hash).first(kTokenIdBytes)); }
 
 Result<Rights> parse_rights(std::string_view text) {
   const Json body = TH_TRY(parse_object(text, {"admin", "call", "write", "read", "deploy"}));

@@ -2,6 +2,7 @@
 
 #include "api/audit.h"
 #include "api/endpoints.h"
+#include "base/contains.h"
 #include "base/log.h"
 #include "base/path.h"
 
@@ -74,6 +75,11 @@ bool needs_fresh_rights(const Endpoint& endpoint) {
                                       endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node);
 }
 
+// People and commands act on these lists: which version to go back to, which tokens to revoke.
+bool shows_catalog(const Endpoint& endpoint) {
+  return contains(std::array{list_tables, get_table, list_services, get_service, list_principals}, endpoint.handler);
+}
+
 HttpResponse turn_away(ApiParts& parts, const HttpRequest& request, const Error& error) {
   const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
   return failed_call ? refuse_unstarted_call(parts, error) : problem(error);
@@ -117,18 +123,19 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
 }
 
 void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
-  dispatch(std::move(request), std::move(respond), false);
+  dispatch(std::move(request), std::move(respond), Copy::unchecked);
 }
 
 void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout) {
   parts_->shared.cluster.refresh(
       timeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
-        fresh ? dispatch(std::move(request), std::move(respond), true)
+        fresh ? dispatch(std::move(request), std::move(respond), Copy::fresh)
               : respond(turn_away(parts_->shared, request, fresh.error()));
       });
 }
 
-void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh) {
+void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, Copy copy) {
+  const bool catalog_is_fresh = copy == Copy::fresh;
   ApiParts& parts = parts_->shared;
   auto found = match(request);
   if (!found) return respond(std::move(found).error());
@@ -146,6 +153,12 @@ void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool cat
   }
   if (!catalog_is_fresh && needs_fresh_rights(endpoint)) {
     return retry_when_fresh(std::move(request), std::move(respond), kRefreshTimeoutForChanges);
+  }
+  if (copy == Copy::unchecked && shows_catalog(endpoint)) {
+    return parts.cluster.refresh(kRefreshTimeout, [this, request = std::move(request),
+                                                   respond = std::move(respond)](const Result<>& fresh) mutable {
+      dispatch(std::move(request), std::move(respond), fresh ? Copy::fresh : Copy::unconfirmed);
+    });
   }
 
   Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),

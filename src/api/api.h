@@ -25,7 +25,10 @@ class Api final : public HttpHandler {
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override;
 
  private:
-  void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, bool catalog_is_fresh);
+  // What a request has learnt of this node's copy of the catalog.
+  enum class Copy : std::uint8_t { unchecked, unconfirmed, fresh };
+
+  void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, Copy copy);
   void retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout);
 
   struct Parts;

@@ -8,6 +8,16 @@ namespace {
 
 constexpr std::size_t kLoggedBodyBytes = 2_KiB;
 
+// Someone may give a token where its id or its principal belongs.
+std::string without_tokens(std::string text) {
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
+  for (std::size_t at = 0; (at = text.find_first_of(kHexDigits, at)) != std::string::npos; ++at) {
+    const std::size_t digits = std::min(text.find_first_not_of(kHexDigits, at), text.size()) - at;
+    if (digits >= 2 * sizeof(Digest)) text.replace(at, digits, "*");
+  }
+  return text;
+}
+
 // Only the fields named here, since an answer may also hold a token.
 std::string outcome_of(const HttpResponse& response) {
   std::string text = std::to_string(response.status);
@@ -29,7 +39,7 @@ std::shared_ptr<std::string> audit(const Endpoint& endpoint, Exchange& exchange)
       std::make_shared<std::string>(fmt::format("{} {} by {}", request.method, request.target, exchange.caller.name));
   if (endpoint.handler == put_principal) *what += " to " + request.body.substr(0, kLoggedBodyBytes);
   exchange.respond = [what, respond = std::move(exchange.respond)](HttpResponse response) mutable {
-    if (!what->empty()) log::info("audit: {}: {}", *what, outcome_of(response));
+    if (!what->empty()) log::info("audit: {}: {}", without_tokens(*what), outcome_of(response));
     respond(std::move(response));
   };
   return what;

@@ -1,3 +1,4 @@
+#include "api/access.h"
 #include "cli/json_client.h"
 
 namespace th {
@@ -66,9 +67,10 @@ Result<> create_token(const AccessOptions& options) {
 }
 
 Result<> revoke_token(const AccessOptions& options) {
-  const Json answer =
-      TH_TRY(request_json(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(options.token_id)}));
-  fmt::print("Revoked {}.\n", options.token_id);
+  const bool is_token = options.token_id.size() == 2 * sizeof(Digest);
+  const std::string id = is_token ? token_id(sha256(options.token_id)) : options.token_id;
+  const Json answer = TH_TRY(request_json(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(id)}));
+  fmt::print("Revoked {}.\n", id);
   return warn_of_unheard(answer);
 }
 
@@ -102,7 +104,7 @@ void add_token_command(CLI::App& app) {
       ->required();
   CLI::App& revoke = add_action(command, "revoke", "Revoke a token", options, revoke_token);
   revoke.add_option("PRINCIPAL", options->name)->required();
-  revoke.add_option("ID", options->token_id)->required();
+  revoke.add_option("ID", options->token_id, "Its id, or the token itself")->required();
 }
 
 }  // namespace th
