@@ -1,7 +1,10 @@
 """Fixtures for tests on real processes. TALLYHOST_BUILD names the build folder; the default is build/."""
 
 import contextlib
+import http.server
+import json
 import shutil
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -46,3 +49,29 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """Three nodes that the tests of a module share, and must leave running."""
     with clusters_in(tmp_path_factory.mktemp("shared")) as start:
         yield start()
+
+
+@pytest.fixture
+def scripted() -> Iterator[Any]:
+    """A server that gives the answers in its `script`, where None hangs up, and keeps what it was sent."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            server.seen.append(
+                (self.headers["Idempotency-Key"], self.rfile.read(int(self.headers["Content-Length"] or 0)))
+            )
+            if answer := server.script.pop(0):
+                self.send_response(answer[0])
+                for name, value in answer[1].items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(json.dumps(answer[2]).encode())
+
+        def do_GET(self):
+            self.do_POST()
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.seen, server.url = [], f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()

@@ -1,9 +1,7 @@
 """clients/python, against a real cluster and against a server that misbehaves on cue."""
 
 import datetime
-import http.server
 import json
-import threading
 from decimal import Decimal
 
 import pytest
@@ -12,27 +10,6 @@ from harness import RISK_SERVICE, ROOT
 from traffic import ALL_TIME, activity_row
 
 PROBLEM = {"Content-Type": "application/problem+json"}
-
-
-@pytest.fixture
-def scripted():
-    """A server that gives the answers in its `script`, where None hangs up, and keeps what it was sent."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            server.seen.append((self.headers["Idempotency-Key"], self.rfile.read(int(self.headers["Content-Length"]))))
-            if answer := server.script.pop(0):
-                self.send_response(answer[0])
-                for name, value in answer[1].items():
-                    self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(json.dumps(answer[2]).encode())
-
-    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.seen, server.url = [], f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever).start()
-        yield server
-        server.shutdown()
 
 
 def test_retries_repeat_one_key_and_stop_at_a_published_result(scripted):
@@ -62,6 +39,25 @@ def test_a_final_refusal_is_raised_and_an_open_outcome_keeps_its_key(scripted):
     with pytest.raises(tallyhost.Unknown) as unknown:
         tallyhost.Client(scripted.url, "token", patience_s=0).insert("t", [])
     assert unknown.value.key == scripted.seen[1][0]
+
+
+def test_a_proxys_redirect_is_no_answer(scripted):
+    scripted.script = [(302, {"Location": "/login"}, {})]
+    with pytest.raises(tallyhost.Refused, match="302"):
+        tallyhost.Client(scripted.url, "token").call("s/r", {})
+
+
+def test_an_empty_key_is_not_replaced(scripted):
+    scripted.script = [(400, PROBLEM, {"retryable": False, "reason": "bad_key"})]
+    with pytest.raises(tallyhost.Refused, match="bad_key"):
+        tallyhost.Client(scripted.url, "token").call("s/r", {}, key="")
+    assert scripted.seen == [("", b"{}")]
+
+
+def test_an_authority_rules_out_plain_text_off_loopback(scripted):
+    tallyhost.Client(scripted.url, "token", ca="ca.pem")
+    with pytest.raises(ValueError, match="plain text"):
+        tallyhost.Client(scripted.url.replace("127.0.0.1", "0.0.0.0"), "token", ca="ca.pem")
 
 
 def test_the_main_job_goes_on_while_nodes_fail(start_cluster):

@@ -102,7 +102,7 @@ void add_call_command(CLI::App& app) {
   command.add_option("SERVICE/ROUTE", options->route, "Such as risk/summary")->required();
   command.add_option("BODY", options->body, "The request's body");
   command.add_option("--method", options->method)->capture_default_str();
-  command.add_option("--key", options->key, "The Idempotency-Key (default: a new one)");
+  command.add_option("--key", options->key, "The Idempotency-Key (default: a new one)")->check(not_empty());
   command.add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
   command.add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
   add_action(app, "receipt", "Show the slowest partitions of a call that kept its receipt", options, receipt)

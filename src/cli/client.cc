@@ -26,7 +26,10 @@ void default_to_variable(std::string& value, const char* name) {
 }
 
 Result<ClientOptions> complete(ClientOptions options) {
-  if (!options.token_file.empty()) options.token = TH_TRY(read_local_file(options.token_file));
+  if (!options.token_file.empty()) {
+    options.token = TH_TRY(read_local_file(options.token_file));
+    if (options.token.empty()) return fail(Code::bad_request, "usage", "{} holds no token", options.token_file);
+  }
   if (options.dir.empty()) {
     default_to_variable(options.url, "TALLYHOST_URL");
     default_to_variable(options.token, "TALLYHOST_TOKEN");
@@ -80,7 +83,12 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
   const ClientOptions full = TH_TRY(complete(options));
   Client client;
   for (const std::string& url : std::vector<std::string>(absl::StrSplit(full.url, ',', absl::SkipEmpty()))) {
-    client.nodes_.push_back({url, HttpClient(TH_TRY(parse_url(url)), full.ca)});
+    const Url parsed = TH_TRY(parse_url(url));
+    if (!parsed.tls && !full.ca.empty() && !is_loopback(parsed.address)) {
+      return fail(Code::bad_request, "usage",
+                  "{} would get the token in plain text; use https://, or give no --ca or TALLYHOST_CA", url);
+    }
+    client.nodes_.push_back({url, HttpClient(parsed, full.ca)});
   }
   if (client.nodes_.empty()) {
     return fail(Code::bad_request, "usage", "name the cluster with --dir, --url or TALLYHOST_URL");
@@ -169,6 +177,13 @@ std::string url_escape(std::string_view text) {
     escaped += plain ? std::string(1, c) : fmt::format("%{:02X}", static_cast<unsigned char>(c));
   }
   return escaped;
+}
+
+std::string as_query(const std::map<std::string, std::string>& options) {
+  std::string query;
+  for (const auto& [name, value] : options)
+    query += fmt::format("{}{}={}", query.empty() ? "" : "&", name, url_escape(value));
+  return query;
 }
 
 }  // namespace th

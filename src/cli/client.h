@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -57,5 +58,6 @@ Error to_error(const HttpResponse& response);
 
 // Escapes users' text for one segment of a path, or one value of a query.
 std::string url_escape(std::string_view text);
+std::string as_query(const std::map<std::string, std::string>& options);
 
 }  // namespace th

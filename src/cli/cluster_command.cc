@@ -166,7 +166,7 @@ void add_up(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
 void add_init(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   CLI::App& command = *cluster.add_subcommand("init", "Form a cluster from running nodes, and print its admin token");
   InitOptions& options = arguments->init;
-  command.add_option("--url", options.client.url, "The URL of any node [TALLYHOST_URL]");
+  command.add_option("--url", options.client.url, "The URL of any node [TALLYHOST_URL]")->check(not_empty());
   command.add_option("--ca", options.client.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
   command.add_option("--secret-file", options.secret_file, "The secret that the nodes share")->required();
   command.add_option("--nodes", options.formation.nodes, "How many nodes to wait for, gateways included")->required();

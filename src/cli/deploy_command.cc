@@ -33,7 +33,8 @@ void add_deploy_command(CLI::App& app) {
   const auto options = std::make_shared<DeployOptions>();
   CLI::App& command = *app.add_subcommand("deploy", "Make a built service live");
   command.add_option("FILE", options->file, "The service's .wasm")->required();
-  command.add_option("--name", options->name, "The service's name (default: the file's, without .wasm)");
+  command.add_option("--name", options->name, "The service's name (default: the file's, without .wasm)")
+      ->check(not_empty());
   add_client_options(command, options->client);
   on_run(command, [options] { return deploy(*options); });
 }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/contains.h"
@@ -17,17 +18,18 @@ struct Arguments {
   bool no_wait = false;
 };
 
+// Waits to be told of each removal: the node that answers may not even have heard of the drain.
 Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids) {
   for (std::string shown;; std::this_thread::sleep_for(kPollGap)) {
     const ClusterView view = TH_TRY(view_cluster(client, kPatience));
-    std::size_t draining = 0;
+    std::size_t removed = 0;
     std::size_t replicas = 0;
     for (const ClusterView::Node& node : view.nodes) {
-      if (!contains(ids, node.id.value) || node.state != "draining") continue;
-      ++draining;
+      if (!contains(ids, node.id.value)) continue;
+      removed += node.state == "removed" ? 1 : 0;
       replicas += node.replicas;
     }
-    if (draining == 0) return {};
+    if (removed == std::set(ids.begin(), ids.end()).size()) return {};
     std::string progress = fmt::format("{} replicas left to move", replicas);
     if (view.leaderless > 0) progress += "; some groups have no leader (see: tallyhost status)";
     if (progress != shown) fmt::print(stderr, "{}\n", shown = progress);

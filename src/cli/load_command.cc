@@ -89,7 +89,7 @@ HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece 
                                   options.on_conflict, piece.skipped_lines),
                       {{"content-type", file.format == Format::csv ? "text/csv" : "application/json"}},
                       std::move(piece.body)};
-  for (const auto& [name, value] : file.options) request.target += fmt::format("&{}={}", name, url_escape(value));
+  if (!file.options.empty()) request.target += '&' + as_query(file.options);
   // Otherwise a late copy of a resent piece could undo a later piece, or a later delete.
   request.headers.emplace_back("idempotency-key", make_secret());
   return request;

@@ -77,7 +77,8 @@ void add_service_command(CLI::App& app) {
   CLI::App& back =
       add_action(command, "rollback", "Make an earlier version live again, as a new version", options, roll_back);
   back.add_option("SERVICE", options->name)->required();
-  back.add_option("VERSION", options->version, "Default: the latest with other code than the live one");
+  back.add_option("VERSION", options->version, "Default: the latest with other code than the live one")
+      ->check(CLI::PositiveNumber);
   add_action(command, "remove", "Remove a service; its published results stay", options, remove)
       .add_option("SERVICE", options->name)
       ->required();

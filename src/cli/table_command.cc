@@ -12,6 +12,7 @@ struct TableOptions {
   std::string name;
   std::string file;
   std::optional<std::string> key;
+  std::map<std::string, std::string> read;
   unsigned limit = 0;  // Zero unless it was given.
   bool yes = false;
 
@@ -84,9 +85,11 @@ Result<> rows(const TableOptions& options) {
 Result<> erase(const TableOptions& options) {
   if (options.key.has_value() == !options.file.empty())
     return fail(Code::bad_request, "usage", "give either --key or --rows");
+  if (options.key && !options.read.empty())
+    return fail(Code::bad_request, "usage", "the options for reading need --rows");
   HttpRequest request{"DELETE", options.path() + "/rows?key=" + url_escape(options.key.value_or(""))};
   if (!options.key) {
-    request = {"POST", options.path() + "/deletions", {}, TH_TRY(read_input(options.file))};
+    request = {"POST", options.path() + "/deletions?" + as_query(options.read), {}, TH_TRY(read_input(options.file))};
     request.headers.emplace_back("content-type", load::guess_format(options.file, request.body) == Format::csv
                                                      ? "text/csv"
                                                      : "application/json");
@@ -119,6 +122,7 @@ void add_table_command(CLI::App& app) {
   CLI::App& remove = named("delete", "Delete rows", erase);
   remove.add_option("--key", options->key, "Every row with this value of the partition column");
   remove.add_option("--rows", options->file, "A file of primary keys; - is standard input");
+  add_read_options(remove, options->read);
 }
 
 }  // namespace th

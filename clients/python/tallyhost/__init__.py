@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import datetime
 import http.client
+import ipaddress
 import json
 import os
 import random
@@ -90,9 +91,21 @@ def _table(name: str, rest: str = "", **query: object) -> str:
     return f"/v1/tables/{quote(name, safe='')}{rest}" + (f"?{urlencode(query)}" if query else "")
 
 
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _key_or_new(key: str | None) -> str:
+    """An empty key is sent, and refused: a new one in its place would let a retry run twice."""
+    return uuid.uuid4().hex if key is None else key
+
+
 def _is_final(answer: Answer) -> bool:
     """Raises for a refusal that is final. A service's own 503 is a published result, which a retry only replays."""
-    if answer.status < 400 or "tallyhost-artifact" in answer.headers:
+    if answer.status < 300 or "tallyhost-artifact" in answer.headers:
         return True
     ours = answer.headers.get("content-type") == "application/problem+json"
     problem = answer.json() if ours else {"retryable": answer.status in (502, 503, 504)}
@@ -125,6 +138,8 @@ class Client:
         if not self._token or any(url.scheme not in ("http", "https") for url in self._urls):
             raise ValueError("give http or https URLs and a token, or set TALLYHOST_URL and TALLYHOST_TOKEN")
         self._ca = ca or os.environ.get("TALLYHOST_CA")
+        if self._ca and any(url.scheme == "http" and not _is_loopback(url.hostname or "") for url in self._urls):
+            raise ValueError("an http URL would get the token in plain text; use https, or give no authority")
         self._patience_s = patience_s
         self._node = random.randrange(len(self._urls))
         self._connection: http.client.HTTPConnection | None = None
@@ -142,7 +157,7 @@ class Client:
         """Calls a route such as "risk/summary". A body other than bytes is sent as JSON."""
         headers = {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
         timeout_s = deadline_ms / 1000 + _GRACE_S
-        return self._request(method, f"/services/{route}", body, key or uuid.uuid4().hex, headers, timeout_s)
+        return self._request(method, f"/services/{route}", body, _key_or_new(key), headers, timeout_s)
 
     def result(self, call_id: str) -> Answer:
         return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}")
@@ -163,16 +178,16 @@ class Client:
     ) -> Written:
         """Returns once every row is durable. A datetime needs its time zone."""
         path = _table(table, "/rows", on_conflict=on_conflict, decimal_mark="point")
-        return Written(**self._request("POST", path, list(rows), key or uuid.uuid4().hex).json())
+        return Written(**self._request("POST", path, list(rows), _key_or_new(key)).json())
 
     def delete_rows(self, table: str, primary_keys: Iterable[Row], *, key: str | None = None) -> int:
         path = _table(table, "/deletions", decimal_mark="point")
-        return int(self._request("POST", path, list(primary_keys), key or uuid.uuid4().hex).json()["deleted"])
+        return int(self._request("POST", path, list(primary_keys), _key_or_new(key)).json()["deleted"])
 
     def delete_key(self, table: str, partition_key: int | str, *, key: str | None = None) -> int:
         """Deletes every row that has this value of the partition column."""
         path = _table(table, "/rows", key=partition_key)
-        return int(self._request("DELETE", path, None, key or uuid.uuid4().hex).json()["deleted"])
+        return int(self._request("DELETE", path, None, _key_or_new(key)).json()["deleted"])
 
     def rows(self, table: str, partition_key: int | str, *, limit: int = 100_000) -> list[Row]:
         """All rows of one partition key. It is an error if there are more than `limit`."""
@@ -209,7 +224,7 @@ class Client:
         # Encoded once: a key stands for these exact bytes.
         content = body if body is None or isinstance(body, bytes) else _encode(body)
         sent = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **(headers or {})}
-        if key:
+        if key is not None:
             sent["Idempotency-Key"] = key
         give_up = time.monotonic() + self._patience_s
         pause_s = 0.02
