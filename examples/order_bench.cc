@@ -2,6 +2,7 @@
 // hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
 // calls also run without the caches, and must give the same answer.
 //   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes] [account skew] [merchant skew]
+//               [seed] [replaced rows a second on each host]
 // With fewer hosts played, the times are scaled up from all but the hottest, and the later rounds mean nothing.
 
 #include <ctime>
@@ -44,15 +45,26 @@ struct Spent {
   double rounds = 0;
 };
 
+struct Options {
+  std::uint32_t hosts;
+  std::uint32_t played;
+  std::uint64_t copy_bytes;
+  double account_skew;
+  double merchant_skew;
+  std::uint64_t seed;
+  double replaces_a_second;
+};
+
 class Bench {
  public:
-  Bench(std::uint32_t hosts, std::uint32_t played, std::uint64_t copy_bytes, double account_skew, double merchant_skew)
-      : hosts_(hosts) {
-    world_.limits().table_copy_bytes = copy_bytes;
+  explicit Bench(const Options& options)
+      : hosts_(options.hosts), replaces_a_second_(options.replaces_a_second * options.played), world_(options.seed) {
+    const auto [hosts, played] = std::pair(options.hosts, options.played);
+    world_.limits().table_copy_bytes = options.copy_bytes;
     for (std::uint32_t host = 0; host < played; ++host) runners_.emplace_back(env_, scheduler_);
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       if (i % hosts % (hosts / played) != 0 || i % hosts / (hosts / played) >= played) continue;
-      ledgers_.emplace_back(i + 1, account_skew, merchant_skew);
+      ledgers_.emplace_back(i + 1, options.account_skew, options.merchant_skew, options.seed);
       TH_CHECK(replicas_.emplace_back(env_, store_, std::to_string(i)).apply(PutTable{kTable, 1, Ledger::schema()}));
     }
     write(4 * Ledger::kHourUs);
@@ -60,6 +72,10 @@ class Bench {
   }
 
   void pass(Duration time) {
+    for (replaces_due_ += replaces_a_second_ * time / 1s; replaces_due_ >= 1; --replaces_due_) {
+      const std::size_t i = random().below(ledgers_.size());
+      TH_CHECK(replicas_[i].apply(WriteRows{{}, kTable, OnConflict::replace, ledgers_[i].correction()}));
+    }
     write(kLedgerUsASecond * time / 1s);
     world_.run_for(time);
   }
@@ -81,10 +97,12 @@ class Bench {
     const abi::Request request{.method = "POST",
                                .body = R"({"from":"2026-01-01T00:00:00Z","to":"2026-01-02T00:00:00Z"})"};
     const auto plan = std::get<abi::Plan>(program_->handle(route, request, {kBudget, 1min}).value());
+    topic_ = {route, filter == 3 ? encode(filters.back().values) : ""};
     return {.stage = plan.stage,
             .args = plan.args,
             .inputs = {bind_scan(kTable, Ledger::schema(), stage.inputs[0], filters).value()},
-            .budget = kBudget};
+            .budget = kBudget,
+            .forecast = forecasts_[topic_]};
   }
 
   Bytes call(const Job& job, bool cached, Spent& spent) {
@@ -114,9 +132,10 @@ class Bench {
       replies.push_back(std::move(outcome.disclosure).value());
     }
     const double start_ms = thread_ms();
-    Settled settled = settle(replies, job.budget).value();
+    Settled settled = settle(replies, job.budget, job.forecast).value();
     spent.later_ms += thread_ms() - start_ms;
     spent.rounds += settled.rounds;
+    if (cached) forecasts_[topic_] = std::move(settled.forecast);
     ++spent.calls;
     return std::move(settled.partial);
   }
@@ -136,6 +155,8 @@ class Bench {
 
   static inline const abi::Budget kBudget = Limits().default_budget;
   const std::uint32_t hosts_;
+  const double replaces_a_second_;
+  double replaces_due_ = 0;
   fake::World world_;
   Env& env_ = world_.boot(NodeId(1));
   PartitionStore store_{env_};
@@ -146,6 +167,9 @@ class Bench {
   std::vector<Ledger> ledgers_;
   std::shared_ptr<Versions> versions_;
   std::int64_t now_us_ = Ledger::kStartUs;
+  using Topic = std::pair<std::uint32_t, Bytes>;  // The route, and the country if any.
+  std::map<Topic, Bytes> forecasts_;
+  Topic topic_;  // Of the last draw().
 };
 
 void measure(Bench& bench, int calls, int rate) {
@@ -192,8 +216,8 @@ void measure(Bench& bench, int calls, int rate) {
 
 int main(int count, char** arguments) {
   const auto real = [&](int at, double usual) { return at < count ? std::stod(arguments[at]) : usual; };
-  const auto whole = [&](int at, int usual) { return static_cast<int>(real(at, usual)); };
-  const int hosts = whole(3, 12);
-  th::Bench bench(hosts, whole(4, hosts), whole(5, 256 << 20), real(6, 0.8), real(7, 1));
-  th::measure(bench, whole(1, 4000), whole(2, 800));
+  const auto whole = [&](int at, std::uint32_t usual) { return static_cast<std::uint32_t>(real(at, usual)); };
+  const std::uint32_t hosts = whole(3, 12);
+  th::Bench bench({hosts, whole(4, hosts), whole(5, 256 << 20), real(6, 0.8), real(7, 1), whole(8, 1), real(9, 0)});
+  th::measure(bench, static_cast<int>(whole(1, 4000)), static_cast<int>(whole(2, 800)));
 }

@@ -5,9 +5,6 @@
 
 namespace th {
 
-// Writes the sum of two tallies, quickly if `further` is the smaller. Only that may repeat a key.
-Result<> write_sum(TallyWriter& out, const abi::TallyView& base, const abi::TallyView& further);
-
 // A host's partial over some rows, to which the partial of further rows can be added, cheaply and many times over.
 // Immutable and safe from any thread.
 //

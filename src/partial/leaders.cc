@@ -1,5 +1,6 @@
 #include "partial/leaders.h"
 
+#include <absl/container/fixed_array.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -101,7 +102,8 @@ Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t cou
   const std::shared_ptr<Roster> roster = seat(keys);
   roster->chosen_from = rows;
   const std::size_t buckets = std::bit_ceil(std::clamp(rows / kRowsInABucket, kLeastBuckets, kMostBuckets));
-  cells_.resize(roster->keys.size() + buckets * fineness);
+  buckets_.resize(buckets * fineness);
+  sums_.resize(roster->taken.size());
   roster_ = roster;
 }
 
@@ -124,6 +126,8 @@ std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> key
     if (seated[place]) {
       key = *seated[place];
       roster->taken.push_back(place);
+      roster->leaders.push_back(key);
+      roster->magnitudes.note({key});
     }
     while (!seated[place] && (Spot(key).first(places) == place || Spot(key).second(places) == place)) ++key;
   }
@@ -134,8 +138,8 @@ std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> key
 bool Leaders::add(const abi::TallyView& tally) {
   const std::int64_t* const keys = roster_->keys.data();
   const std::size_t places = roster_->keys.size();
-  const std::size_t buckets = cells_.size() - places;
-  auto* const cells = reinterpret_cast<std::uint64_t*>(cells_.data());  // These may wrap around.
+  const std::size_t buckets = buckets_.size();
+  absl::FixedArray<std::uint64_t, 2 * kMostBuckets> cells(places + buckets, 0);  // These may wrap around.
   std::int64_t magnitudes = 0;
   std::array<std::int64_t, kBatchRows> batch_keys;
   std::array<std::int64_t, kBatchRows> values;
@@ -160,30 +164,50 @@ bool Leaders::add(const abi::TallyView& tally) {
   }
   added_ += tally.size();
   most_total_ += (Int128{magnitudes} + 1) * tally.size();
-  return most_total_ <= INT64_MAX;
+  return most_total_ <= INT64_MAX && fold_in(cells);
 }
 
-std::int64_t Leaders::ceiling() const {
-  std::array<std::int64_t, 4> highest{};
-  for (std::size_t at = roster_->keys.size(); at < cells_.size(); at += highest.size()) {
-    for (std::size_t lane = 0; lane < highest.size(); ++lane)
-      highest[lane] = std::max(highest[lane], cells_[at + lane]);
-  }
-  return std::ranges::max(highest);
+// `cells` has a sum for each place, then for each bucket.
+bool Leaders::fold_in(std::span<std::uint64_t> cells) {
+  constexpr int kBucketBits = 14;
+  for (std::size_t i = 0; i < sums_.size(); ++i) sums_[i] += static_cast<std::int64_t>(cells[roster_->taken[i]]);
+  std::uint64_t* __restrict const exact = cells.last(buckets_.size()).data();
+  std::int16_t* __restrict const buckets = buckets_.data();
+  const std::size_t count = buckets_.size();
+  const int old_bits = unit_bits_;
+  std::uint64_t all = 0;
+  for (std::size_t i = 0; i < count; ++i) all |= exact[i] += std::uint64_t{static_cast<std::uint16_t>(buckets[i])} << old_bits;
+  if (all > INT64_MAX / 2) return false;
+  const int bits = unit_bits_ = std::max<int>(std::bit_width(all), kBucketBits) - kBucketBits;
+  const std::uint64_t round_up = (std::uint64_t{1} << bits) - 1;
+  for (std::size_t i = 0; i < count; ++i) buckets[i] = static_cast<std::int16_t>((exact[i] + round_up) >> bits);
+  std::int16_t highest = 0;
+  for (std::size_t i = 0; i < count; ++i) highest = std::max(highest, buckets[i]);
+  ceiling_ = std::int64_t{highest} << bits;
+  return true;
 }
 
 void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {
+  const auto ints = [](const std::vector<std::int64_t>& values) {
+    return abi::Ints(sizeof values[0], {reinterpret_cast<const char*>(values.data()), values.size() * sizeof values[0]});
+  };
+  const abi::TallyView all{.header = header, .keys = ints(roster_->leaders), .columns = {{.values = ints(sums_)}}};
   // A key with a sum of zero may have had no rows. Either way the ceiling covers it.
-  std::vector<std::uint32_t> taken = roster_->taken;
-  std::erase_if(taken, [this](std::uint32_t place) { return cells_[place] == 0; });
-  constexpr abi::Magnitudes kEightBytes{INT64_MAX};
-  out.tally(header, 1, taken.size(), [&](std::size_t i) { return roster_->keys[taken[i]]; }, {}, kEightBytes);
-  out.column(abi::Merge::sum, taken.size(), [&](std::size_t i) { return cells_[taken[i]]; }, kEightBytes);
+  const auto is_zero = [this](std::uint32_t row) { return sums_[row] == 0; };
+  const bool local = header.ranking == abi::Ranking::local;
+  TallyRows rows = local ? best_rows(all, header.keep) : all_rows(all);
+  if (local && std::ranges::any_of(rows, is_zero)) rows = all_rows(all);
+  std::erase_if(rows, is_zero);
+  out.tally(header, 1, rows.size(), [&](std::size_t i) { return roster_->leaders[rows[i]]; }, {}, roster_->magnitudes);
+  out.column(abi::Merge::sum, rows.size(), [&](std::size_t i) { return sums_[rows[i]]; });
 }
 
-// The roster counts in full for each copy that shares it.
 std::uint64_t Leaders::size_bytes() const {
-  return (cells_.size() + roster_->keys.size()) * sizeof(std::int64_t) +
+  return sums_.size() * sizeof sums_[0] + buckets_.size() * sizeof buckets_[0];
+}
+
+std::uint64_t Leaders::roster_bytes() const {
+  return (roster_->keys.size() + roster_->leaders.capacity()) * sizeof(std::int64_t) +
          roster_->taken.capacity() * sizeof(std::uint32_t);
 }
 

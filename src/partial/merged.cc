@@ -7,17 +7,10 @@
 namespace th {
 namespace {
 
-Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
-  if (merge == abi::Merge::sum) return a + b;
-  return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
-}
-
 Int128 identity(abi::Merge merge) {
   if (merge == abi::Merge::sum) return 0;
   return merge == abi::Merge::min ? kLargestValue : -kLargestValue;
 }
-
-bool in_range(Int128 value) { return value >= -kLargestValue && value <= kLargestValue; }
 
 bool absorb_dense(abi::Merge merge, Int128* values, const abi::Ints& from, std::span<const std::uint32_t> rows) {
   return from.visit([=](auto value) {
@@ -84,7 +77,7 @@ Result<> MergedTally::absorb(const abi::TallyView& tally, std::span<const std::u
     const bool fits = column.header.sparse
                           ? absorb_sparse(column, tally.columns[i], rows)
                           : absorb_dense(column.header.merge, column.values.data(), tally.columns[i].values, rows);
-    if (!fits) return fail(Code::budget, "overflow", "a sum is beyond 2^109");
+    if (!fits) return out_of_range();
   }
   return {};
 }

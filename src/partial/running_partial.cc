@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "partial/base_partial.h"
-#include "partial/merged.h"
+#include "partial/tally_sum.h"
 
 namespace th {
 namespace {
@@ -29,22 +29,18 @@ std::optional<std::size_t> leaders_for(const abi::TallyHeader& header, std::size
   return keys > std::max(most_whole, 2 * count) ? std::optional(count) : std::nullopt;
 }
 
-// The header that both share. One without keys may have left out its ranking.
-Result<abi::TallyHeader> common_header(const abi::TallyView* base, const abi::TallyView& further) {
-  if (base == nullptr) return further.header;
-  MergedTally layout(*base);
-  TH_TRY(layout.expect(*base));
-  TH_TRY(layout.expect(further));
-  abi::TallyHeader header = layout.header();
-  header.name = further.header.name;  // The layout has its own copy, which ends here.
-  return header;
+// Without rows, and laid out like this one.
+abi::TallyView empty_like(const abi::TallyView& tally) {
+  abi::TallyView empty{.header = tally.header};
+  for (const abi::ColumnView& column : tally.columns) empty.columns.push_back({.header = column.header});
+  return empty;
 }
 
 // `leaders` are those of `base`, if it is abridged, and become those of the sum.
 Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::TallyView& further,
                      std::optional<Leaders>& leaders, std::uint32_t whole_keys, std::span<const std::int64_t> known,
                      std::uint32_t fineness) {
-  const abi::TallyHeader header = TH_TRY(common_header(base, further));
+  const abi::TallyHeader header = base != nullptr ? TH_TRY(common_header(*base, further)) : further.header;
   if (!leaders && Leaders::suits(further) && (base == nullptr || Leaders::suits(*base))) {
     const std::array both{&further, base};
     const auto inputs = std::span(both).first(base != nullptr ? 2 : 1);
@@ -59,11 +55,7 @@ Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::Ta
     leaders->write(out, header);
     return {};
   }
-  if (base != nullptr) return write_sum(out, *base, further);
-  MergedTally merged(further);
-  TH_TRY(merged.add(further, abi::kKeepAll));
-  merged.write(out);
-  return {};
+  return base != nullptr ? write_sum(out, *base, further) : write_sum(out, empty_like(further), further);
 }
 
 }  // namespace
@@ -97,11 +89,12 @@ Result<RunningPartial> RunningPartial::sum_with(std::string_view guest_output, c
   sum.leaders_ = leaders_;
   sum.leaders_.resize(further.size());
   Bytes bytes;
-  if (tallies_) bytes.reserve(tallies_->bytes().size() + tallies_->bytes().size() / 8);
+  bytes.reserve(kUsualPartialBytes + (tallies_ ? tallies_->bytes().size() + tallies_->bytes().size() / 8 : 0));
   TallyWriter out(further.size(), {&bytes});
   for (std::size_t at = 0; at < further.size(); ++at) {
     TH_TRY(write(out, at, tallies_ ? &tallies_->views()[at] : nullptr, further[at], sum.leaders_[at]));
   }
+  if (bytes.capacity() > bytes.size() + bytes.size() / 4 + kUsualPartialBytes) bytes.shrink_to_fit();
   sum.tallies_ = TH_TRY(Tallies::read(std::move(bytes)));
 
   // Keys that are left out count against the caps as if none had been repeated.

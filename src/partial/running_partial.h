@@ -48,7 +48,13 @@ class RunningPartial {
   std::uint64_t best_step_rows(std::uint32_t whole_keys) const;
   // Whether it holds a local top in full that a plain scan would have kept far smaller.
   bool wasteful(std::uint32_t whole_keys) const;
+  // Less what it may share with other partials, for each piece of which each_shared() calls visit(address, size_bytes).
   std::uint64_t size_bytes() const;
+  void each_shared(const auto& visit) const {
+    for (const std::optional<Leaders>& leaders : leaders_) {
+      if (leaders) visit(leaders->roster(), leaders->roster_bytes());
+    }
+  }
 
  private:
   // `write(out, position, base, further, leaders)` writes one tally of the sum.

@@ -32,12 +32,12 @@ Result<std::vector<Bytes>> answer(const Combiner::Shuffle& shuffle, std::span<co
 
 }  // namespace
 
-Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget) {
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast) {
   Settled settled;
   std::vector<std::string_view> replies;
   for (const Disclosure& host : hosts) settled.coordinator_bytes += replies.emplace_back(host.reply).size();
   Combiner combiner(budget);
-  Combiner::Step step = TH_TRY(combiner.start(replies));
+  Combiner::Step step = TH_TRY(combiner.start(replies, forecast));
   while (!std::holds_alternative<Combiner::Finished>(step)) {
     const auto* round = std::get_if<Combiner::Round>(&step);
     const std::vector<Bytes> answers =
@@ -46,7 +46,9 @@ Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& bud
     for (const Bytes& each : answers) settled.coordinator_bytes += each.size();
     step = TH_TRY(combiner.resume(answers));
   }
-  settled.partial = std::get<Combiner::Finished>(std::move(step)).partial;
+  auto& finished = std::get<Combiner::Finished>(step);
+  settled.partial = std::move(finished.partial);
+  settled.forecast = std::move(finished.forecast);
   return settled;
 }
 

@@ -8,6 +8,7 @@ namespace th {
 
 struct Settled {
   Bytes partial;  // As abi::Reduction takes it.
+  Bytes forecast;  // For the next call.
   std::uint32_t rounds = 0;
   bool shuffled = false;
   std::uint64_t coordinator_bytes = 0;  // Questions, replies and answers.
@@ -15,6 +16,6 @@ struct Settled {
 };
 
 // Plays the coordinator for hosts that are all in this process: for `tallyhost test`, tests and benchmarks.
-Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget);
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast = {});
 
 }  // namespace th

@@ -1,8 +1,11 @@
 #include "partial/tallies.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 namespace th {
 namespace {
@@ -12,26 +15,85 @@ bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b) {
   return tally.keys.narrow(a) < tally.keys.narrow(b);
 }
 
-// A score that at least `count` rows reach, and not many more: the count-th best among the maxima of twice as many
-// interleaved groups of rows. Finding those takes no branches.
+// Puts the items nearly in descending order of value, and drops most of those beyond the best `count`. It counts them
+// into classes of about equal ratio, since comparisons would be mispredicted. Returns the size of the largest class.
+template <class Item, class ValueOf>
+std::uint32_t rank_roughly(std::vector<Item>& items, std::size_t count, ValueOf value_of) {
+  constexpr std::size_t kMostClasses = 1024;
+  constexpr std::uint32_t kTwelveOctaves = 12 << 23;
+  // The bits of a float rise with its value.
+  absl::FixedArray<std::uint32_t, kMostClasses> grades(items.size());
+  std::uint32_t top = 0;
+  std::uint32_t low = UINT32_MAX;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    grades[i] = std::bit_cast<std::uint32_t>(std::max(static_cast<float>(value_of(items[i])), 0.0F));
+    top = std::max(top, grades[i]);
+    low = std::min(low, grades[i]);
+  }
+  const std::uint32_t spread = std::min(top - low, kTwelveOctaves);
+  const auto shift = std::bit_width(spread / std::min(4 * items.size(), kMostClasses));
+  absl::FixedArray<std::uint32_t, kMostClasses> starts((spread >> shift) + 1, 0);
+  for (std::uint32_t& grade : grades) ++starts[grade = std::min(top - grade, spread) >> shift];
+
+  std::uint32_t kept = 0;
+  std::uint32_t largest = 0;
+  std::uint32_t next = 0;
+  for (std::uint32_t& start : starts) {
+    const std::uint32_t size = std::exchange(start, next);
+    const std::uint32_t wanted = next < count ? size : 0;
+    kept += wanted;
+    largest = std::max(largest, wanted);
+    next += size;
+  }
+  std::vector<Item> ranked(items.size());
+  for (std::size_t i = 0; i < items.size(); ++i) ranked[starts[grades[i]]++] = items[i];
+  ranked.resize(kept);
+  items = std::move(ranked);
+  return largest;
+}
+
+// A score that at least `count` rows reach, and not many more: about the count-th best among the maxima of twice as
+// many interleaved groups of rows. Finding those takes no branches.
 template <class Value, class Score>
 Value low_bar(std::size_t size, std::size_t count, Score score) {
-  const std::size_t groups = 2 * count + 16;
+  const std::size_t groups = (2 * count + 31) / 16 * 16;
   std::vector<Value> maxima(groups);
   for (std::size_t row = 0; row < groups; ++row) maxima[row] = static_cast<Value>(score(row));
   for (std::size_t first = groups; first + groups <= size; first += groups) {
     Value* __restrict const most = maxima.data();
     for (std::size_t i = 0; i < groups; ++i) most[i] = std::max(most[i], static_cast<Value>(score(first + i)));
   }
-  std::ranges::nth_element(maxima, maxima.begin() + static_cast<std::ptrdiff_t>(count - 1), std::greater());
-  return maxima[count - 1];
+  rank_roughly(maxima, count, std::identity());
+  return std::ranges::min(maxima);
+}
+
+template <class Value, class Score>
+TallyRows rows_reaching(std::uint32_t size, Value bar, Score score) {
+  constexpr std::uint32_t kBlock = 16;
+  TallyRows rows(std::min(size, 512U) + kBlock);
+  std::size_t found = 0;
+  for (std::uint32_t first = 0; first < size; first += kBlock) {
+    if (first + kBlock <= size) {
+      int reach = 0;
+#pragma clang loop unroll(disable)
+      for (std::size_t i = 0; i < kBlock; ++i) reach += static_cast<Value>(score(first + i)) >= bar ? 1 : 0;
+      if (reach == 0) continue;
+    }
+    if (found + kBlock > rows.size()) rows.resize(2 * rows.size());
+    for (std::uint32_t row = first; row < std::min(size, first + kBlock); ++row) {
+      rows[found] = row;
+      found += static_cast<Value>(score(row)) >= bar ? 1 : 0;
+    }
+  }
+  rows.resize(found);
+  return rows;
 }
 
 // Every score fits a Value. A narrow one lets the compiler compare several at once.
 template <class Value, class Score>
 TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score score) {
   static_assert(std::numeric_limits<Value>::is_specialized);
-  constexpr std::uint32_t kBlock = 16;
+  constexpr std::uint32_t kMostInserted = 24;
   struct Candidate {
     Value value;
     std::uint32_t row;
@@ -40,27 +102,21 @@ TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score scor
     return a.value != b.value ? a.value > b.value : key_less(tally, a.row, b.row);
   };
   const auto size = static_cast<std::uint32_t>(tally.size());
-  const Value bar = size / 4 > count + kBlock ? low_bar<Value>(size, count, score) : std::numeric_limits<Value>::min();
-  std::vector<Candidate> kept;
-  kept.reserve(std::min<std::size_t>(size, 2 * count));
-  for (std::size_t first = 0; first < size; first += kBlock) {
-    if (first + kBlock <= size) {
-      int reach = 0;
-#pragma clang loop unroll(disable)
-      for (std::size_t i = 0; i < kBlock; ++i) reach += static_cast<Value>(score(first + i)) >= bar ? 1 : 0;
-      if (reach == 0) continue;
-    }
-    for (auto row = static_cast<std::uint32_t>(first); row < std::min<std::size_t>(size, first + kBlock); ++row) {
-      if (score(row) >= bar) kept.push_back({static_cast<Value>(score(row)), row});
+  TallyRows rows =
+      size / 4 > count + 16 ? rows_reaching(size, low_bar<Value>(size, count, score), score) : all_rows(tally);
+  std::vector<Candidate> kept(rows.size());
+  for (std::size_t i = 0; i < rows.size(); ++i) kept[i] = {static_cast<Value>(score(rows[i])), rows[i]};
+  rows.resize(std::min(count, rows.size()));
+  if (rank_roughly(kept, count, [](const Candidate& each) { return each.value; }) > kMostInserted) {
+    const auto end = kept.begin() + std::ssize(rows);
+    std::ranges::nth_element(kept, end, better);
+    std::sort(kept.begin(), end, better);
+  } else {
+    for (std::size_t i = 1; i < kept.size(); ++i) {
+      for (std::size_t at = i; at > 0 && better(kept[at], kept[at - 1]); --at) std::swap(kept[at], kept[at - 1]);
     }
   }
-  if (kept.size() > count) {
-    std::ranges::nth_element(kept, kept.begin() + static_cast<std::ptrdiff_t>(count), better);
-    kept.resize(count);
-  }
-  std::ranges::sort(kept, better);
-  TallyRows rows(kept.size());
-  std::ranges::transform(kept, rows.begin(), &Candidate::row);
+  for (std::size_t i = 0; i < rows.size(); ++i) rows[i] = kept[i].row;
   return rows;
 }
 
@@ -133,7 +189,7 @@ std::uint64_t bytes_per_key(const abi::TallyView& tally) {
 }
 
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
-  if (count == 0) return {};
+  if (count == 0 || tally.size() == 0) return {};
   const abi::Ints& scores = tally.columns[0].values;
   return scores.visit([&](auto score) {
     using Value = decltype(score(0));

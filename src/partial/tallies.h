@@ -22,6 +22,13 @@ inline constexpr Int128 kAboveAll = Int128{1} << 120;
 
 inline constexpr std::size_t kUsualPartialBytes = 256;
 
+inline Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
+  if (merge == abi::Merge::sum) return a + b;
+  return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
+}
+inline bool in_range(Int128 value) { return value >= -kLargestValue && value <= kLargestValue; }
+inline auto out_of_range() { return fail(Code::budget, "overflow", "a sum is beyond 2^109"); }
+
 struct AppendTo {
   Bytes* out;
   void operator()(std::string_view bytes) const { out->append(bytes); }

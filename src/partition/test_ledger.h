@@ -35,8 +35,8 @@ class LedgerPartition {
   }
 
   // It holds every 1,200th account by activity, starting with this rank. The skews are Zipf exponents.
-  explicit LedgerPartition(std::uint32_t first_rank, double account_skew = 0.8, double merchant_skew = 1)
-      : first_rank_(first_rank), merchant_skew_(merchant_skew), random_(first_rank) {
+  explicit LedgerPartition(std::uint32_t first_rank, double account_skew = 0.8, double merchant_skew = 1, std::uint64_t seed = 0)
+      : first_rank_(first_rank), merchant_skew_(merchant_skew), random_(first_rank + seed * kPartitions) {
     double total = 0;
     for (std::uint32_t rank = first_rank; rank <= kAccounts; rank += kPartitions)
       activity_.push_back(total += std::pow(rank, -account_skew));
@@ -71,10 +71,19 @@ class LedgerPartition {
       const auto merchant = draw_merchant_rank() * 7919 % 200'000;
       const std::uint64_t country = random_.below(1 + random_.below(40));
       const std::array code{static_cast<char>('A' + country / 8), static_cast<char>('A' + country % 8)};
-      builder.append(std::array<Value, 8>{last_id_, id_of(draw_rank(random_)), now_us_ - late_us, merchant, amount,
+      last_account_ = id_of(draw_rank(random_));
+      builder.append(std::array<Value, 8>{last_id_, last_account_, now_us_ - late_us, merchant, amount,
                                           random_.pick(kKinds), std::string_view(code.data(), code.size()),
                                           static_cast<std::int64_t>(random_.below(1000))});
     }
+    return std::move(builder).finish();
+  }
+
+  // Other values for the last row.
+  Bytes correction() {
+    RowBatchBuilder builder(schema());
+    builder.append(std::array<Value, 8>{last_id_, last_account_, now_us_, draw_merchant_rank(), draw_amount(random_),
+                                        std::string_view("refund"), std::string_view("AA"), std::int64_t{0}});
     return std::move(builder).finish();
   }
 
@@ -110,6 +119,7 @@ class LedgerPartition {
   double mean_gap_us_ = 0;
   std::int64_t now_us_ = kStartUs;
   std::int64_t last_id_ = 0;
+  std::int64_t last_account_ = 0;
 };
 
 }  // namespace th::rig

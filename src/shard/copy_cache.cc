@@ -9,10 +9,16 @@
 namespace th {
 namespace {
 
-constexpr std::size_t kFamilyEntries = 512;
+constexpr std::size_t kFamilyEntries = 2048;
 constexpr std::uint64_t kEntryOverheadBytes = 512;
-// An order's partial is kept if more than one row in this many had to be read.
-constexpr std::uint64_t kReadOneIn = 64;
+// A search looks at one entry in this many at least.
+constexpr std::size_t kVisitedOneIn = 32;
+// An order's partial is kept if more than one row in this many had to be read, more than a few, and not far fewer than
+// is usual in its family.
+constexpr std::uint64_t kReadOneIn = 256;
+constexpr std::uint64_t kFewRows = 32;
+constexpr double kUsualShare = 0.75;
+constexpr double kOrdersAveraged = 32;
 
 struct FamilyName {
   Digest native;
@@ -52,22 +58,56 @@ std::optional<CopyPlan> CopyCache::plan(const Job& job, const Targets& targets, 
   return CopyPlan{*std::move(selection), std::move(copy), std::move(base), name, family->standing};
 }
 
+// The largest starts soon after the box does, so the search ends a little beyond the largest so far.
+CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint64_t copy) {
+  Entry* best = nullptr;
+  std::uint64_t best_score = 0;
+  const auto visit = [&](Entry& entry) {
+    // Whether it fits is a coin toss, and whether it is the best so far is not.
+    const unsigned fits = unsigned{entry.copy == copy} & unsigned{entry.box.order.min >= box.order.min} &
+                          unsigned{entry.box.order.max <= box.order.max} & unsigned{entry.box.value.min >= box.value.min} &
+                          unsigned{entry.box.value.max <= box.value.max};
+    const std::uint64_t score = (entry.rows + 1) * fits;
+    if (score > best_score) std::tie(best, best_score) = std::pair(&entry, score);
+  };
+  const auto sorted = std::span(entries).first(entries.size() - unsorted);
+  const auto first = std::ranges::lower_bound(sorted, std::pair(copy, box.order.min), {}, &Entry::place);
+  const auto gap = [&](const Entry& entry) { return rows::Range{box.order.min, entry.box.order.min}.spread(); };
+  for (auto entry = first; entry != sorted.end() && entry->place() <= std::pair(copy, box.order.max); ++entry) {
+    if (best != nullptr && std::cmp_greater(entry - first, sorted.size() / kVisitedOneIn) && gap(*entry) / 2 > gap(*best)) break;
+    visit(*entry);
+  }
+  for (Entry& entry : std::span(entries).last(unsorted)) visit(entry);
+  return best;
+}
+
+void CopyCache::Family::sort() {
+  const auto middle = entries.end() - static_cast<std::ptrdiff_t>(std::exchange(unsorted, 0));
+  std::ranges::stable_sort(middle, entries.end(), {}, &Entry::place);
+  std::ranges::inplace_merge(entries, middle, {}, &Entry::place);
+}
+
 std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::Box& box, std::uint64_t copy) {
-  for (auto entry = family.entries.begin(); entry != family.entries.end();) {
-    if (!box.contains(entry->box) || entry->copy != copy) {
-      ++entry;
-    } else if (!entry->partial) {
+  while (Entry* const best = family.largest_in(box, copy)) {
+    best->used = env_.loop.now();
+    if (!best->partial) {
       TH_PROBE("copy_cache.outgrown");
-      drop(family, entry);
+      drop_if(family, [best](const Entry& entry) { return &entry == best; });
       return nullptr;
-    } else if (*entry->partial->spoiled) {
-      entry = drop(family, entry);
-    } else {
-      entry->used = env_.loop.now();
-      return entry->partial;
     }
+    if (!*best->partial->spoiled) return best->partial;
+    drop_if(family, [](const Entry& entry) { return entry.partial && *entry.partial->spoiled; });
   }
   return nullptr;
+}
+
+// A partial that is close to its base would add little to the cache.
+bool CopyCache::worth_keeping(Family& family, const CopyPlan& plan, const CopyPartial& made) {
+  if (made.mark.box.order.empty()) return false;
+  if (!plan.base) return true;
+  const std::uint64_t read = made.rows - plan.base->rows;
+  family.usual_read_rows += (static_cast<double>(read) - family.usual_read_rows) / kOrdersAveraged;
+  return read > std::max<std::uint64_t>(made.rows / kReadOneIn, kFewRows) && static_cast<double>(read) > family.usual_read_rows * kUsualShare;
 }
 
 void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made) {
@@ -77,53 +117,65 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
   (plan.base ? hits_ : misses_).Increment();
   if (plan.base) TH_PROBE("copy_cache.hit");
   family.standing->succeed();
+  if (!worth_keeping(family, plan, *made)) return;
   if (made->partial.wasteful(env_.limits.whole_tally_keys)) return plan.standing->give_up();
-  if (made->mark.box.order.empty() || (plan.base && made->rows - plan.base->rows <= made->rows / kReadOneIn)) return;
 
-  Entry entry{made->mark.box, plan.copy.serial, made->rows, env_.loop.now(), kEntryOverheadBytes};
+  Entry entry{plan.copy.serial, made->mark.box, made->rows, env_.loop.now()};
   if (!made->partial.outgrown(env_.limits.whole_tally_keys)) {
-    entry.size_bytes += made->partial.size_bytes();
+    if (made->partial.size_bytes() > env_.limits.partial_cache_bytes / 8) return plan.standing->give_up();
     entry.partial = std::move(made);
   }
-  if (entry.size_bytes > env_.limits.partial_cache_bytes / 8) return plan.standing->give_up();
-  if (family.entries.size() >= kFamilyEntries) drop(family, std::ranges::min_element(family.entries, {}, &Entry::used));
-  size_bytes_ += entry.size_bytes;
-  size_gauge_.Increment(static_cast<double>(entry.size_bytes));
-  const auto place = std::ranges::lower_bound(family.entries, entry.rows, std::greater(), &Entry::rows);
-  family.entries.insert(place, std::move(entry));
+  charge(entry, 1);
+  family.entries.push_back(std::move(entry));
+  // This balances the searches of the unsorted entries against the merges.
+  if (++family.unsorted; family.unsorted * family.unsorted > family.entries.size()) family.sort();
+  if (family.entries.size() > kFamilyEntries) make_room(std::array{&family});
   // The other half is for the partials of partitions.
-  if (size_bytes_ > env_.limits.partial_cache_bytes / 2) make_room();
+  while (size_bytes_ > env_.limits.partial_cache_bytes / 2) {
+    std::vector<Family*> all;
+    families_.for_each([&](Family& each) { all.push_back(&each); });
+    make_room(all);
+  }
 }
 
-std::vector<CopyCache::Entry>::iterator CopyCache::drop(Family& family, std::vector<Entry>::iterator entry) {
-  size_bytes_ -= entry->size_bytes;
-  size_gauge_.Decrement(static_cast<double>(entry->size_bytes));
-  return family.entries.erase(entry);
+void CopyCache::charge(const Entry& entry, int sign) {
+  std::uint64_t size_bytes = kEntryOverheadBytes;
+  if (entry.partial) {
+    size_bytes += entry.partial->partial.size_bytes();
+    entry.partial->partial.each_shared([&](const void* address, std::uint64_t shared_bytes) {
+      const int sharers = sharers_[address] += sign;
+      if (sharers == (sign > 0 ? 1 : 0)) size_bytes += shared_bytes;
+      if (sharers == 0) sharers_.erase(address);
+    });
+  }
+  size_bytes_ = sign > 0 ? size_bytes_ + size_bytes : size_bytes_ - size_bytes;
+  size_gauge_.Increment(sign * static_cast<double>(size_bytes));
+}
+
+void CopyCache::drop_if(Family& family, absl::FunctionRef<bool(const Entry&)> unwanted) {
+  const Entry* const first_unsorted = family.entries.data() + (family.entries.size() - family.unsorted);
+  std::erase_if(family.entries, [&](const Entry& entry) {
+    if (!unwanted(entry)) return false;
+    charge(entry, -1);
+    if (&entry >= first_unsorted) --family.unsorted;
+    return true;
+  });
 }
 
 void CopyCache::drop_unused_since(Instant when) {
-  const std::uint64_t before_bytes = size_bytes_;
-  families_.for_each([&](Family& family) {
-    std::erase_if(family.entries, [&](const Entry& entry) {
-      if (entry.used <= when) size_bytes_ -= entry.size_bytes;
-      return entry.used <= when;
-    });
-  });
-  size_gauge_.Decrement(static_cast<double>(before_bytes - size_bytes_));
+  families_.for_each(
+      [&](Family& family) { drop_if(family, [when](const Entry& entry) { return entry.used <= when; }); });
 }
 
-// Frees an eighth at once, as it takes a look at every entry.
-void CopyCache::make_room() {
-  std::vector<std::pair<Instant, std::uint64_t>> ages;
-  families_.for_each([&](const Family& family) {
-    for (const Entry& entry : family.entries) ages.emplace_back(entry.used, entry.size_bytes);
-  });
-  std::ranges::sort(ages);
-  std::uint64_t left_bytes = size_bytes_;
-  for (const auto& [used, size_bytes] : ages) {
-    left_bytes -= size_bytes;
-    if (left_bytes <= env_.limits.partial_cache_bytes / 16 * 7) return drop_unused_since(used);
+// Drops an eighth of their entries at once, as it takes a look at every one.
+void CopyCache::make_room(std::span<Family* const> families) {
+  std::vector<Instant> uses;
+  for (const Family* family : families) {
+    for (const Entry& entry : family->entries) uses.push_back(entry.used);
   }
+  const auto last = uses.begin() + std::ssize(uses) / 8;
+  std::ranges::nth_element(uses, last);
+  for (Family* family : families) drop_if(*family, [&](const Entry& entry) { return entry.used <= *last; });
 }
 
 }  // namespace th

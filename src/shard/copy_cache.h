@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "shard/copy_keeper.h"
 #include "shard/families.h"
 #include "shard/standing.h"
@@ -40,29 +42,37 @@ class CopyCache {
 
  private:
   struct Entry {
-    rows::Box box;
     std::uint64_t copy = 0;
+    rows::Box box;
     std::uint64_t rows = 0;
     Instant used;
-    std::uint64_t size_bytes = 0;
     std::shared_ptr<const CopyPartial> partial;  // Null tells orders that contain the box to start afresh.
+
+    auto place() const { return std::pair(copy, box.order.min); }
   };
   struct Family {
-    std::vector<Entry> entries;  // The most rows first.
+    std::vector<Entry> entries;  // By place, but for the last few.
+    std::size_t unsorted = 0;
+    double usual_read_rows = 0;
     std::shared_ptr<Standing> standing = std::make_shared<Standing>();
 
     bool take_rest() const { return standing->take_rest(); }
+    Entry* largest_in(const rows::Box& box, std::uint64_t copy);
+    void sort();
   };
 
   std::shared_ptr<const CopyPartial> find(Family& family, const rows::Box& box, std::uint64_t copy);
-  std::vector<Entry>::iterator drop(Family& family, std::vector<Entry>::iterator entry);
+  static bool worth_keeping(Family& family, const CopyPlan& plan, const CopyPartial& made);
+  void charge(const Entry& entry, int sign);
+  void drop_if(Family& family, absl::FunctionRef<bool(const Entry&)> unwanted);
   void drop_unused_since(Instant when);
-  void make_room();
+  void make_room(std::span<Family* const> families);
 
   Env& env_;
   CopyKeeper keeper_;
   Families<Family> families_;
   std::uint64_t size_bytes_ = 0;
+  absl::flat_hash_map<const void*, int> sharers_;  // How many entries hold each thing that partials share.
   prometheus::Counter& hits_;
   prometheus::Counter& misses_;
   prometheus::Gauge& size_gauge_;
