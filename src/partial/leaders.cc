@@ -176,7 +176,8 @@ bool Leaders::fold_in(std::span<std::uint64_t> cells) {
   const std::size_t count = buckets_.size();
   const int old_bits = unit_bits_;
   std::uint64_t all = 0;
-  for (std::size_t i = 0; i < count; ++i) all |= exact[i] += std::uint64_t{static_cast<std::uint16_t>(buckets[i])} << old_bits;
+  for (std::size_t i = 0; i < count; ++i)
+    all |= exact[i] += std::uint64_t{static_cast<std::uint16_t>(buckets[i])} << old_bits;
   if (all > INT64_MAX / 2) return false;
   const int bits = unit_bits_ = std::max<int>(std::bit_width(all), kBucketBits) - kBucketBits;
   const std::uint64_t round_up = (std::uint64_t{1} << bits) - 1;
@@ -189,7 +190,8 @@ bool Leaders::fold_in(std::span<std::uint64_t> cells) {
 
 void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {
   const auto ints = [](const std::vector<std::int64_t>& values) {
-    return abi::Ints(sizeof values[0], {reinterpret_cast<const char*>(values.data()), values.size() * sizeof values[0]});
+    return abi::Ints(sizeof values[0],
+                     {reinterpret_cast<const char*>(values.data()), values.size() * sizeof values[0]});
   };
   const abi::TallyView all{.header = header, .keys = ints(roster_->leaders), .columns = {{.values = ints(sums_)}}};
   // A key with a sum of zero may have had no rows. Either way the ceiling covers it.

@@ -7,7 +7,7 @@
 namespace th {
 
 struct Settled {
-  Bytes partial;  // As abi::Reduction takes it.
+  Bytes partial;   // As abi::Reduction takes it.
   Bytes forecast;  // For the next call.
   std::uint32_t rounds = 0;
   bool shuffled = false;

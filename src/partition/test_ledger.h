@@ -35,7 +35,8 @@ class LedgerPartition {
   }
 
   // It holds every 1,200th account by activity, starting with this rank. The skews are Zipf exponents.
-  explicit LedgerPartition(std::uint32_t first_rank, double account_skew = 0.8, double merchant_skew = 1, std::uint64_t seed = 0)
+  explicit LedgerPartition(std::uint32_t first_rank, double account_skew = 0.8, double merchant_skew = 1,
+                           std::uint64_t seed = 0)
       : first_rank_(first_rank), merchant_skew_(merchant_skew), random_(first_rank + seed * kPartitions) {
     double total = 0;
     for (std::uint32_t rank = first_rank; rank <= kAccounts; rank += kPartitions)

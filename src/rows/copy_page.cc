@@ -49,12 +49,13 @@ std::optional<std::size_t> CopyForm::slot_of(std::uint32_t position) const {
 }
 
 CopyPage::CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_rows)
-    : views_(form->positions.size()),
+    : views_(form->slots()),
       zones_(capacity_rows / form->zone_rows + 1),
       form_(std::move(form)),
       buffers_(2 * views_.size()),
       capacity_rows_(capacity_rows) {
-  for (std::size_t slot = 0; slot < views_.size(); ++slot) {
+  views_.back().values = allocate(buffers_[2 * form_->source_slot()], capacity_rows, 4);
+  for (std::size_t slot = 0; slot < form_->positions.size(); ++slot) {
     const Column& column = form_->shape->schema.columns[form_->positions[slot]];
     views_[slot].values = allocate(buffers_[2 * slot], capacity_rows, column.type);
     if (column.nullable) views_[slot].nulls = allocate(buffers_[2 * slot + 1], capacity_rows, 1);
@@ -64,7 +65,7 @@ CopyPage::CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_
 
 template <class Read>
 void CopyPage::fill(Read read) {
-  views_.resize(form_->positions.size());
+  views_.resize(form_->slots());
   buffers_.resize(2 * views_.size());
   sorted_.resize(views_.size());
   capacity_rows_ = rows_;
@@ -72,7 +73,7 @@ void CopyPage::fill(Read read) {
   for (std::size_t slot = 0; slot < views_.size(); ++slot) {
     read(&ColumnView::values, slot, numbers.data());
     views_[slot].values = pack(numbers, buffers_[2 * slot]);
-    if (!form_->shape->schema.columns[form_->positions[slot]].nullable) continue;
+    if (!form_->nullable(slot)) continue;
     read(&ColumnView::nulls, slot, numbers.data());
     views_[slot].nulls = pack(numbers, buffers_[2 * slot + 1]);
   }
@@ -82,6 +83,7 @@ void CopyPage::fill(Read read) {
 CopyPage::CopyPage(std::span<const CopyPage* const> parts) : form_(parts[0]->form_) {
   for (const CopyPage* part : parts) {
     rows_ += part->rows_;
+    has_removed_ = has_removed_ || part->has_removed_;
     zones_.insert(zones_.end(), part->zones_.begin(), part->zones_.begin() + part->rows_ / form_->zone_rows);
   }
   fill([&](Packed ColumnView::* which, std::size_t slot, std::int64_t* numbers) {
@@ -92,13 +94,40 @@ CopyPage::CopyPage(std::span<const CopyPage* const> parts) : form_(parts[0]->for
   });
 }
 
-CopyPage::CopyPage(const CopyPage& other, std::size_t slot) : form_(other.form_), rows_(other.rows_) {
+CopyPage::CopyPage(const CopyPage& other, std::size_t slot)
+    : form_(other.form_), rows_(other.rows_), has_removed_(other.has_removed_) {
   const std::vector<std::uint32_t> rows = ascending(other.views_[slot].values, rows_);
   fill([&](Packed ColumnView::* which, std::size_t each, std::int64_t* numbers) {
     std::ranges::transform(rows, numbers, [from = other.views_[each].*which](std::uint32_t row) { return from[row]; });
   });
   fences_.reserve(rows_ / kFenceRows + 1);
   for (std::uint32_t row = 0; row < rows_; row += kFenceRows) fences_.push_back(views_[slot].values[row]);
+}
+
+CopyPage::CopyPage(const CopyPage& other, std::span<const std::uint32_t> removed)
+    : views_(other.views_),
+      zones_(other.zones_),
+      form_(other.form_),
+      buffers_(other.buffers_.size()),
+      capacity_rows_(other.capacity_rows_),
+      rows_(other.rows_),
+      has_removed_(true),
+      sorted_(other.sorted_.size()) {
+  const auto copy = [&](Packed& packed, std::size_t at) {
+    if (packed.width == 0) return;
+    packed = allocate(buffers_[at], capacity_rows_, packed.width, packed.base);
+    std::copy_n(other.buffers_[at].data(), std::size_t{rows_} * packed.width, buffers_[at].data());
+  };
+  for (std::size_t slot = 0; slot < form_->positions.size(); ++slot) {
+    copy(views_[slot].values, 2 * slot);
+    copy(views_[slot].nulls, 2 * slot + 1);
+  }
+  const Packed& old_sources = other.views_.back().values;
+  Buffer& buffer = buffers_[2 * form_->source_slot()];
+  const Packed& sources = views_.back().values = allocate(buffer, capacity_rows_, 4);
+  for (std::uint32_t row = 0; row < rows_; ++row) store(sources, buffer, row, old_sources[row]);
+  for (const std::uint32_t row : removed) store(sources, buffer, row, CopyForm::kRemoved);
+  charge();
 }
 
 CopyPage::~CopyPage() { form_->room->used_bytes -= size_bytes_; }

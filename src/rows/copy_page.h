@@ -16,14 +16,22 @@ struct CopyRoom {
   bool fits(std::uint64_t more_bytes) const { return used_bytes + more_bytes <= most_bytes; }
 };
 
-// Which columns of a table a copy has. A slot is a place in `positions`, and slot 0 holds the order column.
+// Which columns of a table a copy has. A slot is a place in `positions`, and slot 0 holds the order column. One
+// more slot has each row's source, counted from 1, or kRemoved.
 struct CopyForm {
+  static constexpr std::int64_t kRemoved = 0;
+
   std::shared_ptr<const Shape> shape;
   std::vector<std::uint32_t> positions;
   std::uint32_t zone_rows = 0;
   std::shared_ptr<CopyRoom> room;
 
   std::optional<std::size_t> slot_of(std::uint32_t position) const;
+  std::size_t source_slot() const { return positions.size(); }
+  std::size_t slots() const { return positions.size() + 1; }
+  bool nullable(std::size_t slot) const {
+    return slot < positions.size() && shape->schema.columns[positions[slot]].nullable;
+  }
 };
 
 // Rows on their way into a copy, by slot. Strings have shared codes, and a nullable column always has its nulls.
@@ -42,6 +50,8 @@ class CopyPage {
   explicit CopyPage(std::span<const CopyPage* const> parts);
   // Sealed, with the rows of another in order of a column's values.
   CopyPage(const CopyPage& other, std::size_t slot);
+  // Like the other, open or sealed, but these rows are removed. They keep their places.
+  CopyPage(const CopyPage& other, std::span<const std::uint32_t> removed);
   CopyPage(const CopyPage&) = delete;
   CopyPage& operator=(const CopyPage&) = delete;
   ~CopyPage();
@@ -49,6 +59,7 @@ class CopyPage {
   const ColumnView& column(std::size_t slot) const { return views_[slot]; }
   // The orders in a stretch of CopyForm::zone_rows rows, which is full.
   Range zone(std::uint32_t number) const { return zones_[number]; }
+  bool has_removed() const { return has_removed_; }
 
   // For the appending thread.
   std::uint32_t room() const { return capacity_rows_ - rows_; }
@@ -79,6 +90,7 @@ class CopyPage {
   std::vector<Buffer> buffers_;  // For each slot the values, then the nulls.
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t rows_ = 0;
+  bool has_removed_ = false;
   std::uint64_t size_bytes_ = 0;
   mutable std::mutex mutex_;
   mutable std::vector<Sorted> sorted_;  // By slot.

@@ -163,6 +163,10 @@ void CopyScan::read_piece(Stretch& stretch) {
   fill_mask(run.size(), mask.data());
   if (!is_all(stretch.box.order)) keep_inside(page.column(0).values, run, stretch.box.order, mask.data());
   if (graded_slot_) keep_inside(page.column(*graded_slot_).values, run, stretch.box.value, mask.data());
+  if (page.has_removed()) {
+    keep_outside(page.column(copy_.form->source_slot()).values, run, {CopyForm::kRemoved, CopyForm::kRemoved},
+                 mask.data());
+  }
   for (auto& [predicate, slot] : predicates_) predicate.keep(page.column(slot), run, mask.data());
   const std::uint32_t selected = count_mask(run.size(), mask.data());
   if (selected == 0) return;

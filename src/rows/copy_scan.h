@@ -31,13 +31,17 @@ struct Selection {
 struct CopyBookmark {
   Box box;
   CopyPosition position{};
+  std::uint64_t removals = 0;
+
+  // Whether its rows are all still there, given the removals of a later version.
+  bool outlasts(const Removals& later) const { return later.spare(box.order, removals); }
 };
 
 // Reads a selection from a copy, in no particular order. One thread.
 class CopyScan {
  public:
   // The copy has the selection's columns and orders, and outlives the scan. The rows of `except`, if any, are left out.
-  // It is from this copy, no newer, and inside the selection's box.
+  // It is from this copy, no newer, inside the selection's box, and outlasts the copy's removals.
   CopyScan(const CopyVersion& copy, const Selection& selection, const CopyBookmark* except);
 
   // Writes the next chunk and returns its rows; 0 only at the end. It stops early once it has `enough_rows`.

@@ -16,8 +16,8 @@ void History::watch() const {
   if (!watched_->load(std::memory_order_relaxed)) watched_->store(true, std::memory_order_relaxed);
 }
 
-bool History::reaches(const Bookmark& mark) const {
-  return same_table(mark) && mark.epoch == epoch_ && mark.late_rows >= older_.first &&
+bool History::follows(const Bookmark& mark) const {
+  return same_table(mark) && mark.epoch == epoch_ && mark.late_rows >= older_.first && removals_.since(mark.removals) &&
          (mark.expiries == expiries_ || mark.order.empty() || mark.order.min >= expired_before_);
 }
 
@@ -43,6 +43,7 @@ void History::start_epoch() {
   ++epoch_;
   older_ = {};
   newer_ = {};
+  removals_ = {};
 }
 
 void History::expire(std::int64_t before) {

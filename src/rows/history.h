@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "rows/memory_table.h"
+#include "rows/removals.h"
 
 namespace th::rows {
 
@@ -13,13 +14,14 @@ struct Bookmark {
   std::uint64_t epoch = 0;
   std::uint64_t expiries = 0;
   std::uint64_t late_rows = 0;
+  std::uint64_t removals = 0;
   Range order;
 };
 
 // Tells apart what a table has gained since an earlier version. A new row either lies outside the orders of all earlier
-// rows, or is late, and then a copy of it is kept for a while. An expiry concerns only the orders that it removes. Any
-// other change starts a new epoch, as does a late row when nobody watches. Part of a TableVersion: copies are safe from
-// any thread, and one thread changes the original.
+// rows, or is late, and then a copy of it is kept for a while. An expiry, a delete or a replace concerns only the
+// orders that it removes. Any other change starts a new epoch, as does a late or deleted row when nobody watches. Part
+// of a TableVersion: copies are safe from any thread, and one thread changes the original.
 class History {
  public:
   // Consecutive late rows.
@@ -41,19 +43,26 @@ class History {
   const Late& older_late() const { return older_; }
   const Late& newer_late() const { return newer_; }
 
-  // Asks the table to keep its late rows for a while.
+  const Removals& removals() const { return removals_; }
+
+  // Asks the table to keep its late rows and removals for a while.
   void watch() const;
+  bool watched() const { return newer_.table || watched_->load(std::memory_order_relaxed); }
   Bookmark bookmark(Range window) const {
-    return {watched_, epoch_, expiries_, newer_.first + newer_.rows, window & orders_};
+    return {watched_, epoch_, expiries_, newer_.first + newer_.rows, removals_.count(), window & orders_};
   }
   // Whether both are of one table on one replica, with no restore in between.
   bool same_table(const Bookmark& mark) const { return mark.table == watched_; }
   // Whether it can tell all that has changed since the mark, which is not newer.
-  bool reaches(const Bookmark& mark) const;
+  bool follows(const Bookmark& mark) const;
+  // The same, and the mark's rows are all still there.
+  bool reaches(const Bookmark& mark) const { return follows(mark) && removals_.spare(mark.order, mark.removals); }
 
   // `hash` is the row's hash_key().
   void add(const std::shared_ptr<const Shape>& shape, std::span<const Value> row, std::int64_t order,
            std::uint64_t hash, std::uint32_t most_late_rows);
+  // The ranges contain the order of each row that goes.
+  void remove(std::span<const Range> orders) { removals_.add(orders); }
   void start_epoch();
   // No row is older than this any more.
   void expire(std::int64_t before);
@@ -62,6 +71,7 @@ class History {
   std::shared_ptr<std::atomic<bool>> watched_;  // Also tells this table from any other, such as a restored one.
   Late older_;
   Late newer_;
+  Removals removals_;
   std::uint64_t epoch_ = 0;
   std::uint64_t expiries_ = 0;
   std::int64_t expired_before_ = Range::all().min;

@@ -78,6 +78,28 @@ Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t
   return places;
 }
 
+// Ranges that contain the orders of these rows, which are sorted. Caches hold recent rows, so those are read, and the
+// others get one range.
+std::vector<Range> orders_of(const TableVersion& version, std::span<const Place> places) {
+  constexpr std::size_t kMostRead = Removals::kRemembered / 4;
+  const std::uint32_t position = version.layout->shape->order.value_or(0);
+  RowReader reader(version);
+  std::vector<Range> orders;
+  Range others;
+  for (auto place = places.rbegin(); place != places.rend(); ++place) {
+    if (orders.size() < kMostRead) {
+      if (const Result<Value> order = reader.cell(*place, position)) {
+        orders.emplace_back().include(std::get<std::int64_t>(*order));
+        continue;
+      }
+    }
+    const bool in_memory = place->segment == Place::kMemory;
+    others = others | (in_memory ? version.memory_order : version.layout->segments[place->segment].order);
+  }
+  if (!others.empty()) orders.push_back(others);
+  return orders;
+}
+
 // The merged blocks, without the rows that were deleted from their sources meanwhile. `now` are those sources.
 std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now) {
   std::vector<Segment> segments;
@@ -182,7 +204,13 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
 }
 
 std::uint64_t Table::kill(std::vector<Place> places) {
-  if (!places.empty()) version_.history.start_epoch();
+  if (places.empty()) return 0;
+  if (shape().order && version_.history.watched()) {
+    std::ranges::sort(places);
+    version_.history.remove(orders_of(version_, places));
+  } else {
+    version_.history.start_epoch();
+  }
   return mark_dead(std::move(places));
 }
 

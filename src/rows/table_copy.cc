@@ -17,6 +17,35 @@ constexpr std::size_t kMergedAtOnce = 4;
 constexpr std::uint64_t kLoadSteps = 64;
 // A row that is further behind than this many zones is late.
 constexpr std::uint32_t kTimelyZones = 2;
+// Rewriting all pages, and sorting them again, costs about what the copy saves this many orders. It ends when removals
+// have cost several such rewrites more than it has saved.
+constexpr std::uint64_t kOrdersForARewrite = 128;
+constexpr std::uint64_t kMostRewrites = 8;
+constexpr std::uint32_t kSearchesInARewrite = 64;
+
+std::int64_t source_number(std::size_t source) { return static_cast<std::int64_t>(source) + 1; }
+
+// With those that are removed.
+std::uint64_t rows_in(const CopyVersion& version) {
+  std::uint64_t rows = version.open[kTimely].rows + version.open[kLate].rows;
+  for (const CopyVersion::Page& page : *version.sealed) rows += page.rows;
+  return rows;
+}
+
+// The mark's orders from which rows were removed since, as ranges that do not overlap.
+std::vector<Range> joined(const Removals& removals, const Bookmark& mark) {
+  std::vector<Range> all;
+  for (const Range orders : removals.since(mark.removals).value_or(std::span<const Range>())) {
+    if (orders.overlaps(mark.order)) all.push_back(orders & mark.order);
+  }
+  std::ranges::sort(all, {}, &Range::min);
+  std::vector<Range> apart;
+  for (const Range orders : all) {
+    if (apart.empty() || !apart.back().overlaps(orders)) apart.emplace_back();
+    apart.back() = apart.back() | orders;
+  }
+  return apart;
+}
 
 // The rows in nearly ascending order: by bucket, of which there are about as many as rows.
 std::vector<std::uint32_t> nearly_ascending(std::span<const std::int64_t> orders) {
@@ -91,7 +120,7 @@ TableCopy::End TableCopy::load(Sources sources) {
     rest = rest | table->history.orders();
   }
   rest = rest & window;
-  LooseRows fresh(form_->positions.size());
+  LooseRows fresh(form_->slots());
   for (const std::uint64_t stride = rest.spread() / kLoadSteps; !rest.empty();) {
     const bool last = rest.spread() <= stride;
     const Range step{rest.min, last ? rest.max : rest.min + static_cast<std::int64_t>(stride)};
@@ -99,28 +128,28 @@ TableCopy::End TableCopy::load(Sources sources) {
     RowSelector selector = select(step);
     for (std::size_t at = 0; at < sources.size(); ++at) {
       selector.open(*sources[at].table, nullptr);
-      if (const End end = collect(selector, marks_[at], fresh); end != End::none) return end;
+      if (const End end = collect(selector, at, fresh); end != End::none) return end;
     }
     if (const End end = take(fresh); end != End::none) return end;
   }
   return End::none;
 }
 
-TableCopy::End TableCopy::collect(RowSelector& selector, Mark& mark, LooseRows& into) {
+TableCopy::End TableCopy::collect(RowSelector& selector, std::size_t source, LooseRows& into) {
   while (true) {
     const Result<Piece> piece = selector.next(kMaskRows);
     if (!piece) return End::unsuitable;
     if (piece->selected == 0) return End::none;
-    mark.taken += piece->selected;
-    for (std::size_t slot = 0; slot < into.size(); ++slot) {
+    marks_[source].taken += piece->selected;
+    into.back().numbers.insert(into.back().numbers.end(), piece->selected, source_number(source));
+    for (std::size_t slot = 0; slot < form_->positions.size(); ++slot) {
       const ColumnView& view = *selector.columns()[slot];
       if (view.own_codes) {
         unshared_ = form_->positions[slot];
         return End::unsuitable;
       }
       add_piece(into[slot].numbers, view.values, *piece);
-      if (form_->shape->schema.columns[form_->positions[slot]].nullable)
-        add_piece(into[slot].nulls, view.nulls, *piece);
+      if (form_->nullable(slot)) add_piece(into[slot].nulls, view.nulls, *piece);
     }
     if (!form_->room->fits(into[0].numbers.size() * into.size() * sizeof(std::int64_t))) return End::too_large;
   }
@@ -177,16 +206,61 @@ bool TableCopy::disordered() const {
   return rows[kLate] > rows[kTimely] / 2 + std::uint64_t{kZonesInALargePage} * form_->zone_rows;
 }
 
-TableCopy::End TableCopy::follow(const Source& source, Mark& mark, LooseRows& fresh) {
+TableCopy::End TableCopy::follow(const Source& source, std::size_t at, LooseRows& fresh, std::vector<Hole>& holes) {
   const TableVersion& table = *source.table;
-  if (!table.history.reaches(mark.rows) || table.layout->shape != form_->shape) return End::changed;
+  Mark& mark = marks_[at];
+  if (!table.history.follows(mark.rows) || table.layout->shape != form_->shape) return End::changed;
+  for (const Range orders : joined(table.history.removals(), mark.rows)) holes.push_back({at, orders});
   const Range window{version_.from, Range::all().max};
   if (!follower_) follower_.emplace(select(window));
   table.history.watch();
   follower_->open(table, nullptr, &mark.rows);
-  const End end = collect(*follower_, mark, fresh);
+  const End end = collect(*follower_, at, fresh);
   mark = {table.history.bookmark(window), source.index, mark.taken};
   return end;
+}
+
+// `removed` grows by the orders of the rows that were found in each hole.
+void TableCopy::remove_rows(CopyVersion::Page& page, std::span<const Hole> holes, std::span<Range> removed) {
+  std::vector<std::uint32_t> rows;
+  for (std::size_t at = 0; at < holes.size(); ++at) {
+    if (!page.order.overlaps(holes[at].orders)) continue;
+    const Packed& orders = page.page->column(0).values;
+    const std::int64_t source = source_number(holes[at].source);
+    const auto keep = [&](Run run, std::uint64_t* mask) {
+      keep_inside(orders, run, holes[at].orders, mask);
+      keep_inside(page.page->column(form_->source_slot()).values, run, {source, source}, mask);
+    };
+    for (const std::uint32_t row : select_rows(page.rows, nullptr, keep))
+      removed[at].include(orders[rows.emplace_back(row)]);
+    debt_rows_ += page.rows / kSearchesInARewrite;
+  }
+  if (rows.empty()) return;
+  page.page = std::make_shared<CopyPage>(*page.page, rows);
+  debt_rows_ += page.rows;
+}
+
+// The copy has taken in the sources' new rows, some of which may be gone again.
+TableCopy::End TableCopy::mend(std::span<const Hole> holes, Sources sources, LooseRows& fresh) {
+  TH_PROBE("table_copy.mended");
+  auto sealed = std::make_shared<std::vector<CopyVersion::Page>>(*version_.sealed);
+  std::vector<Range> removed(holes.size());
+  const std::uint64_t most_debt_rows = kMostRewrites * rows_in(version_);
+  for (const std::span pages : {std::span(*sealed), std::span<CopyVersion::Page>(version_.open)}) {
+    for (CopyVersion::Page& page : pages) {
+      remove_rows(page, holes, removed);
+      if (debt_rows_ > most_debt_rows) return End::changed;
+    }
+  }
+  version_.sealed = std::move(sealed);
+  std::erase_if(removed, [](Range orders) { return orders.empty(); });
+  version_.removals.add(removed);
+  for (const auto& [source, orders] : holes) {
+    RowSelector selector = select(orders);
+    selector.open(*sources[source].table, nullptr);
+    if (const End end = collect(selector, source, fresh); end != End::none) return end;
+  }
+  return take(fresh);
 }
 
 std::optional<CopyVersion> TableCopy::catch_up(Sources sources) {
@@ -194,17 +268,20 @@ std::optional<CopyVersion> TableCopy::catch_up(Sources sources) {
   if (end_ != End::none) return std::nullopt;
   const auto sealed_before = version_.sealed->size();
   LooseRows fresh;
+  std::vector<Hole> holes;
   End end = End::none;
   for (std::size_t at = 0; at < sources.size() && end == End::none; ++at) {
     const Source& source = sources[at];
     if (source.table == nullptr || !source.table->history.same_table(marks_[at].rows)) {
       end = End::changed;
     } else if (source.index > marks_[at].index) {
-      fresh.resize(form_->positions.size());
-      end = follow(source, marks_[at], fresh);
+      fresh.resize(form_->slots());
+      end = follow(source, at, fresh, holes);
     }
   }
   if (end == End::none && !fresh.empty()) end = take(fresh);
+  if (end == End::none && !holes.empty()) end = mend(holes, sources, fresh);
+  if (debt_rows_ > 0) debt_rows_ -= std::min(debt_rows_, rows_in(version_) / kOrdersForARewrite + 1);
   if (end == End::none && version_.sealed->size() != sealed_before && disordered()) end = End::changed;
   if (end == End::none) return version_;
   TH_PROBE("table_copy.ended");

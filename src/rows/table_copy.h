@@ -29,12 +29,14 @@ struct CopyVersion {
   std::array<Page, kCopyLanes> open;
   std::int64_t from = 0;  // It has every row with at least this order, and perhaps some others.
   Range order;            // Contains every row.
+  Removals removals;
   std::shared_ptr<const std::vector<float>> shares;  // By source: about what part of the rows it gave.
 };
 
 // The recent rows of one table in several partitions, together and in about the order of the order column, so that a
-// scan pays nothing for each partition. It follows new rows through each partition's History, and ends at any change
-// that those cannot tell. Safe from any thread.
+// scan pays nothing for each partition. It follows each partition's History, and ends at any change that those cannot
+// tell. Where a partition has lost rows, the copy removes all that it has of those orders and reads the rest again.
+// Safe from any thread.
 class TableCopy {
  public:
   struct Source {
@@ -45,7 +47,7 @@ class TableCopy {
 
   enum class End : std::uint8_t {
     none,
-    changed,     // Rows were removed or replaced, or so many came late that it has lost its order.
+    changed,     // In a way that it cannot follow, or by so many late or removed rows that it no longer pays.
     too_large,   // For its room.
     unsuitable,  // A string column has outgrown its shared codes, or a block could not be read.
   };
@@ -74,10 +76,18 @@ class TableCopy {
     std::uint64_t taken = 0;  // Rows, ever.
   };
 
+  // Orders from which a source has lost rows.
+  struct Hole {
+    std::size_t source = 0;
+    Range orders;
+  };
+
   RowSelector select(Range window) const;
   End load(Sources sources);
-  End follow(const Source& source, Mark& mark, LooseRows& fresh);
-  End collect(RowSelector& selector, Mark& mark, LooseRows& into);
+  End follow(const Source& source, std::size_t at, LooseRows& fresh, std::vector<Hole>& holes);
+  End collect(RowSelector& selector, std::size_t source, LooseRows& into);
+  End mend(std::span<const Hole> holes, Sources sources, LooseRows& fresh);
+  void remove_rows(CopyVersion::Page& page, std::span<const Hole> holes, std::span<Range> removed);
   End take(LooseRows& fresh);
   void append(const LooseRows& fresh, std::uint32_t row);
   void seal(CopyVersion::Page& open);
@@ -94,6 +104,7 @@ class TableCopy {
   std::vector<Mark> marks_;  // By source.
   std::optional<RowSelector> follower_;
   std::uint32_t open_zones_ = 0;  // Of the next page to be opened.
+  std::uint64_t debt_rows_ = 0;   // Rewritten for removals, less what the orders since have made up for.
   std::int64_t late_below_ = Range::all().min;
 };
 

@@ -65,7 +65,8 @@ CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint6
   const auto visit = [&](Entry& entry) {
     // Whether it fits is a coin toss, and whether it is the best so far is not.
     const unsigned fits = unsigned{entry.copy == copy} & unsigned{entry.box.order.min >= box.order.min} &
-                          unsigned{entry.box.order.max <= box.order.max} & unsigned{entry.box.value.min >= box.value.min} &
+                          unsigned{entry.box.order.max <= box.order.max} &
+                          unsigned{entry.box.value.min >= box.value.min} &
                           unsigned{entry.box.value.max <= box.value.max};
     const std::uint64_t score = (entry.rows + 1) * fits;
     if (score > best_score) std::tie(best, best_score) = std::pair(&entry, score);
@@ -74,7 +75,9 @@ CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint6
   const auto first = std::ranges::lower_bound(sorted, std::pair(copy, box.order.min), {}, &Entry::place);
   const auto gap = [&](const Entry& entry) { return rows::Range{box.order.min, entry.box.order.min}.spread(); };
   for (auto entry = first; entry != sorted.end() && entry->place() <= std::pair(copy, box.order.max); ++entry) {
-    if (best != nullptr && std::cmp_greater(entry - first, sorted.size() / kVisitedOneIn) && gap(*entry) / 2 > gap(*best)) break;
+    if (best != nullptr && std::cmp_greater(entry - first, sorted.size() / kVisitedOneIn) &&
+        gap(*entry) / 2 > gap(*best))
+      break;
     visit(*entry);
   }
   for (Entry& entry : std::span(entries).last(unsorted)) visit(entry);
@@ -107,7 +110,8 @@ bool CopyCache::worth_keeping(Family& family, const CopyPlan& plan, const CopyPa
   if (!plan.base) return true;
   const std::uint64_t read = made.rows - plan.base->rows;
   family.usual_read_rows += (static_cast<double>(read) - family.usual_read_rows) / kOrdersAveraged;
-  return read > std::max<std::uint64_t>(made.rows / kReadOneIn, kFewRows) && static_cast<double>(read) > family.usual_read_rows * kUsualShare;
+  return read > std::max<std::uint64_t>(made.rows / kReadOneIn, kFewRows) &&
+         static_cast<double>(read) > family.usual_read_rows * kUsualShare;
 }
 
 void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made) {
@@ -117,6 +121,12 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
   (plan.base ? hits_ : misses_).Increment();
   if (plan.base) TH_PROBE("copy_cache.hit");
   family.standing->succeed();
+  if (plan.outdated_by) {
+    TH_PROBE("copy_cache.outdated");
+    drop_if(family, [&](const Entry& entry) {
+      return entry.copy == plan.copy.serial && entry.partial && !entry.partial->mark.outlasts(*plan.outdated_by);
+    });
+  }
   if (!worth_keeping(family, plan, *made)) return;
   if (made->partial.wasteful(env_.limits.whole_tally_keys)) return plan.standing->give_up();
 

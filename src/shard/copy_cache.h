@@ -24,6 +24,7 @@ struct CopyPlan {
   std::shared_ptr<const CopyPartial> base;  // The function gets only the rows that are not in this.
   Digest family{};
   std::shared_ptr<Standing> standing;
+  std::optional<rows::Removals> outdated_by;  // Set, in place of the base, if that turned out to have lost rows.
 };
 
 // The partials of recent orders that ran on table copies. Orders are of one family if they differ only in their box

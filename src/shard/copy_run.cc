@@ -147,11 +147,15 @@ std::vector<CoveredDetail> share_out(std::span<const float> shares, std::uint64_
 
 }  // namespace
 
-Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const CopyPlan& plan) {
+Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan& plan) {
   using enum CopyFeed::Reach;
   const Instant began = env.loop.now();
   const Job& job = setup.job;
   Ground ground = TH_TRY(ground_of(setup, plan));
+  if (plan.base && !plan.base->mark.outlasts(ground.copy.removals)) {
+    plan.base = nullptr;
+    plan.outdated_by = ground.copy.removals;
+  }
   const CopyPartial none;
   const CopyPartial& base = plan.base ? *plan.base : none;
   const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
@@ -166,7 +170,7 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const Co
   while (!feed.ended(copy)) partial = TH_TRY(step(partial));
 
   // It has nothing beyond the newest row, so it also fits later orders that end between there and its own end.
-  rows::CopyBookmark mark{plan.selection.box, ground.copy.position()};
+  rows::CopyBookmark mark{plan.selection.box, ground.copy.position(), ground.copy.removals.count()};
   mark.box.order.max = std::min(mark.box.order.max, ground.copy.order.max);
   auto made = std::make_shared<CopyPartial>(std::move(partial), mark, 0, base.spoiled);
   made->rows = base.rows + feed.copy_rows();

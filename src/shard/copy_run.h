@@ -13,6 +13,7 @@ struct CopyOutcome {
 
 // Runs an order on a table copy, as if that were one partition, and on those that it lacks, on this thread. An error of
 // any kind says only that the order is to scan its partitions, which then gives the error or the answer that stands.
-Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, const CopyPlan& plan);
+// It may give up the plan's base.
+Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan& plan);
 
 }  // namespace th

@@ -39,6 +39,11 @@ std::string random_window(Host& host) {
   return text;
 }
 
+std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds != nullptr ? std::stoull(seeds) : usual;
+}
+
 // Runs the job until it is served by a copy, and says whether it came to that.
 bool reaches_copy(Host& host, const Job& job, int orders = 60) {
   for (int i = 0; i < orders; ++i) {
@@ -72,8 +77,7 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
                           "running_partial.abridged", "copy_run.tallied_in_full"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
-  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 120) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(120) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
     Limits& limits = host.world().limits();
@@ -162,6 +166,73 @@ TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
   }
   host.expire(kSpan / 2 + 50);
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+}
+
+// Rows share orders, change twice between two orders, go before any order has seen them, and come back.
+TEST(OrderRunner, ACopyFollowsReplacesAndDeletes) {
+  int orders = 0;
+  int on_copy = 0;
+  int on_partials = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(80) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    const std::int64_t kind = host.below(kFilterKinds);
+    for (int step = 0; step < 250; ++step) {
+      for (std::int64_t i = host.below(12); i > 0; --i) host.insert(host.below(host.random().chance(0.1) ? kSpan : 3));
+      const std::int64_t reach = host.random().one_of<std::int64_t>({4, 200, host.clock()});
+      for (std::int64_t i = host.random().chance(0.15) ? 1 + host.below(4) : 0; i > 0; --i) {
+        const std::int64_t id = host.clock() - 1 - host.below(reach);
+        const std::int64_t way = host.below(10);
+        if (way < 6) host.replace(id, way < 3 ? id : host.clock() + 5 - host.below(kSpan));
+        if (way >= 6) way < 9 ? host.erase(id) : host.erase_account_of(id);
+      }
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const std::int64_t to = host.clock() + 10 - host.below(host.random().chance(0.5) ? 20 : kSpan / 4);
+      const Job job = Host::job_for(
+          seed % kRoutes, fmt::format(R"("k":2,"from":{},"to":{}{})", to - kSpan / 2 - host.below(kSpan / 2), to,
+                                      random_filter(host, kind)));
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+      ++orders;
+      on_copy += outcome.on_copy ? 1 : 0;
+      on_partials += outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(on_copy, orders / 2);
+  EXPECT_GT(on_partials, orders / 8);
+  for (const char* probe : {"table_copy.mended", "copy_cache.outdated", "table_copy.page_sorted"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+TEST(OrderRunner, ARemovalEndsOnlyThePartialsThatCoverItAndAFloodEndsTheCopy) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job older = Host::job_for(kMixed, R"("k":5,"from":100,"to":900)");
+  const Job newer = Host::job_for(kMixed, R"("k":5,"from":1000)");
+  const auto cached_rows = [&](const Job& job) {
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+    EXPECT_TRUE(outcome.on_copy);
+    return outcome.cached_rows;
+  };
+  ASSERT_TRUE(reaches_copy(host, older) && reaches_copy(host, newer));
+  host.replace(1500, 1500);
+  EXPECT_EQ(cached_rows(older), 801);
+  EXPECT_EQ(cached_rows(newer), 0);
+  host.erase(500);
+  EXPECT_EQ(cached_rows(newer), 1001);
+  EXPECT_EQ(cached_rows(older), 0);
+  EXPECT_EQ(cached_rows(older), 800);
+
+  bool on_copy = true;
+  for (int step = 0; step < 100 && on_copy; ++step) {
+    for (int i = 0; i < 20; ++i) host.erase(host.below(kSpan));
+    on_copy = host.expect_same_with_runner(newer, host.versions()).on_copy;
+  }
+  EXPECT_FALSE(on_copy);
 }
 
 TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {

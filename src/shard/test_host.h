@@ -91,6 +91,15 @@ class Host {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(ExpireRows{kTable, before}));
   }
 
+  void replace(std::int64_t id, std::int64_t order) { put(id, order); }
+  void erase(std::int64_t id) {
+    const rig::Row row{accounts_[id], id, std::int64_t{0}, std::int64_t{0}, std::string(), {}, Real::of(0)};
+    TH_CHECK(owner(id).apply(DeleteRows{.table = kTable, .primary_keys = rig::batch_of(schema(), {row})}));
+  }
+  void erase_account_of(std::int64_t id) {
+    TH_CHECK(owner(id).apply(DeleteRows{.table = kTable, .partition_keys = std::vector{accounts_[id]}}));
+  }
+
   // Anything but an insert.
   void disturb() {
     const std::int64_t id = below(clock());
@@ -99,7 +108,7 @@ class Host {
       case 0:
         return put(id, clock() - below(kSpan));
       case 1:
-        return TH_CHECK(replica.apply(DeleteRows{.table = kTable, .partition_keys = std::vector{accounts_[id]}}));
+        return erase_account_of(id);
       case 2:
         return TH_CHECK(replica.apply(ExpireRows{kTable, clock() - kSpan + below(kSpan / 4)}));
       case 3:
