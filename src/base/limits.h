@@ -25,7 +25,7 @@ struct Limits {
   // ---- Network and HTTP
   std::uint64_t message_bytes = 96_MiB;
   std::uint64_t peer_queue_bytes = 128_MiB;  // Unsent, for one peer and lane. More is dropped.
-  Duration peer_write_spacing = 3ms;         // On average, between the socket writes of one lane and core,
+  Duration peer_write_spacing = 3ms;         // On average, between repeated writes of one lane and core,
   Duration longest_write_wait = 8ms;         // though no message waits longer than this.
   Duration peer_connect_timeout = 400ms;     // Then a new attempt starts, instead of TCP's slower retries.
   Duration peer_handshake_timeout = 4s;

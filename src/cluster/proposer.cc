@@ -8,13 +8,10 @@ namespace th {
 namespace {
 
 constexpr Duration kTick = 20ms;
+constexpr Duration kLongestPause = 100ms;  // Between flushes.
 constexpr Duration kLongestRest = 320ms;
 constexpr std::uint64_t kFullMessageBytes = 2_MiB;
 constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
-
-// After a flush to many hosts the next one waits for as long as those messages take to send. A longer wait would save
-// few messages, since small writes mostly go to different hosts.
-constexpr std::size_t kUnpacedHosts = 16;
 
 std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
   const std::string what = kind_of(group) == GroupKind::partition ? fmt::format("partition {}", partition_of(group))
@@ -30,6 +27,7 @@ Proposer::Proposer(cluster::Context context, Router& router)
     : context_(context),
       router_(router),
       last_attempt_(context.env.loop.random() >> 16),
+      budget_(context.env.limits.host_message_cost, kLongestPause),
       pace_timer_(context.env.loop),
       tick_timer_(context.env.loop) {
   router.on_change([this] { on_router_change(); });
@@ -76,7 +74,7 @@ void Proposer::schedule_flush() {
 void Proposer::flush() {
   const Limits& limits = context_.env.limits;
   const std::uint64_t full_bytes = std::min(kFullMessageBytes, limits.message_bytes / 2);
-  const Instant due = context_.env.loop.now() + limits.suspect_after;
+  const Instant now = context_.env.loop.now();
   std::map<Way, std::pair<cluster::Propose, std::uint64_t>> messages;
   std::erase_if(queued_, [&](std::uint64_t attempt) {
     const auto position = items_.find(attempt);
@@ -97,13 +95,13 @@ void Proposer::flush() {
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;
-    item.due = due;
+    item.due = now + limits.suspect_after;
     return true;
   });
   for (const auto& [way, message] : messages) detour::send(context_.bus, way, message.first);
-  if (messages.size() > kUnpacedHosts) {
-    pace_timer_.start(limits.host_message_cost * std::ssize(messages), [this] { flush(); });
-  }
+  // Small writes mostly go to different hosts, so waiting saves few messages. It is for a node that cannot keep up.
+  budget_.spend(messages.size(), now);
+  if (const Duration wait = budget_.wait(now); wait > 0us) pace_timer_.start(wait, [this] { flush(); });
 }
 
 void Proposer::leave_host(Item& item) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/write_budget.h"
 #include "cluster/catalog_copy.h"
 #include "cluster/detour.h"
 
@@ -71,6 +72,7 @@ class Proposer {
   std::vector<std::uint64_t> queued_;
   std::map<NodeId, std::uint64_t> unanswered_bytes_;
   bool flush_scheduled_ = false;
+  WriteBudget budget_;
   Timer pace_timer_;
   Timer tick_timer_;
 };

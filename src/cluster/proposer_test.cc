@@ -64,6 +64,26 @@ TEST_F(Routing, SubmitsOfOneTurnShareOneMessageAHost) {
   EXPECT_EQ(messages_, 7);
 }
 
+class CostlyMessages : public Routing {
+ protected:
+  CostlyMessages() { bed_.world.limits().host_message_cost = 5ms; }
+};
+
+TEST_F(CostlyMessages, BodiesLeaveAtOnceUntilTheNodeCannotKeepUp) {
+  bed_.world.run_for(1s);
+  count_proposals();
+  std::vector<Proposal> body;
+  for (std::uint32_t id = 0; id < 70; ++id) body.push_back({group_of(PartitionId(id)), "x"});
+  std::size_t finished = 0;
+  for (std::size_t sent = 1; sent <= 20; ++sent) {
+    bed_.cluster(1).proposer().submit(body, 1s, [&](const auto& outcomes) { finished += outcomes[0] ? 1 : 0; });
+    bed_.world.run_for(1ms);
+    if (sent <= 5) EXPECT_EQ(messages_, 7 * sent);
+  }
+  ASSERT_TRUE(bed_.world.run_until([&] { return finished == 20; }));
+  EXPECT_LE(messages_, 7 * 8);
+}
+
 TEST_F(Routing, WritesRideOutAPauseAndACrash) {
   bed_.host(leader_).pause();
   EXPECT_TRUE(bed_.submit(outsider_, {{kGroup, "x"}}, 800ms)[0]);

@@ -127,8 +127,15 @@ void PeerNetwork::schedule_flush(Channel& channel) {
   loop_.start_timer(wait, std::move(flush_soon));
 }
 
+// Waiting saves only the writes that closely follow another to the same peer, so only those are charged. A gateway that
+// writes now and then to each of hundreds of hosts does not wait.
 void PeerNetwork::flush(Flushes& lane) {
-  lane.budget.spend(lane.due.size(), loop_.now());
+  const Instant now = loop_.now();
+  std::size_t close_writes = 0;
+  for (Channel* const channel : lane.due) {
+    close_writes += now < std::exchange(channel->flushed_at, now) + 2 * limits_.longest_write_wait ? 1 : 0;
+  }
+  lane.budget.spend(close_writes, now);
   for (Channel* const channel : std::exchange(lane.due, {})) {
     channel->flush_due = false;
     if (channel->outbox.size_bytes() == 0) continue;

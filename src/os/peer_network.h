@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/metrics.h"
+#include "base/write_budget.h"
 #include "os/greeter.h"
 #include "os/link.h"
-#include "os/write_budget.h"
 
 namespace th {
 
@@ -48,6 +48,7 @@ class PeerNetwork final : public Network, Link::User {
     bool dialling = false;  // Or waiting to.
     unsigned failures = 0;
     Instant dialled_at;
+    Instant flushed_at;
   };
 
   struct Peer {

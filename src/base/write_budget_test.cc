@@ -1,4 +1,4 @@
-#include "os/write_budget.h"
+#include "base/write_budget.h"
 
 #include <gtest/gtest.h>
 
