@@ -38,6 +38,7 @@ outline that was written before the code.
 | [small-writes.md](small-writes.md) | spare followers, shared syncs and batched applying |
 | [failover.md](failover.md) | fitting an election inside a call's deadline |
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
+| [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
 | [balance.md](balance.md) | choosing leaders by load, and resizing without misses |

@@ -39,8 +39,8 @@ starts and does not win. Pre-votes keep their pace of 100-200 ms, so a healed cu
 On 300 machines the loss of a zone cost 3-4 s of calls, and elections were the suspect. They are not. With 1-4 ms a hop and up
 to 3 ms a sync, `tallysim --zone-loss 300` has every group led 60 ms after a kill and 280 ms after a power loss. No call failed,
 the slowest took 310 and 576 ms, and the busiest host sent 15-30% more messages in that second. On 24 real processes, killing or
-pausing eight missed no call at 150 calls/s, and the next second's p99 was back to normal. The simulator charges nothing for work,
-so what remains is presumably the survivors' extra load on cold caches. That was not confirmed.
+pausing eight missed no call at 150 calls/s, and the next second's p99 was back to normal. That trial had few calls and no client that repeats them, and
+the remainder was put down to cold caches. [A closer one](zone-loss.md) found two other causes.
 
 `replica_bench faults` gives the longest time for which some group passes no fence, as the median and the worst of 30 seeds:
 

@@ -69,3 +69,38 @@ as the sign of the resignation. It still does for the other groups, and for a pa
 
 Applying on the loop would save two wake-ups a write. It was not built: a key check may read the disk. The key check and the
 memory of write ids are about 5% of the profile together, and were left alone.
+
+## The gateway's two pauses
+
+On 300 machines write p99 was 52-54 ms. A body of 100 rows has about 85 leaders. If some machine stalls for 75 ms each second, 1% of bodies
+wait 40 ms for a leader, whatever the software does. So the rest of the path has to fit in 10 ms. For each leader it has:
+
+| Step | Messages | Waits for |
+|---|---|---|
+| Gateway to leader | 1 | the proposer's pause after the last body, up to 6.8 ms; the lane's write budget, up to 8 ms |
+| Leader to first follower, and back | 2 | the follower's sync; then perhaps the leader's own |
+| Leader to gateway | 1 | the apply thread |
+
+By calculation a gateway makes 4,250 writes a second, and its budget allowed 2,667, so it was always in debt. But it writes to one host only 14 times a
+second, and a wait of 8 ms merges almost nothing. The budget now charges only a write that follows another to the same peer within 16 ms, and the
+proposer pauses only when its messages would take the whole loop.
+
+Measured on two cores of a busy Zen 5 machine, for 12 s each, in turn with the commit before. *Wide* is 48 one-core hosts and a one-core gateway
+with 25 bodies of 20 rows a second, which is about as far over the budget. Three hundred machines were not measured.
+
+| | Wide, before | after | 12 nodes at 12,000 rows/s, before | after |
+|---|---|---|---|---|
+| Write p50, ms | 7.5, 8.2 | 6.2, 4.9 | 7.5 | 6.2 |
+| Write p99, ms | 24.9, 24.6 | 14.6, 17.5 | 52 | 30 |
+| A node's writes a second: bulk, consensus | 17, 90 | 17, 90 | 223, 291 | 222, 292 |
+
+On 12 nodes nearly every write follows another closely, so the change should do nothing there, and that difference is probably the machine's noise.
+
+**Fewer messages were not found.** A host of 300 leads 57 entries a second. It sends 57 appends, 57 acknowledgements, 57 outcomes and about 50 heartbeats,
+and receives as many: 6% of its core at 135 µs each. The first, second and fourth come to about the 163 consensus writes that were measured. These were calculated and not built:
+
+| Design | A host's 221 messages a second become | Against it |
+|---|---|---|
+| All gateways send on one beat of 20 ms | about 165 | 10 ms more for the mean write, and 20 ms in the tail |
+| The follower applies and answers the gateway | about 185 | the leader no longer knows what was acknowledged, so each fence must fetch that |
+| Heartbeats to and from a spare at half the rate | about 200 | 0.5% of a core, for a second mode in failure detection |
