@@ -3,13 +3,13 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <netinet/in.h>
-#include <spawn.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
+#include "os/child_process.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
 
@@ -45,27 +45,13 @@ bool wait_while(Test test, Duration patience) {
 
 Result<int> spawn_self(std::vector<std::string> arguments, const fs::path& log) {
   std::error_code error;
-  std::string program = fs::read_symlink("/proc/self/exe", error);
+  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe", error));
   if (error) return system_failure("find", "this program", error.value());
-  std::vector<char*> argv{program.data()};
-  for (std::string& argument : arguments) argv.push_back(argument.data());
-  argv.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-
-  pid_t child = 0;
-  const int refusal = posix_spawn(&child, program.c_str(), &actions, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (refusal != 0) return system_failure("run", program, refusal);
+  const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const Descriptor lines(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!lines) return system_failure("open", log, errno);
+  const pid_t child = TH_TRY(start_child(
+      std::move(arguments), {.input = nothing.get(), .output = lines.get(), .errors = lines.get(), .detached = true}));
   // Its arguments appear a moment after the call returns.
   wait_while([child] { return is_dying(child); }, kDyingPatience);
   return child;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "os/child_process.h"
 #include "os/posix_files.h"
 
 namespace th {
@@ -21,47 +21,16 @@ constexpr std::size_t kDiagnosticBytes = 2_KiB;
 constexpr int kPollMs = 50;
 constexpr int kModuleRefused = 1;  // The tool's exit status.
 
-std::vector<char*> c_strings(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-// The child leads a process group of its own, and inherits no descriptor, signal setting or secret.
+// The child inherits no descriptor, signal setting or secret.
 Result<pid_t> spawn(std::vector<std::string> command, const fs::path& folder, int output) {
   const char* path = std::getenv("PATH");
   std::vector<std::string> environment{"TMPDIR=" + folder.string(),
                                        fmt::format("PATH={}", path != nullptr ? path : "/usr/bin:/bin")};
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  pid_t child = 0;
-  const int refusal = posix_spawn(&child, command[0].c_str(), &actions, &attributes, c_strings(command).data(),
-                                  c_strings(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (refusal != 0) return system_failure("run", command[0], refusal);
-  return child;
-}
-
-int reap(pid_t child) {
-  int status = -1;
-  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
-  }
-  return status;
+  return start_child(std::move(command), {.output = output,
+                                          .errors = output,
+                                          .environment = std::move(environment),
+                                          .detached = true,
+                                          .default_signals = true});
 }
 
 std::string last_line(std::string_view text) {
@@ -105,7 +74,7 @@ Result<Bytes> ProcessCompiler::compile_in(const fs::path& folder, std::string_vi
                                    folder, Descriptor(ends[1]).get()));
   const Result<std::string> said = read_until_exit(from_child.get());
   if (!said) kill(-child, SIGKILL);
-  const int status = reap(child);
+  const int status = await_child(child);
 
   if (!said) return std::unexpected(said.error());
   if (status == 0) return read_file(files, "out.so");

@@ -1,14 +1,11 @@
 #include "cli/develop/toolchain.h"
 
 #include <absl/strings/str_split.h>
-#include <spawn.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
 
+#include "os/child_process.h"
 #include "os/local_files.h"
-#include "os/posix_files.h"
 
 namespace th::develop {
 namespace {
@@ -37,14 +34,7 @@ Result<std::vector<std::string>> sources_in(const fs::path& folder) {
 }
 
 Result<> run(std::vector<std::string> command) {
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
-  pid_t child = 0;
-  const int refusal = posix_spawnp(&child, arguments[0], nullptr, nullptr, arguments.data(), environ);
-  if (refusal != 0) return system_failure("run the compiler", command[0], refusal);
-  int status = -1;
-  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
-  }
+  const int status = await_child(TH_TRY(start_child(std::move(command))));
   if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
   return {};
 }

@@ -1,7 +1,5 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <spawn.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +7,7 @@
 #include <csignal>
 
 #include "cli/load/source.h"
+#include "os/child_process.h"
 #include "os/posix_files.h"
 
 namespace th::load {
@@ -31,7 +30,7 @@ class ParquetSource final : public Source {
   ~ParquetSource() override {
     if (child_ == 0) return;
     kill(child_, SIGKILL);
-    waitpid(child_, nullptr, 0);
+    await_child(child_);
   }
 
   Result<> read_row_count() {
@@ -45,9 +44,7 @@ class ParquetSource final : public Source {
   Result<std::size_t> read_some(std::span<char> buffer) override {
     const ssize_t size = TEMP_FAILURE_RETRY(::read(output_.get(), buffer.data(), buffer.size()));
     if (size < 0) return system_failure("read", "it", errno);
-    int status = 0;
-    if (size == 0 && child_ != 0 && (waitpid(std::exchange(child_, 0), &status, 0) < 0 || status != 0))
-      return unreadable();
+    if (size == 0 && child_ != 0 && await_child(std::exchange(child_, 0)) != 0) return unreadable();
     lines_ += std::ranges::count(buffer.first(static_cast<std::size_t>(size)), '\n');
     return static_cast<std::size_t>(size);
   }
@@ -72,17 +69,8 @@ Result<std::unique_ptr<Source>> convert_parquet(int descriptor) {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("make", "a pipe", errno);
   Descriptor output(ends[0]);
   fcntl(output.get(), F_SETPIPE_SZ, static_cast<int>(1_MiB));
-  std::string program = find_converter();
-  const std::array<char*, 2> arguments{program.data(), nullptr};
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, descriptor, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
-  pid_t child = 0;
-  const int error = posix_spawn(&child, program.c_str(), &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  close(ends[1]);
-  if (error != 0) return system_failure("run", program, error);
+  const pid_t child =
+      TH_TRY(start_child({find_converter()}, {.input = descriptor, .output = Descriptor(ends[1]).get()}));
   auto source = std::make_unique<ParquetSource>(child, std::move(output));
   TH_TRY(source->read_row_count());
   return source;
