@@ -1,5 +1,6 @@
 #include "api/access.h"
 #include "cli/json_client.h"
+#include "cli/printing.h"
 
 namespace th {
 namespace {

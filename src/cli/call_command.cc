@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/json_client.h"
+#include "cli/printing.h"
 #include "os/secret.h"
 
 namespace th {
@@ -21,11 +22,6 @@ struct CallOptions {
   unsigned deadline_ms = 0;
   bool explain = false;
 };
-
-std::optional<std::string_view> header_of(const HttpResponse& response, std::string_view name) {
-  const auto found = std::ranges::find(response.headers, name, &HttpHeaders::value_type::first);
-  return found == response.headers.end() ? std::nullopt : std::optional<std::string_view>(found->second);
-}
 
 void print_timing(std::string_view header) {
   std::vector<std::vector<std::string>> rows{{"STAGE", "MS", ""}};
@@ -60,8 +56,9 @@ Result<HttpResponse> call_until_final(Client& client, const HttpRequest& request
   constexpr int kAttempts = 5;
   for (int attempt = 1;; ++attempt) {
     Result<HttpResponse> response = client.exchange(request, 70s);
-    const bool final = response ? header_of(*response, "tallyhost-artifact") || !to_error(*response).retryable()
-                                : !response.error().retryable();
+    const bool final = response
+                           ? header_value(response->headers, "tallyhost-artifact") || !to_error(*response).retryable()
+                           : !response.error().retryable();
     if (final || attempt == kAttempts) return response;
     std::this_thread::sleep_for(attempt * 100ms);
   }
@@ -81,12 +78,14 @@ Result<> call(const CallOptions& options) {
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
   Client client = TH_TRY(Client::open(options.client));
   const HttpResponse response = TH_TRY(call_until_final(client, request));
-  const bool published = header_of(response, "tallyhost-artifact").has_value();
+  const bool published = header_value(response.headers, "tallyhost-artifact").has_value();
   if (published) fmt::print("{}{}", response.body, response.body.ends_with('\n') ? "" : "\n");
-  if (const auto timing = header_of(response, "server-timing"); timing && options.explain) print_timing(*timing);
+  if (const auto timing = header_value(response.headers, "server-timing"); timing && options.explain)
+    print_timing(*timing);
   if (!published) return std::unexpected(to_error(response));
   if (options.explain)
-    TH_TRY(print_receipt(options.client, std::string(header_of(response, "tallyhost-call-id").value_or(""))));
+    TH_TRY(
+        print_receipt(options.client, std::string(header_value(response.headers, "tallyhost-call-id").value_or(""))));
   if (response.status >= 400)
     return fail(Code::failed, "status", "the service answered with status {}", response.status);
   return {};

@@ -115,25 +115,10 @@ Result<> stop_node(const std::string& dir, NodeId id) {
   return {};
 }
 
-struct InitOptions {
-  ClientOptions client;
-  std::string secret_file;
-  Formation formation;
-};
-
-Result<> init(const InitOptions& options) {
-  const std::string secret = TH_TRY(read_secret_file(options.secret_file));
-  const std::string token = TH_TRY(form_cluster(options.client, secret, options.formation));
-  fmt::print(stderr, "The cluster is formed. Its admin token:\n");
-  fmt::print("{}\n", token);
-  return {};
-}
-
 struct Arguments {
   std::string dir;
   std::uint32_t node = 0;
   LocalRequest request;
-  InitOptions init;
 };
 
 CLI::App& add_local(CLI::App& cluster, const char* name, const char* help, Arguments& arguments) {
@@ -163,18 +148,6 @@ void add_up(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   on_run(command, [arguments] { return up(arguments->dir, arguments->request); });
 }
 
-void add_init(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
-  CLI::App& command = *cluster.add_subcommand("init", "Form a cluster from running nodes, and print its admin token");
-  InitOptions& options = arguments->init;
-  command.add_option("--url", options.client.url, "The URL of any node [TALLYHOST_URL]")->check(not_empty());
-  command.add_option("--ca", options.client.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
-  command.add_option("--secret-file", options.secret_file, "The secret that the nodes share")->required();
-  command.add_option("--nodes", options.formation.nodes, "How many nodes to wait for, gateways included")->required();
-  command.add_option("--partitions", options.formation.partitions, "Fixed for the cluster's life")->required();
-  command.add_option("--replicas", options.formation.replicas, "Copies of each partition [3]");
-  on_run(command, [arguments] { return init(arguments->init); });
-}
-
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
@@ -193,7 +166,7 @@ void add_cluster_command(CLI::App& app) {
   stop.add_option("id", arguments->node, "The node")->required();
   on_run(stop, [arguments] { return stop_node(arguments->dir, NodeId(arguments->node)); });
 
-  add_init(cluster, arguments);
+  add_init_command(cluster);
 }
 
 }  // namespace th

@@ -23,6 +23,7 @@ void add_read_options(CLI::App& command, std::map<std::string, std::string>& opt
 
 // One file a command, named <name>_command.cc.
 void add_cluster_command(CLI::App& app);
+void add_init_command(CLI::App& cluster);
 void add_status_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_declare_lost_command(CLI::App& app);

@@ -14,14 +14,6 @@ using Json = nlohmann::ordered_json;
 Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request);
 Result<Json> request_json(const ClientOptions& options, HttpRequest request);
 
-// With ? for control characters, which a terminal would obey.
-std::string printable(std::string text);
-// Aligns the columns. The first row is the heading.
-void print_table(const std::vector<std::vector<std::string>>& rows);
-// A list of strings with commas between them, or "-".
-std::string comma_list(const Json& list);
-std::string utc_time(const Json& time_us);
-
 // Adds a subcommand that takes the cluster's options and calls `run` with all of them.
 template <class Options>
 CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& help,

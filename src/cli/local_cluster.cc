@@ -42,11 +42,7 @@ std::string_view limit_name(std::string_view setting) { return setting.substr(0,
 
 Result<> check_settings(const std::vector<std::string>& settings) {
   Limits limits;
-  for (const std::string& setting : settings) {
-    const std::string_view name = limit_name(setting);
-    if (name == setting) return fail(Code::bad_request, "usage", "--set takes NAME=VALUE, not '{}'", setting);
-    TH_TRY(set_limit(limits, name, setting.substr(name.size() + 1)));
-  }
+  for (const std::string& setting : settings) TH_TRY(set_limit(limits, setting));
   return check_limits(limits);
 }
 

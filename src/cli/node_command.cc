@@ -19,11 +19,7 @@ Result<NodeConfig> configured_over(const Limits& defaults, const NodeArguments& 
   NodeConfig config{.limits = defaults};
   if (!arguments.config_file.empty()) TH_TRY(read_config_file(config, arguments.config_file));
   for (const auto& [name, value] : arguments.settings) TH_TRY(configure(config, name, value));
-  for (const std::string& limit : arguments.limits) {
-    const std::size_t equals = limit.find('=');
-    if (equals == std::string::npos) return fail(Code::bad_request, "usage", "--set takes NAME=VALUE, not '{}'", limit);
-    TH_TRY(configure(config, "limits." + limit.substr(0, equals), limit.substr(equals + 1)));
-  }
+  for (const std::string& limit : arguments.limits) TH_TRY(set_limit(config.limits, limit));
   return config;
 }
 

@@ -2,6 +2,7 @@
 #include "catalog/changes.h"
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
+#include "cli/printing.h"
 #include "os/posix_files.h"
 #include "partition/restore.h"
 #include "replica/snapshot_files.h"

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "cli/json_client.h"
+#include "cli/printing.h"
 
 namespace th {
 namespace {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "cli/client.h"
 #include "cli/cluster_view.h"
-#include "cli/json_client.h"
+#include "cli/commands.h"
+#include "cli/printing.h"
 
 namespace th {
 namespace {
@@ -19,13 +21,13 @@ std::string readable_size(std::uint64_t bytes) {
   return fmt::format("{:.1f} TiB", amount);
 }
 
-// Zones, addresses and table names are other people's text.
 std::string condition_of(const ClusterView::Node& node) {
   if (node.state != "active") return node.state;
   if (!node.reachable) return "no answer";
   return node.ready ? "ready" : "starting";
 }
 
+// Zones, addresses and table names are other people's text.
 void print(const ClusterView& view) {
   fmt::print("{} partitions x {} replicas, {} rows in {}\n\n", view.partitions, view.replicas, view.rows,
              readable_size(view.size_bytes));

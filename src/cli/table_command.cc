@@ -1,5 +1,6 @@
 #include "cli/json_client.h"
 #include "cli/load/source.h"
+#include "cli/printing.h"
 #include "os/secret.h"
 
 namespace th {

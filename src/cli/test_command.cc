@@ -6,7 +6,7 @@
 #include "cli/commands.h"
 #include "cli/develop/rehearsal.h"
 #include "cli/develop/test_build.h"
-#include "cli/json_client.h"
+#include "cli/printing.h"
 #include "deploy/manifest_check.h"
 
 namespace th {

@@ -12,18 +12,20 @@ namespace th {
 
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
+inline std::optional<std::string_view> header_value(const HttpHeaders& headers, std::string_view name) {
+  for (const auto& [key, value] : headers) {
+    if (key == name) return value;
+  }
+  return std::nullopt;
+}
+
 struct HttpRequest {
   std::string method;
   std::string target;   // The path and query as sent.
   HttpHeaders headers;  // Names in lower case.
   Bytes body;
 
-  std::optional<std::string_view> header(std::string_view name) const {
-    for (const auto& [key, value] : headers) {
-      if (key == name) return value;
-    }
-    return std::nullopt;
-  }
+  std::optional<std::string_view> header(std::string_view name) const { return header_value(headers, name); }
 };
 
 struct HttpResponse {

@@ -150,6 +150,13 @@ Result<> set_limit(Limits& limits, std::string_view name, std::string_view value
   return outcome;
 }
 
+Result<> set_limit(Limits& limits, std::string_view setting) {
+  const std::size_t equals = setting.find('=');
+  if (equals == std::string_view::npos)
+    return fail(Code::bad_request, "usage", "--set takes NAME=VALUE, not '{}'", setting);
+  return set_limit(limits, setting.substr(0, equals), setting.substr(equals + 1));
+}
+
 std::vector<std::pair<std::string, std::string>> list_limits(const Limits& limits) {
   std::vector<std::pair<std::string, std::string>> all;
   auto add = [&all]<class Field>(const std::string& name, Field field) {

@@ -17,6 +17,8 @@ Result<std::uint64_t> parse_size(std::string_view text);
 Limits limits_for_memory(std::uint64_t memory_bytes);
 
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value);
+// As given to --set: NAME=VALUE.
+Result<> set_limit(Limits& limits, std::string_view setting);
 std::vector<std::pair<std::string, std::string>> list_limits(const Limits& limits);
 // Refuses values that contradict each other.
 Result<> check_limits(const Limits& limits);

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/codec.h"
-#include "cli/json_client.h"
+#include "cli/printing.h"
 #include "partial/settle.h"
 #include "shard/feed.h"
 #include "tallyhost/abi/partial.h"
