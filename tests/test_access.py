@@ -78,6 +78,13 @@ def test_a_large_body_is_refused_before_it_is_read(cluster, tokens):
         assert cluster.request("POST", "/v1/tables/subject/rows", headers=headers, token=token).status == status
 
 
+@pytest.mark.parametrize("header", ["Idempotency-Key", "Tallyhost-Deadline-Ms", "Tallyhost-Receipt"])
+def test_a_call_refused_for_a_header_is_named_like_any_other(cluster, ledger, header):
+    refusal = cluster.call("risk/summary", ALL_TIME, headers={header: "x" * 256})
+    assert refusal.status == 400
+    assert {"tallyhost-call-id", "server-timing"} <= refusal.headers.keys()
+
+
 def test_a_caller_sees_only_its_own(cluster, ledger):
     mine, theirs = (make_token(cluster, name, call=["risk"])["token"] for name in ("mine", "theirs"))
     call = cluster.call("risk/summary", ALL_TIME, key="k", token=mine, headers={"Tallyhost-Receipt": "full"})
@@ -132,9 +139,18 @@ def test_a_node_that_was_away_lists_the_tokens_made_meanwhile(start_cluster):
     away = next(node for node in cluster.ids if node not in cluster.status()["catalog"]["replicas"])
     cluster.stop(away)
     made = make_token(cluster, "meanwhile")
-    cluster.cli("cluster", "start-node", away)
-    first_answer = eventually(lambda: cluster.request("GET", "/v1/principals", node=away))
-    assert made["id"] in first_answer.body.decode()
+    keepers = cluster.status()["catalog"]["replicas"]
+    for node in keepers:
+        cluster.pause(node)
+    cluster.start(away)
+    assert made["id"] not in str(cluster.request("GET", "/v1/principals", node=away).ok()), "it lists what it has"
+    cluster.pause(away)
+    for node in keepers:
+        cluster.resume(node)
+    cluster.retrying("PUT", "/v1/principals/later", {}).ok()
+    with cluster.queued(away, "GET", "/v1/principals") as answer:
+        cluster.resume(away)
+        assert made["id"] in str(answer().ok())
 
 
 def test_no_retry_undoes_a_rollback_and_no_repeated_deploy_hides_its_target(cluster, ledger, tmp_path):

@@ -69,25 +69,33 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
   return {};
 }
 
+Result<CallRequest> take_call(Exchange& exchange, const Limits& limits) {
+  const auto receipt = exchange.request.header("tallyhost-receipt");
+  if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
+  const Duration deadline = TH_TRY(exchange.deadline(limits)).value_or(limits.default_deadline);
+  std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
+  return CallRequest{.service = exchange.parameters[0],
+                     .principal = exchange.caller.principal->id,
+                     .request = {.method = std::move(exchange.request.method),
+                                 .path = exchange.parameters[1].empty() ? "/" : exchange.parameters[1],
+                                 .query = std::move(exchange.query),
+                                 .body = std::move(exchange.request.body),
+                                 .caller = std::string(exchange.caller.name)},
+                     .idempotency_key = std::move(key),
+                     .deadline_us = deadline.count(),
+                     .wants_receipt = receipt.has_value()};
+}
+
 }  // namespace
 
 Result<> call_service(ApiParts& parts, Exchange& exchange) {
-  const auto receipt = exchange.request.header("tallyhost-receipt");
-  if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
-  const Duration deadline = TH_TRY(exchange.deadline(parts.env.limits)).value_or(parts.env.limits.default_deadline);
-  std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
-  CallRequest call{.service = exchange.parameters[0],
-                   .principal = exchange.caller.principal->id,
-                   .request = {.method = std::move(exchange.request.method),
-                               .path = exchange.parameters[1].empty() ? "/" : exchange.parameters[1],
-                               .query = std::move(exchange.query),
-                               .body = std::move(exchange.request.body),
-                               .caller = std::string(exchange.caller.name)},
-                   .idempotency_key = std::move(key),
-                   .deadline_us = deadline.count(),
-                   .wants_receipt = receipt.has_value()};
-  parts.calls.call(std::move(call), [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
-                                     respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
+  Result<CallRequest> call = take_call(exchange, parts.env.limits);
+  if (!call) {
+    exchange.respond(refuse_unstarted_call(parts, call.error()));
+    return {};
+  }
+  parts.calls.call(*std::move(call), [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
+                                      respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
     const Duration took = parts.env.loop.now() - start;
     // A name that only the caller typed must not make a series.
     const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);

@@ -45,7 +45,7 @@ std::span<const Endpoint> endpoints();
 
 // Makes the change and acknowledges it, naming any nodes that have not heard.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
-// For a call that this node cannot even authenticate yet. Its id names only the line in the log.
+// For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
 // Answers the other nodes' FenceGroup.

@@ -1,4 +1,6 @@
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <thread>
@@ -16,7 +18,7 @@ struct CallOptions {
   ClientOptions client;
   std::string route;
   std::string body;
-  std::string method = "POST";
+  std::string method;
   std::string key;
   std::string id;
   unsigned deadline_ms = 0;
@@ -64,10 +66,18 @@ Result<HttpResponse> call_until_final(Client& client, const HttpRequest& request
   }
 }
 
+// A route that takes only GET is unknown to a POST, and a --key that was used with it is taken.
+bool may_want_get(const HttpResponse& response) {
+  if (header_value(response.headers, "tallyhost-artifact")) return false;
+  const Error refusal = to_error(response);
+  return refusal.reason == "unknown_route" || refusal.code == Code::key_reused;
+}
+
 Result<> call(const CallOptions& options) {
+  const std::string route = absl::StrReplaceAll(absl::StripPrefix(options.route, "/"), {{" ", "%20"}});
   HttpRequest request{
-      options.method,
-      "/services/" + options.route,
+      options.method.empty() ? "POST" : options.method,
+      "/services/" + route,
       {{"content-type", "application/json"}, {"idempotency-key", options.key.empty() ? make_secret() : options.key}},
       options.body};
   if (printable(options.route + options.key + options.method) != options.route + options.key + options.method) {
@@ -77,7 +87,11 @@ Result<> call(const CallOptions& options) {
   if (options.deadline_ms != 0)
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
   Client client = TH_TRY(Client::open(options.client));
-  const HttpResponse response = TH_TRY(call_until_final(client, request));
+  HttpResponse response = TH_TRY(call_until_final(client, request));
+  if (options.method.empty() && may_want_get(response)) {
+    request.method = "GET";
+    response = TH_TRY(call_until_final(client, request));
+  }
   const bool published = header_value(response.headers, "tallyhost-artifact").has_value();
   if (published) fmt::print("{}{}", response.body, response.body.ends_with('\n') ? "" : "\n");
   if (const auto timing = header_value(response.headers, "server-timing"); timing && options.explain)
@@ -100,7 +114,7 @@ void add_call_command(CLI::App& app) {
   CLI::App& command = add_action(app, "call", "Call a service and print its answer", options, call);
   command.add_option("SERVICE/ROUTE", options->route, "Such as risk/summary")->required();
   command.add_option("BODY", options->body, "The request's body");
-  command.add_option("--method", options->method)->capture_default_str();
+  command.add_option("--method", options->method, "Default: POST if the route takes it, or else GET");
   command.add_option("--key", options->key, "The Idempotency-Key (default: a new one)")->check(not_empty());
   command.add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
   command.add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
