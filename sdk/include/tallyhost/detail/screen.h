@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <vector>
 
@@ -23,7 +24,7 @@ class Screen {
   template <class Key, class Value>
   [[gnu::noinline]] void hold(std::size_t count, Key key, Value value) {
     if (size_ == 0) bounds_.fill(0);
-    keys_.resize(std::max(keys_.size(), size_ + count));
+    keys_.resize(std::max(keys_.size(), size_ + count + kBatch));
     values_.resize(keys_.size());
     std::int64_t* const keys = keys_.data() + size_;
     std::int64_t* const values = values_.data() + size_;
@@ -32,9 +33,9 @@ class Screen {
       keys[i] = key(i);
       values[i] = value(i);
     }
-    std::int64_t* const bounds = bounds_.data();
-#pragma clang loop unroll_count(4)
-    for (std::size_t i = 0; i < count; ++i) bounds[bucket(keys[i])] += std::max<std::int64_t>(values[i], 0);
+    std::size_t row = 0;
+    for (; row + kBatch <= count; row += kBatch) raise_bounds<kBatch>(keys + row, values + row);
+    for (; row < count; ++row) raise_bounds<1>(keys + row, values + row);
     size_ += count;
   }
 
@@ -46,11 +47,13 @@ class Screen {
     std::int64_t* const keys = keys_.data();
     std::int64_t* const values = values_.data();
     std::size_t kept = 0;
-    for (std::size_t i = 0, size = signs < 0 ? 0 : size_; i < size; ++i) {
-      const std::int64_t key = keys[i];
-      keys[kept] = key;
-      values[kept] = values[i];
-      kept += bounds_[bucket(key)] >= bar ? 1 : 0;
+    for (std::size_t first = 0, size = signs < 0 ? 0 : size_; first < size; first += kBatch) {
+      std::uint32_t reaching = reach(keys + first, bar);
+      if (size - first < kBatch) reaching &= (1U << (size - first)) - 1;
+      for (; reaching != 0; reaching &= reaching - 1, ++kept) {
+        keys[kept] = keys[first + std::countr_zero(reaching)];
+        values[kept] = values[first + std::countr_zero(reaching)];
+      }
     }
     size_ = kept;
   }
@@ -58,9 +61,25 @@ class Screen {
   void clear() { size_ = 0; }
 
  private:
+  static constexpr std::size_t kBatch = 32;
   static constexpr int kBucketBits = 10;
   static std::size_t bucket(std::int64_t key) {
     return static_cast<std::size_t>(static_cast<std::uint64_t>(key) * QuickHash::kOdd >> (64 - kBucketBits));
+  }
+
+  // These two are not inlined, so that each load has a constant offset from an argument, which costs no instruction.
+  template <std::size_t Rows>
+  [[gnu::noinline]] void raise_bounds(const std::int64_t* keys, const std::int64_t* values) {
+#pragma clang loop unroll(full)
+    for (std::size_t i = 0; i < Rows; ++i) bounds_[bucket(keys[i])] += std::max<std::int64_t>(values[i], 0);
+  }
+
+  // A bit for each of kBatch keys whose bucket reaches the bar.
+  [[gnu::noinline]] std::uint32_t reach(const std::int64_t* keys, std::int64_t bar) const {
+    std::uint32_t bits = 0;
+#pragma clang loop unroll(full)
+    for (std::size_t i = kBatch; i-- > 0;) bits = 2 * bits + (bounds_[bucket(keys[i])] >= bar ? 1 : 0);
+    return bits;
   }
 
   std::vector<std::int64_t> keys_;
