@@ -35,7 +35,7 @@ Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion
 
 std::size_t Scanner::prefetch(std::span<const Upcoming> partitions) {
   const bool keyed = !partitions.empty() && partitions[0].keys;
-  partitions = partitions.first(std::min(partitions.size(), keyed ? kMostUpcoming : kMostUpcoming / 2));
+  partitions = partitions.first(std::min(partitions.size(), keyed ? kMostUpcoming : kMostUpcoming / 4));
   for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
   absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> whole;
   absl::InlinedVector<rows::KeyScan::Target, kMostUpcoming> by_key;

@@ -60,9 +60,11 @@ class ChunkBuffer {
     return type == ColumnType::float64 ? Cell(Real{number}) : Cell(number);
   }
 
+  // It asks for them again.
   bool has_true_extremes(std::size_t column, std::uint32_t rows) {
     const auto header = at<abi::ChunkColumn>(0, column);
     if (header.codes != 0 || header.bounds == 0) return true;
+    reinterpret_cast<abi::ChunkColumn*>(lines_.data())[column].codes = 1;
     rows::Range range;
     for (std::uint32_t row = 0; row < rows; ++row) range.include(at<std::int64_t>(header.values, row));
     abi::Extremes given{};

@@ -187,14 +187,15 @@ std::uint32_t ChunkWriter::finish() {
       std::transform(values, values + rows_, values, flip_float_bits);
     }
     const bool has_nulls = output.nullable && std::memchr(&buffer_[output.nulls], 1, rows_) != nullptr;
-    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes,
-                  output.with_extremes ? extremes : output.texts};
-    if (output.with_extremes) {
+    const bool asked = output.with_extremes && (first_chunk_ || headers->codes != 0);
+    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, asked ? extremes : output.texts};
+    if (asked) {
       const Range range = range_of(array_at<std::int64_t>(buffer_, output.values), rows_);
       *array_at<abi::Extremes>(buffer_, extremes) = {range.min, range.max};
       extremes += sizeof(abi::Extremes);
     }
   }
+  first_chunk_ = false;
   return rows_;
 }
 

@@ -5,7 +5,7 @@
 namespace th::rows {
 
 // Writes chunks (tallyhost/abi/chunk.h) into a buffer that the guest may change between chunks, so nothing that is read
-// back from it steers a write. A chunk is made either by append() or by gather(). One thread.
+// back from it decides where to write. A chunk is made either by append() or by gather(). One thread.
 class ChunkWriter {
  public:
   // The shape outlives the writer.
@@ -50,6 +50,7 @@ class ChunkWriter {
   std::uint32_t text_room_bytes_ = 0;
   std::uint32_t rows_ = 0;
   bool gathered_ = false;
+  bool first_chunk_ = true;
   Numbering<std::string_view> texts_;
 };
 

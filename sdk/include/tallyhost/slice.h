@@ -38,21 +38,26 @@ template <class T>
 class Slice : public detail::Indexed<Slice<T>> {
  public:
   Slice() = default;
-  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t /*first_text_id*/) : rows_(rows) {
-    const abi::ChunkColumn& layout = detail::array_at<abi::ChunkColumn>(chunk, 0)[column];
-    values_ = detail::array_at<T>(chunk, layout.values);
-    if (layout.bounds != 0) extremes_ = detail::array_at<abi::Extremes>(chunk, layout.bounds);
+  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t /*first_text_id*/)
+      : chunk_(chunk), layout_(detail::array_at<abi::ChunkColumn>(chunk, 0) + column), rows_(rows) {
+    values_ = detail::array_at<T>(chunk, layout_->values);
   }
 
   std::size_t size() const { return rows_; }
   T operator[](std::size_t row) const { return values_[row]; }
   const T* data() const { return values_; }
-  // Null unless the runtime gave them, as it does for most columns of 64-bit integers.
-  const abi::Extremes* extremes() const { return extremes_; }
+
+  // Null unless the runtime gave them. It goes on giving those of 64-bit integers for as long as this is called.
+  const abi::Extremes* extremes() const {
+    if (layout_ == nullptr || !detail::Countable<T> || sizeof(T) != 8) return nullptr;
+    const_cast<abi::ChunkColumn*>(layout_)->codes = 1;
+    return layout_->bounds != 0 ? detail::array_at<abi::Extremes>(chunk_, layout_->bounds) : nullptr;
+  }
 
  private:
+  const char* chunk_ = nullptr;
+  const abi::ChunkColumn* layout_ = nullptr;
   const T* values_ = nullptr;
-  const abi::Extremes* extremes_ = nullptr;
   std::uint32_t rows_ = 0;
 };
 

@@ -26,8 +26,10 @@ struct ChunkColumn {
   std::uint32_t nulls;
   // Strings only. Code c is the bytes from offset bounds[c] up to bounds[c + 1]. Codes hold for this chunk alone,
   // distinct codes are distinct strings, and there may be codes that no row uses.
+  // For i64 values the runtime writes 0. A guest sets it to 1 to ask for their Extremes in the buffer's next chunk.
   std::uint32_t codes;
   // For strings, u32[codes + 1]. For i64 values, their exact Extremes, aligned to 8 bytes; 0 if they are not given.
+  // A scan's first chunk may have them unasked.
   std::uint32_t bounds;
 };
 
