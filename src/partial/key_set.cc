@@ -37,7 +37,9 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   const auto rows = static_cast<std::uint32_t>(tally.size());
   // A sieve of bits picks the rows worth looking up, without a branch to mispredict.
   constexpr std::uint64_t kBitsPerKey = 32;
-  const std::uint64_t bits = std::bit_ceil(std::max<std::uint64_t>(kBitsPerKey * size(), 64));
+  constexpr std::uint64_t kCheapBits = 32768;
+  const std::uint64_t bits =
+      std::bit_ceil(std::max(kBitsPerKey * size(), std::min(std::uint64_t{8} * rows + 64, kCheapBits)));
   const auto bit_of = [shift = std::countl_zero(bits) + 1](std::int64_t key) {
     return static_cast<std::uint64_t>(key) * tallyhost::detail::QuickHash::kOdd >> shift;
   };

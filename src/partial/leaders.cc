@@ -1,12 +1,11 @@
 #include "partial/leaders.h"
 
 #include <absl/container/fixed_array.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <bit>
 
-#include "tallyhost/detail/key_index.h"
+#include "partial/key_set.h"
 
 namespace th {
 namespace {
@@ -51,36 +50,48 @@ void each_row(const abi::TallyView& tally, Visit visit) {
   });
 }
 
+// It points into the numbers.
+abi::TallyView view_of(std::span<const std::int64_t> keys, std::span<const std::int64_t> values) {
+  const auto ints = [](std::span<const std::int64_t> numbers) {
+    return abi::Ints(sizeof numbers[0], {reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()});
+  };
+  return {.keys = ints(keys), .columns = {{.values = ints(values)}}};
+}
+
 // The keys with about the highest sums. Only those in the fullest buckets are added up.
 std::vector<std::int64_t> likely_leaders(std::span<const abi::TallyView* const> tallies, std::size_t rows,
                                          std::size_t count) {
-  std::vector<float> weights(std::bit_ceil(std::clamp<std::size_t>(rows / 8, count + 1, 1 << 16)));
-  const auto weight_of = [data = weights.data(), size = weights.size()](std::int64_t key) -> float& {
+  const auto capped = [most = INT64_MAX / static_cast<std::int64_t>(rows)](std::int64_t value) {
+    return std::clamp<std::int64_t>(value, 0, most);
+  };
+  std::vector<std::int64_t> weights(std::bit_ceil(std::clamp<std::size_t>(rows / 8, count + 1, 1 << 16)));
+  const auto weight_of = [data = weights.data(), size = weights.size()](std::int64_t key) -> std::int64_t& {
     return data[Spot(key).first(size)];
   };
-  for (const abi::TallyView* tally : tallies) {
-    each_row(*tally, [=](std::int64_t key, std::int64_t value) {
-      weight_of(key) += static_cast<float>(std::max<std::int64_t>(value, 0));
-    });
-  }
-  std::vector<float> ranked = weights;
-  std::ranges::nth_element(ranked, ranked.begin() + static_cast<std::ptrdiff_t>(count), std::greater());
-  const float bar = ranked[count];
+  for (const abi::TallyView* tally : tallies)
+    each_row(*tally, [=](std::int64_t key, std::int64_t value) { weight_of(key) += capped(value); });
+  const std::int64_t bar = weights[best_rows(view_of(weights, weights), count + 1).back()];
 
-  absl::flat_hash_map<std::int64_t, double> sums;
-  sums.reserve(8 * count);
+  std::vector<std::int64_t> keys(rows);
+  std::vector<std::int64_t> values(rows);
+  std::size_t found = 0;
   for (const abi::TallyView* tally : tallies) {
     each_row(*tally, [&](std::int64_t key, std::int64_t value) {
-      if (weight_of(key) >= bar) sums[key] += static_cast<double>(std::max<std::int64_t>(value, 0));
+      keys[found] = key;
+      values[found] = capped(value);
+      found += weight_of(key) >= bar ? 1 : 0;
     });
   }
-  std::vector<std::pair<double, std::int64_t>> best;
-  best.reserve(sums.size());
-  for (const auto& [key, sum] : sums) best.emplace_back(-sum, key);
-  const auto end = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
-  std::ranges::nth_element(best, end);
-  std::vector<std::int64_t> keys(end - best.begin());
-  std::ranges::transform(best.begin(), end, keys.begin(), &std::pair<double, std::int64_t>::second);
+  KeySet distinct(abi::KeyKind::integer);
+  const TallyRows numbers = distinct.insert(view_of(std::span(keys).first(found), {}));
+  std::vector<std::int64_t> candidates(distinct.size());
+  std::vector<std::int64_t> sums(distinct.size());
+  for (std::size_t row = 0; row < found; ++row) {
+    candidates[numbers[row]] = keys[row];
+    sums[numbers[row]] += values[row];
+  }
+  keys.clear();
+  for (const std::uint32_t row : best_rows(view_of(candidates, sums), count)) keys.push_back(candidates[row]);
   return keys;
 }
 
@@ -97,8 +108,6 @@ Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t cou
   for (const abi::TallyView* tally : tallies) rows += tally->size();
   std::vector<std::int64_t> keys = likely_leaders(tallies, rows, std::min(count, kMostLeaders / 2));
   std::ranges::copy(known.first(std::min(known.size(), kMostLeaders / 2)), std::back_inserter(keys));
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
   const std::shared_ptr<Roster> roster = seat(keys);
   roster->chosen_from = rows;
   const std::size_t buckets = std::bit_ceil(std::clamp(rows / kRowsInABucket, kLeastBuckets, kMostBuckets));
@@ -107,13 +116,14 @@ Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t cou
   roster_ = roster;
 }
 
-// Cuckoo hashing. A key that finds no place is left to the buckets.
+// Cuckoo hashing of keys that may repeat. A key that finds no place is left to the buckets.
 std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> keys) {
   const std::size_t places = std::bit_ceil(std::max<std::size_t>(keys.size() * 5 / 2, 4));
   std::vector<std::optional<std::int64_t>> seated(places);
   for (const std::int64_t key : keys) {
     std::optional<std::int64_t> homeless = key;
     std::size_t place = Spot(key).first(places);
+    if (seated[place] == key || seated[Spot(key).second(places)] == key) continue;
     for (int evictions = 0; homeless && evictions < kMostEvictions; ++evictions) {
       std::swap(homeless, seated[place]);
       if (homeless) place ^= Spot(*homeless).first(places) ^ Spot(*homeless).second(places);
@@ -148,19 +158,19 @@ bool Leaders::add(const abi::TallyView& tally) {
     const std::size_t count = std::min(kBatchRows, tally.size() - first);
     unpack(tally.keys, first, std::span(batch_keys).first(count));
     unpack(tally.columns[0].values, first, std::span(values).first(count));
+    for (std::size_t i = 0; i < count; ++i) magnitudes |= values[i] ^ (values[i] >> 63);
     for (std::size_t i = 0; i < count; ++i) {
       // No branch: whether a key leads is a coin toss.
-      const std::int64_t key = batch_keys[i];
-      const Spot spot(key);
+      const Spot spot(batch_keys[i]);
       const std::size_t place =
-          __builtin_unpredictable(keys[spot.first(places)] == key) ? spot.first(places) : spot.second(places);
-      const std::int64_t leads = -static_cast<std::int64_t>(keys[place] == key);
-      const std::size_t bucket = places + spot.bucket(buckets);
-      targets[i] = static_cast<std::uint32_t>(bucket ^ ((bucket ^ place) & leads));
-      magnitudes |= values[i] ^ (values[i] >> 63);
-      values[i] &= leads | ~(values[i] >> 63);
+          __builtin_unpredictable(keys[spot.first(places)] == batch_keys[i]) ? spot.first(places) : spot.second(places);
+      const bool leads = keys[place] == batch_keys[i];
+      targets[i] = static_cast<std::uint32_t>(__builtin_unpredictable(leads) ? place : places + spot.bucket(buckets));
     }
-    for (std::size_t i = 0; i < count; ++i) cells[targets[i]] += static_cast<std::uint64_t>(values[i]);
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::int64_t to_bucket = static_cast<std::int64_t>(places - 1 - targets[i]);  // If negative.
+      cells[targets[i]] += static_cast<std::uint64_t>(values[i] & ~((values[i] & to_bucket) >> 63));
+    }
   }
   added_ += tally.size();
   most_total_ += (Int128{magnitudes} + 1) * tally.size();
@@ -189,15 +199,12 @@ bool Leaders::fold_in(std::span<std::uint64_t> cells) {
 }
 
 void Leaders::write(TallyWriter& out, const abi::TallyHeader& header) const {
-  const auto ints = [](const std::vector<std::int64_t>& values) {
-    return abi::Ints(sizeof values[0],
-                     {reinterpret_cast<const char*>(values.data()), values.size() * sizeof values[0]});
-  };
-  const abi::TallyView all{.header = header, .keys = ints(roster_->leaders), .columns = {{.values = ints(sums_)}}};
+  const abi::TallyView all = view_of(roster_->leaders, sums_);
   // A key with a sum of zero may have had no rows. Either way the ceiling covers it.
   const auto is_zero = [this](std::uint32_t row) { return sums_[row] == 0; };
   const bool local = header.ranking == abi::Ranking::local;
   TallyRows rows = local ? best_rows(all, header.keep) : all_rows(all);
+  // Such a key beats no others.
   if (local && std::ranges::any_of(rows, is_zero)) rows = all_rows(all);
   std::erase_if(rows, is_zero);
   out.tally(header, 1, rows.size(), [&](std::size_t i) { return roster_->leaders[rows[i]]; }, {}, roster_->magnitudes);

@@ -12,11 +12,12 @@ namespace th {
 namespace {
 
 // Leaders that were chosen from few keys serve until they have seen this many times as many.
-constexpr std::uint64_t kMostGrowth = 6;
+constexpr std::uint64_t kMostGrowth = 24;
 // A local top need only beat its ceiling with the help of all hosts, so it is abridged this much sooner.
 constexpr std::uint32_t kLocalSooner = 16;
 
 constexpr std::uint64_t kFewKeys = 256;
+constexpr std::uint64_t kRowsForAListedKey = 4;
 
 auto unfit() { return fail(Code::failed, "partials_differ", "an output does not fit a cached partial"); }
 
@@ -99,10 +100,15 @@ Result<RunningPartial> RunningPartial::sum_with(std::string_view guest_output, c
 
   // Keys that are left out count against the caps as if none had been repeated.
   Footprint most = Footprint::of(sum.tallies_->views());
+  sum.listed_keys_ = most.keys;
+  sum.size_bytes_ = sum.tallies_->bytes().capacity();
+  for (const abi::TallyView& tally : sum.tallies_->views())
+    sum.size_bytes_ += sizeof tally + sizeof leaders_[0] + tally.columns.size() * sizeof(abi::ColumnView);
   for (const std::optional<Leaders>& leaders : sum.leaders_) {
-    const std::uint64_t keys = leaders ? leaders->added() : 0;
-    most.keys += keys;
-    most.bytes += keys * (Footprint::kKeyBytes + Footprint::kValueBytes);
+    if (!leaders) continue;
+    most.keys += leaders->added();
+    most.bytes += leaders->added() * (Footprint::kKeyBytes + Footprint::kValueBytes);
+    sum.size_bytes_ += leaders->size_bytes();
   }
   TH_TRY(most.check(budget));
   return sum;
@@ -152,8 +158,8 @@ bool RunningPartial::outgrown(std::uint32_t whole_keys) const {
 
 std::uint64_t RunningPartial::best_step_rows(std::uint32_t whole_keys) const {
   // Each step copies what is listed.
-  if (tallies_ && Footprint::of(tallies_->views()).keys > whole_keys / 8 + kFewKeys) return UINT64_MAX;
-  return abridged() ? whole_keys / 2 + kFewKeys : whole_keys + kFewKeys;
+  return std::max<std::uint64_t>(abridged() ? whole_keys / 2 : whole_keys, kRowsForAListedKey * listed_keys_) +
+         kFewKeys;
 }
 
 bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
@@ -163,12 +169,14 @@ bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
   });
 }
 
-std::uint64_t RunningPartial::size_bytes() const {
-  std::uint64_t total = tallies_->bytes().capacity();
-  for (const abi::TallyView& tally : tallies_->views())
-    total += sizeof tally + sizeof leaders_[0] + tally.columns.size() * sizeof(abi::ColumnView);
-  for (const std::optional<Leaders>& leaders : leaders_) total += leaders ? leaders->size_bytes() : 0;
-  return total;
+void RunningPartial::prefetch() const {
+  constexpr std::size_t kLineBytes = 64;
+  constexpr std::size_t kMostBytes = 1024;
+  if (!tallies_) return;
+  __builtin_prefetch(leaders_.data());
+  const Bytes& bytes = tallies_->bytes();
+  for (std::size_t at = 0; at < std::min(bytes.size(), kMostBytes); at += kLineBytes) __builtin_prefetch(&bytes[at]);
+  for (const abi::TallyView& tally : tallies_->views()) __builtin_prefetch(tally.columns.data());
 }
 
 }  // namespace th

@@ -35,6 +35,9 @@ class RunningPartial {
   // listed beside the leaders. The sum is for listed() and abridgement() only.
   Result<RunningPartial> beside(Bytes guest_output, const abi::Budget& budget) const;
 
+  // Asks the CPU for what plus() reads first.
+  void prefetch() const;
+
   // With the leaders alone of an abridged top.
   Partial listed() const;
   bool abridged() const;
@@ -49,7 +52,7 @@ class RunningPartial {
   // Whether it holds a local top in full that a plain scan would have kept far smaller.
   bool wasteful(std::uint32_t whole_keys) const;
   // Less what it may share with other partials, for each piece of which each_shared() calls visit(address, size_bytes).
-  std::uint64_t size_bytes() const;
+  std::uint64_t size_bytes() const { return size_bytes_; }
   void each_shared(const auto& visit) const {
     for (const std::optional<Leaders>& leaders : leaders_) {
       if (leaders) visit(leaders->roster(), leaders->roster_bytes());
@@ -63,6 +66,8 @@ class RunningPartial {
 
   std::shared_ptr<const Tallies> tallies_;
   std::vector<std::optional<Leaders>> leaders_;  // By tally.
+  std::uint64_t listed_keys_ = 0;
+  std::uint64_t size_bytes_ = 0;
 };
 
 }  // namespace th

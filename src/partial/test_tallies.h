@@ -107,6 +107,23 @@ struct Zipf {
   }
 };
 
+inline std::int64_t signed_number(std::mt19937_64& random, std::uint64_t bits) {
+  return static_cast<std::int64_t>(random()) >> (64 - bits);
+}
+
+// Skewed, flat, tied or negative.
+inline Sums random_rows(std::mt19937_64& random, std::size_t count, std::uint64_t keys) {
+  const std::uint64_t bits = 1 + random() % 40;
+  const bool skewed = random() % 2 == 0;
+  const std::int64_t offset = random() % 2 == 0 ? 0 : signed_number(random, 42);
+  Sums rows(count);
+  for (auto& [key, value] : rows) {
+    key = static_cast<std::int64_t>(random() % keys);
+    value = offset + signed_number(random, skewed ? 1 + random() % bits : bits);
+  }
+  return rows;
+}
+
 inline std::vector<Sums> random_hosts(std::mt19937_64& random) {
   const auto pick = [&](std::initializer_list<std::int64_t> choices) {
     return choices.begin()[random() % choices.size()];

@@ -42,7 +42,7 @@ using LooseRows = std::vector<ColumnValues>;
 class CopyPage {
  public:
   // A page that is sorted by value knows the value of one row in this many.
-  static constexpr std::uint32_t kFenceRows = 128;
+  static constexpr std::uint32_t kFenceRows = 64;
 
   // Open and empty.
   CopyPage(std::shared_ptr<const CopyForm> form, std::uint32_t capacity_rows);

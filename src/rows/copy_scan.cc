@@ -115,13 +115,15 @@ void CopyScan::list_page(const CopyVersion::Page& page, bool sealed, Run run, Bo
   if (box.order.contains(page.order)) box.order = Range::all();
   const std::size_t listed = stretches_.size();
   list_zones(page, run, box);
-  if (!lead_slot_ || !sealed || run.size() < page.rows) return;
+  // Late rows are in no order, so zones rule out few of them.
+  const bool by_order = page.lane == kLate && box.order.spread() < page.order.spread() / 8;
+  if ((!lead_slot_ && !by_order) || !sealed || run.size() < page.rows) return;
   std::uint32_t rows = 0;
   for (const Stretch& stretch : std::span(stretches_).subspan(listed)) rows += stretch.run.size();
   if (rows <= page.rows / 8) return;
-  std::shared_ptr<const CopyPage> sorted = page.page->sorted_by(*lead_slot_, may_sort_);
+  std::shared_ptr<const CopyPage> sorted = page.page->sorted_by(by_order ? 0 : *lead_slot_, may_sort_);
   if (!sorted) return;
-  const Run by_value = sorted->around(box.value & lead_bounds_);
+  const Run by_value = sorted->around(by_order ? box.order : box.value & lead_bounds_);
   if (by_value.size() >= rows) return;
   stretches_.resize(listed);
   if (by_value.size() > 0) stretches_.push_back({pinned_.emplace_back(std::move(sorted)).get(), by_value, box});

@@ -7,8 +7,6 @@
 namespace th::rows {
 namespace {
 
-constexpr std::size_t kTimely = 0;
-constexpr std::size_t kLate = 1;
 // An open page is wide and unsorted, so it is small. Sealed ones are merged, as a scan pays for each that it visits.
 constexpr std::uint32_t kZonesInAnOpenPage = 4;
 constexpr std::uint32_t kZonesInALargePage = 64;
@@ -168,7 +166,9 @@ TableCopy::End TableCopy::take(LooseRows& fresh) {
 void TableCopy::append(const LooseRows& fresh, std::uint32_t row) {
   const std::int64_t order = fresh[0].numbers[row];
   CopyVersion::Page& open = version_.open[order < late_below_ ? kLate : kTimely];
-  if (!open.page) open.page = std::make_shared<CopyPage>(form_, open_zones_ * form_->zone_rows);
+  if (!open.page)
+    open.page = std::make_shared<CopyPage>(
+        form_, (open.lane == kLate ? open_zones_ / kMergedAtOnce : open_zones_) * form_->zone_rows);
   open.page->append(fresh, row);
   open.order.include(order);
   version_.order.include(order);

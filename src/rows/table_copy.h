@@ -9,6 +9,8 @@ namespace th::rows {
 // Rows only ever join a copy at the end of one of two lanes. Those that came in order, or nearly, are apart from the
 // late ones, so that each of their zones spans few orders.
 inline constexpr std::size_t kCopyLanes = 2;
+inline constexpr std::size_t kTimely = 0;
+inline constexpr std::size_t kLate = 1;
 // How many rows have joined each lane.
 using CopyPosition = std::array<std::uint64_t, kCopyLanes>;
 

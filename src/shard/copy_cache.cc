@@ -1,6 +1,7 @@
 #include "shard/copy_cache.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -9,16 +10,15 @@
 namespace th {
 namespace {
 
-constexpr std::size_t kFamilyEntries = 2048;
+constexpr std::size_t kFamilyEntries = 1024;
 constexpr std::uint64_t kEntryOverheadBytes = 512;
-// A search looks at one entry in this many at least.
-constexpr std::size_t kVisitedOneIn = 32;
-// An order's partial is kept if more than one row in this many had to be read, more than a few, and not far fewer than
-// is usual in its family.
+// Where the value's range varies too, a search looks at this many times the root of the number of entries at least.
+constexpr double kVisitsPerRoot = 4;
+// An order's partial is kept if more than one row in this many had to be read, and more than a few.
 constexpr std::uint64_t kReadOneIn = 256;
-constexpr std::uint64_t kFewRows = 32;
-constexpr double kUsualShare = 0.75;
-constexpr double kOrdersAveraged = 32;
+constexpr std::uint64_t kFewRows = 128;
+// So that an entry gets a chance to be used.
+constexpr Duration kLeastIdle = 500ms;
 
 struct FamilyName {
   Digest native;
@@ -73,11 +73,12 @@ CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint6
   };
   const auto sorted = std::span(entries).first(entries.size() - unsorted);
   const auto first = std::ranges::lower_bound(sorted, std::pair(copy, box.order.min), {}, &Entry::place);
+  const auto least_visits = box.value.contains(rows::Range::all())
+                                ? 2
+                                : static_cast<std::ptrdiff_t>(kVisitsPerRoot * std::sqrt(sorted.size()));
   const auto gap = [&](const Entry& entry) { return rows::Range{box.order.min, entry.box.order.min}.spread(); };
   for (auto entry = first; entry != sorted.end() && entry->place() <= std::pair(copy, box.order.max); ++entry) {
-    if (best != nullptr && std::cmp_greater(entry - first, sorted.size() / kVisitedOneIn) &&
-        gap(*entry) / 2 > gap(*best))
-      break;
+    if (best != nullptr && entry - first > least_visits && gap(*entry) / 2 > gap(*best)) break;
     visit(*entry);
   }
   for (Entry& entry : std::span(entries).last(unsorted)) visit(entry);
@@ -104,16 +105,6 @@ std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::B
   return nullptr;
 }
 
-// A partial that is close to its base would add little to the cache.
-bool CopyCache::worth_keeping(Family& family, const CopyPlan& plan, const CopyPartial& made) {
-  if (made.mark.box.order.empty()) return false;
-  if (!plan.base) return true;
-  const std::uint64_t read = made.rows - plan.base->rows;
-  family.usual_read_rows += (static_cast<double>(read) - family.usual_read_rows) / kOrdersAveraged;
-  return read > std::max<std::uint64_t>(made.rows / kReadOneIn, kFewRows) &&
-         static_cast<double>(read) > family.usual_read_rows * kUsualShare;
-}
-
 void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made) {
   Family* const found = families_.find(plan.family);
   if (found == nullptr) return;
@@ -127,10 +118,13 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
       return entry.copy == plan.copy.serial && entry.partial && !entry.partial->mark.outlasts(*plan.outdated_by);
     });
   }
-  if (!worth_keeping(family, plan, *made)) return;
+  const std::uint64_t read = made->rows - (plan.base ? plan.base->rows : 0);
+  if (made->mark.box.order.empty() || (plan.base && read <= std::max(made->rows / kReadOneIn, kFewRows))) return;
   if (made->partial.wasteful(env_.limits.whole_tally_keys)) return plan.standing->give_up();
 
-  Entry entry{plan.copy.serial, made->mark.box, made->rows, env_.loop.now()};
+  Entry entry{
+      plan.copy.serial, made->mark.box, made->rows, env_.loop.now(),
+      static_cast<double>(read + kFewRows) / static_cast<double>(kEntryOverheadBytes + made->partial.size_bytes())};
   if (!made->partial.outgrown(env_.limits.whole_tally_keys)) {
     if (made->partial.size_bytes() > env_.limits.partial_cache_bytes / 8) return plan.standing->give_up();
     entry.partial = std::move(made);
@@ -177,15 +171,17 @@ void CopyCache::drop_unused_since(Instant when) {
       [&](Family& family) { drop_if(family, [when](const Entry& entry) { return entry.used <= when; }); });
 }
 
-// Drops an eighth of their entries at once, as it takes a look at every one.
+// Drops an eighth of their entries at once, as it takes a look at every one: those that save least for their size and
+// the time that they lie idle.
 void CopyCache::make_room(std::span<Family* const> families) {
-  std::vector<Instant> uses;
-  for (const Family* family : families) {
-    for (const Entry& entry : family->entries) uses.push_back(entry.used);
-  }
-  const auto last = uses.begin() + std::ssize(uses) / 8;
-  std::ranges::nth_element(uses, last);
-  for (Family* family : families) drop_if(*family, [&](const Entry& entry) { return entry.used <= *last; });
+  const auto merit = [now = env_.loop.now()](const Entry& entry) {
+    return entry.worth / static_cast<double>((now - entry.used + kLeastIdle).count());
+  };
+  std::vector<double> merits;
+  for (const Family* family : families) std::ranges::transform(family->entries, std::back_inserter(merits), merit);
+  const auto last = merits.begin() + std::ssize(merits) / 8;
+  std::ranges::nth_element(merits, last);
+  for (Family* family : families) drop_if(*family, [&](const Entry& entry) { return merit(entry) <= *last; });
 }
 
 }  // namespace th

@@ -47,6 +47,7 @@ class CopyCache {
     rows::Box box;
     std::uint64_t rows = 0;
     Instant used;
+    double worth = 0;  // The rows that it had to read, and so may save, for each of its bytes.
     std::shared_ptr<const CopyPartial> partial;  // Null tells orders that contain the box to start afresh.
 
     auto place() const { return std::pair(copy, box.order.min); }
@@ -54,7 +55,6 @@ class CopyCache {
   struct Family {
     std::vector<Entry> entries;  // By place, but for the last few.
     std::size_t unsorted = 0;
-    double usual_read_rows = 0;
     std::shared_ptr<Standing> standing = std::make_shared<Standing>();
 
     bool take_rest() const { return standing->take_rest(); }
@@ -63,7 +63,6 @@ class CopyCache {
   };
 
   std::shared_ptr<const CopyPartial> find(Family& family, const rows::Box& box, std::uint64_t copy);
-  static bool worth_keeping(Family& family, const CopyPlan& plan, const CopyPartial& made);
   void charge(const Entry& entry, int sign);
   void drop_if(Family& family, absl::FunctionRef<bool(const Entry&)> unwanted);
   void drop_unused_since(Instant when);

@@ -158,6 +158,7 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan
   }
   const CopyPartial none;
   const CopyPartial& base = plan.base ? *plan.base : none;
+  base.partial.prefetch();
   const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
   CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr,
                 RunningPartial::depth_for(setup.program->manifest().stages[job.stage]));
