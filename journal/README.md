@@ -29,6 +29,7 @@ outline that was written before the code.
 | [row-layout.md](row-layout.md) | blocks sorted by time, and cached by key as well |
 | [scan-speed.md](scan-speed.md) | where a scan's cache misses were |
 | [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold |
+| [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
 
 | Replication and the cluster | Decides |

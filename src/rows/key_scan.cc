@@ -1,7 +1,5 @@
 #include "rows/key_scan.h"
 
-#include <cmath>
-
 namespace th::rows {
 namespace {
 
@@ -10,7 +8,7 @@ constexpr std::size_t kEnoughProbes = 256;
 constexpr std::size_t kMostProbesOfTarget = 4096;
 constexpr std::int64_t kLeadRows = 1024;
 constexpr std::uint32_t kRowsLikeAMiss = 32;
-constexpr std::uint32_t kMostRowsNearGuess = 24;
+constexpr std::uint32_t kRowsNearGuess = 8;
 
 Run from(std::uint32_t row, Run run) { return {std::max(row, run.begin), run.end}; }
 
@@ -146,9 +144,7 @@ void KeyScan::guess_starts() {
       if (guesses > 0) search.split_at(*sorted, search.guess());
       if (search.run.size() == 0) continue;
       const std::uint32_t guess = search.guess();
-      // Rows that come at random times stray from the guess by about half the root of their number.
-      const auto reach = std::clamp(static_cast<std::uint32_t>(std::sqrt(search.run.size())), 8U, kMostRowsNearGuess);
-      const Run near = from(guess - std::min(guess, reach), search.run).first(2 * reach);
+      const Run near = from(guess - std::min(guess, kRowsNearGuess), search.run).first(2 * kRowsNearGuess);
       sorted->prefetch(search.worth_a_guess() ? near : search.run);
     }
   }

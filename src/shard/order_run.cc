@@ -34,7 +34,6 @@ class OrderRun::Slice final : RowSource {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
-      if (taken_ == 1) prefetch();  // The first rows arrive while the instance is reset.
       auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
                                                    {setup_.job.budget, setup_.deadline - now_});
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
