@@ -28,7 +28,7 @@ cannot overflow. Wasm has two 64-bit lanes and no minimum for them.
   2% for nothing. Now the first chunk does, and later ones only while the guest marks the header.
 - **A reset skips pages that were never written.** The first 256 KiB start read-only, and the first write to a page opens it for good. A summary
   dirties 15 of its 32 pages. Testing pages for zeros needs no signals, but reads as much as a wipe writes; it was not built. A guest could
-  split its memory into many mappings, so all pages open once eight runs are left.
+  split its memory into many mappings, so all pages open once the locked ones form over eight runs.
 - **Fewer switches and allocations.** A small partial left the guest in some 25 calls of `output`, and now in one. `new` cuts from a static
   block before it turns to `malloc`. A scan's short lists are inline, and joined partitions share one reading of the clock.
 - **Long varints are made and read a word at a time.** A random id takes nine or ten bytes, and is encoded and decoded at least twice.
@@ -56,6 +56,14 @@ three runs of 5 s each in turn on seven cores:
 | The mix, 300 calls/s | 5,914, 5,161, 5,391 | 4,912, 5,551, 4,912 | 10,608, 9,740, 9,897 | 10,160, 10,135, 8,981 |
 
 The mix's gain is within the noise of these runs.
+
+## Wide scans
+
+Two changes came of profiling the mix with the caches off. Each was timed in one process, in turn with the code before it, over 100 partitions an order.
+
+- **The search for a window's start.** A block's first hour holds only its few late rows, so interpolation kept guessing too high. The first probe
+  now gives the density of the rows above it, and the next guess follows that. A wide summary fell from 1.72 to 1.61 ns a row. The cluster's figures above lack this.
+- **The screen of a local top** tests 32 rows into a mask before it moves any. A top of accounts fell from 4.8 to 4.5 ns a row, with its scan.
 
 ## What did not help
 
