@@ -114,8 +114,64 @@ Keeping a partial only if it saves over 1,024 rows, to shorten the search on hos
 That is at 800 and 4,000 wide calls a second, with three hosts played and the rest scaled from them, at a load average near 70. The function gets
 180,000 rows a call on 12 hosts. At 2 to 4 ns each the floor is about 0.5 ms, so the measured cost is still about four times that.
 
+## A second pass at the cost of an order
+
+The aim was half the CPU. It fell by about 30% on 12 hosts and 25% on 300, and we stopped there: no function then took over a fifth of a profile.
+These are means of two runs of `order_bench` each, in turn on one core, at 1,600 and 4,000 wide calls a second with 3 and 10 hosts played. The bench now passes forecasts on, as a
+coordinator does. Only the first ledger was used while tuning.
+
+| Skews, seed | 12 hosts, ms a call: before, after | Hottest, µs an order | 300 hosts, ms a call | Hottest, µs an order |
+|---|---|---|---|---|
+| 0.8 and 1.0, 1 | 1.01, 0.70 | 93, 64 | 7.1, 5.2 | 42, 30 |
+| 0.5 and 0.8, 7731 | 1.86, 1.35 | 300, 220 | 7.8, 6.2 | 31, 25 |
+| 0.9 and 1.2, 90417 | 0.92, 0.66 | 95, 67 | 5.6, 4.5 | 46, 35 |
+| 0 and 0, 5 (one shorter run) | 6.3, 5.6 | 743, 602 | 9.9, 7.3 | 42, 30 |
+
+On real nodes of one core with the same rows and orders, scan threads now take 40% of the CPU. The rest is the loop, the log and stored results.
+
+**The cache was short of bytes, not of entries.** Allowing 2,048 entries a family changed nothing, and a count showed 260 to 510 in use. Large tallies filled the 64 MiB in two to four seconds,
+and eviction by age took the summaries' partials, of 1 KiB, with them. An entry's merit is now the rows that it had to read, over its size and its idle time. Leaders
+hold their buckets in 16 bits, rounded up, and a list of leading keys that partials share counts once. On 12 hosts the rows of a filtered call fell from 325,000 to 190,000 for B and from 445,000 to
+260,000 for tops. On 300 hosts B stayed near 205,000: more entries are also older, and lack more new rows.
+
+| Also kept | Why |
+|---|---|
+| Entries in order of their first time, searched from the box's | A walk through all 512 was 3% of a small host's time |
+| Sums written from the encoded base (`partial/tally_sum`) | The old way encoded and parsed the patch twice, which was a fifth of a small host's time |
+| Ranking by counting into classes | Ranking by comparisons took a quarter of the scan thread on a cluster of three hosts |
+| Leaders serve until they have seen 24 times the rows that they were chosen from, not 6 | Fresh starts were a third of the rows of C on the hottest of 300 hosts: 90 µs an order became 59, with no more later rounds |
+
+| Tried and dropped | Result |
+|---|---|
+| Keeping a partial only if it read over 3/4 of its family's usual rows, and a short search (f5cea2c, "Cut the cost of adding to a cached partial and of ranking it") | 535,000 rows for a filtered C call on 300 hosts, against 364,000 before. The search stopped at the first base that fitted, however poor its threshold |
+| A B-tree of entries | Three entries a node, so a search missed the CPU's cache at every third |
+| Looking rows up among the leaders with AVX-512 gathers | 34% of the profile against 19% |
+| A mask, not a list, from the sieve of keys | 10.6% against 8.2% |
+| Ranking only as many keys as the forecast asks for | 3% of class D, within the noise |
+
+Not built: a grid of partials filled in one pass, and subtracting from the nearest partial. By arithmetic each would halve a filtered top's rows again, but only sums can be subtracted, and
+the function gets only 700 rows an order on a small host.
+
+## Replaces and deletes
+
+One replace a second on each host made wide calls four times as dear, and ten a second took the whole gain.
+
+| Option | Outcome |
+|---|---|
+| Keep the removed rows, and subtract them | Not built. Minimums and sketches cannot be subtracted from, and the apply thread would decode every column of each row |
+| **Note only the orders of the removed rows** | The copy knows each row's partition, in one more byte. It marks that partition's rows at those orders as removed, in a new page, and reads what is left there as late rows. A partial ends if its range contains such an order |
+
+Rows keep their places, so "the rows since" stays two counters. A copy ends once rewriting pages has cost eight whole rewrites more than it has saved, and the host then waits ever longer for the next.
+
+| Replaces a second on each of 12 hosts | 1 | 10 | 200 | 5,000 |
+|---|---|---|---|---|
+| Before, ms a call | 3.7 | 9.4 | 8.3 | 8.8 |
+| After | 0.87 | 0.87 | 2.4 | 4.6 |
+
+No cache costs 8 to 10 ms there. Each replace is of a partition's newest row, which ends the most partials and rewrites the smallest pages. Replaces of older rows were tested for their answers, but not timed.
+
 ## What is left
 
-- A filtered call still gives the function about 14% of its rows, as the arithmetic above predicts. That falls with the rate of calls.
-- A replace or delete in one partition ends the whole copy. A table that gets those all the time runs as it did before.
+- A filtered call still gives the function about a tenth of its rows.
+- A removal ends every partial whose range contains its order, also those whose filter the row did not pass.
 - On 300 hosts an order has 15,000 rows. Its tally of merchants stays whole there, as a bound would be too loose, and adding to it is the largest cost.

@@ -249,7 +249,7 @@ TableCopy::End TableCopy::mend(std::span<const Hole> holes, Sources sources, Loo
   for (const std::span pages : {std::span(*sealed), std::span<CopyVersion::Page>(version_.open)}) {
     for (CopyVersion::Page& page : pages) {
       remove_rows(page, holes, removed);
-      if (debt_rows_ > most_debt_rows) return End::changed;
+      if (debt_rows_ > most_debt_rows) return End::churned;
     }
   }
   version_.sealed = std::move(sealed);

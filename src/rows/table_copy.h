@@ -49,7 +49,8 @@ class TableCopy {
 
   enum class End : std::uint8_t {
     none,
-    changed,     // In a way that it cannot follow, or by so many late or removed rows that it no longer pays.
+    changed,     // In a way that it cannot follow, or so many rows came late that it has lost its order.
+    churned,     // Removals cost more than it saved.
     too_large,   // For its room.
     unsuitable,  // A string column has outgrown its shared codes, or a block could not be read.
   };
