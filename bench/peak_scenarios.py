@@ -18,7 +18,7 @@ DOWN_S = 1
 PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
 CALM_S, STORM_S = 6, 15
 STUTTER_S = 0.12
-BETWEEN_STAGES_S = 8  # longer than any pause in the moves of one resize
+BETWEEN_STAGES_S = 20  # longer than any pause in the moves of one resize
 NORMAL_TENTHS = 30  # in a row; longer than a pause, so that its end counts too
 
 
@@ -87,6 +87,16 @@ def rolling(cluster: Cluster) -> str:
     return restart_under_load(cluster, len(cluster.node_ids()), stop)
 
 
+def cold_start(cluster: Cluster) -> str:
+    """Restarts all nodes, and offers the peak from the moment that every group has a leader."""
+    cluster.cli("cluster", "down")
+    cluster.cli("cluster", "up")
+    with cluster.under_load("--rate", cluster.args.peak, "--seconds", 10, "--warmup", 0, "--timeline") as load:
+        pass
+    last = max((end for end, tenth in enumerate(load.report["tenths"], start=1) if tenth["missed"]), default=0)
+    return f"last miss at {last / 10} s, {describe([load.report])}"
+
+
 def slow_node(cluster: Cluster) -> str:
     """Lets a node run for only a fifth of the time, in stops too short to be taken for its death."""
     node = cluster.node_ids()[-1]
@@ -116,22 +126,25 @@ def resize(cluster: Cluster) -> str:
     """Doubles the nodes, then drains the new ones at once. They stay in the cluster's folder, so this runs last."""
     old = cluster.node_ids()
 
-    def grow() -> None:
+    def grow() -> float:
         cluster.cli("cluster", "up", "--nodes", 2 * cluster.args.nodes)
         calm_since = time.monotonic()
         while time.monotonic() - calm_since < BETWEEN_STAGES_S:
             time.sleep(1)
             if cluster.total("moving_groups"):
                 calm_since = time.monotonic()
+        return calm_since
 
-    def shrink() -> None:
+    def shrink() -> float:
         cluster.cli("drain", *(node for node in cluster.node_ids() if node not in old))
+        return time.monotonic()
 
-    def run(change: Callable[[], None]) -> str:
+    def run(change: Callable[[], float]) -> str:
+        """`change` returns when its last replica arrived."""
         with cluster.under_load("--rate", cluster.args.peak, "--seconds", seconds, "--timeline") as load:
             load.sleep_until(CALM_S)
-            change()
-            took_s = load.elapsed_s() - CALM_S
+            start = time.monotonic()
+            took_s = change() - start
         outlasted = " (beyond the load: raise --resize-seconds)" if CALM_S + took_s > seconds else ""
         return f"{change.__name__} {took_s:.0f} s{outlasted}, {describe([load.report])}"
 
@@ -222,5 +235,6 @@ def network(cluster: Cluster) -> str:
 
 
 SCENARIOS = {
-    each.__name__: each for each in (steady, network, deploys, overload, pause, slow_node, kills, rolling, resize)
+    each.__name__: each
+    for each in (steady, network, deploys, overload, pause, slow_node, kills, rolling, cold_start, resize)
 }

@@ -42,7 +42,7 @@ outline that was written before the code.
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
-| [balance.md](balance.md) | choosing leaders by load, and resizing without misses |
+| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts |
 | [placement.md](placement.md) | where replicas and leaders go |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
 | [transport.md](transport.md) | the loop, sockets, threads and the allocator |

@@ -87,6 +87,53 @@ most for want of a coordinator's time. Four shared cores cannot show whether the
 A group could also have held a fourth replica until the end, for a single burst. That puts two of four voters in one zone for as
 long as the copying takes. The price of stages is that new nodes lead nothing until two thirds of their replicas have arrived.
 
+## Where a resize missed
+
+Counters sampled every second showed that no call missed while replicas moved. All missed in the two or three seconds in which some
+600 leaders changed. The functions then got nine times the usual rows, and 24 hosts made 140 table copies.
+
+| Cause | Cure |
+|---|---|
+| Nodes took their groups 16 at a time, each once it was warm. For over a second, nearly every order had another set of partitions | The catalog's leader gives notice, and commits when all are warm. Each node then asks for all its groups |
+| Warming ran flat out, above the scans' priority | During a notice it rests for three quarters of the time |
+| Full scans filled the queue while a copy was made, and stayed dear after it | Orders that find no free worker wait for the copy |
+| A queue of orders on a new copy was planned without bases | A worker looks among the partials made since the order arrived |
+| A host made three copies in turn, as rarer columns and windows were asked for, and each ended its partials | A copy starts with the form of the last. A new node has none, and still makes two or three |
+| A host that gained a few partitions scanned them beside its copy for one to two minutes | It makes a new copy once that has cost 256 whole orders |
+
+The cures were not measured apart. Not built: a copy that serves a subset of its partitions, since the function would still get
+every row; and making the next copy during the notice, which is the next thing to try.
+
+`day` at 2,000 calls/s, 12 to 24 nodes and back on 28 cores of an idle AMD EPYC virtual machine, 90 s each way, one run each:
+
+| | Missed of 180,000: growing, shrinking | Copies in the burst | Time |
+|---|---|---|---|
+| Before (568b28e) | 2,484, 3,459 | 126, 399 | 44 s, 64 s |
+| With the cures | 517, 0 | 23, 15 | 45 s, 71 s |
+
+**Pacing.** A move of a small replica costs about 15 ms of CPU and takes over half a second, mostly waiting for sweeps. So one at
+a time for any host that was half busy spared it about 3%, and made a resize of one-core machines very slow. A move is now taken to
+need 5% of a node, and a node gets as many as its free time covers.
+
+## Cold starts
+
+The same machine, with 2,000 calls/s from the moment that `cluster up` returned after a restart. These are all the runs:
+
+| | Missed of 20,000 |
+|---|---|
+| Before (568b28e) | 3,449 |
+| With the cures above | 1,904, 2,425 |
+| Also: guessed costs add nothing to a backlog, and reports last 100-200 ms in place of 250-500 | 2,188, 1,788 |
+| **The heat is kept on disk, and read in before a node is ready**: with and without the last row | 0, 0 |
+
+Admission was the wrong guess. It did refuse calls after the queues had gone, but without that as many missed their deadline: decoding
+the blocks takes over a second, whoever waits for it. Those two changes were dropped.
+
+After a bulk load there is no heat to read. In one profile, 45% of all CPU in the first two seconds went to the virtual machine's
+first touch of new pages, and 19% to compaction. At 200 calls/s, 430 of 1,949 missed before and none after, with little to spare (p99 567 ms);
+on 13 shared cores at 800 calls/s, three seconds of calls still miss. Warming every column that a service names was not built: it doubles the
+cache for row orders that may never be read.
+
 ## Restarts at peak
 
 12 nodes on the same four cores, `hour`, 20,000 rows/s. These are all the runs of `rolling`:

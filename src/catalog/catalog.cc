@@ -38,6 +38,10 @@ bool Catalog::names(Member member) const {
   return info != nullptr && info->incarnation == member.incarnation;
 }
 
+bool Catalog::prefers(GroupId group, NodeId node) const {
+  return group.value < placement.size() && placement[group.value].front() == node;
+}
+
 std::vector<Member> Catalog::voters(GroupId group) const {
   std::vector<Member> members;
   for (const NodeId node : placement[group.value]) members.push_back({node, nodes.at(node).incarnation});

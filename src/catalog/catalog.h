@@ -130,6 +130,8 @@ struct Catalog {
   std::vector<NodeId> current_nodes() const;
   // Whether this life of the node's disk is the one on record.
   bool names(Member member) const;
+  // Whether the node is the group's preferred leader.
+  bool prefers(GroupId group, NodeId node) const;
   // The group's placement, as the voters that it should have.
   std::vector<Member> voters(GroupId group) const;
   // Every node that may hold a replica of the group.

@@ -144,10 +144,13 @@ struct Reclaim {
   bool newly_started = false;  // Then only a leader that is as new hands over.
 };
 
-// From a node that is about to lead these groups. See StateMachine::heat().
+// See StateMachine::heat().
+using Heats = std::map<GroupId, Bytes>;
+
+// From a node that is about to lead these groups.
 struct AskHeat {
   static constexpr MessageKind kKind{223, Lane::calls};
-  using Reply = std::map<GroupId, Bytes>;
+  using Reply = Heats;
   std::vector<GroupId> groups;
 };
 

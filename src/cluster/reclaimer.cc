@@ -13,15 +13,15 @@ constexpr Duration kForgivenAfter = 2min;
 
 }  // namespace
 
-Reclaimer::Reclaimer(Context context)
+Reclaimer::Reclaimer(Context context, Warmer& warmer)
     : context_(context),
-      warmer_(context),
+      warmer_(warmer),
       started_at_(context.env.loop.now()),
       next_at_(started_at_ + context.env.limits.steady_after) {
   context.catalog.on_change([this] {
     away_.clear();
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
-      if (prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
+      if (context_.catalog->prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
     }
     // Waiting for the next tick would spread the nodes' hand-overs over its length.
     if (!coming_.empty()) reclaim_if_due();
@@ -35,13 +35,8 @@ void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
   for (const GroupId group : reclaim.groups) {
     // If the asker has led the group since this node started, the two did not start together.
     if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
-    if (prefers(group, to) && context_.replicas.leads(group)) context_.replicas.transfer(group, to);
+    if (context_.catalog->prefers(group, to) && context_.replicas.leads(group)) context_.replicas.transfer(group, to);
   }
-}
-
-bool Reclaimer::prefers(GroupId group, NodeId node) const {
-  const Placement& placement = context_.catalog->placement;
-  return group.value < placement.size() && placement[group.value].front() == node;
 }
 
 bool Reclaimer::newly_started() const {
@@ -55,8 +50,8 @@ bool Reclaimer::is_cut_off() const {
 }
 
 void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
-  if (newly_started() && prefers(group, hint.leader)) been_home_.insert(group);
-  if (!prefers(group, context_.env.self)) return;
+  if (newly_started() && context_.catalog->prefers(group, hint.leader)) been_home_.insert(group);
+  if (!context_.catalog->prefers(group, context_.env.self)) return;
   if (hint.leader == context_.env.self) {
     away_.erase(group);
   } else if (away_.insert(group).second && willing_) {
@@ -96,7 +91,7 @@ void Reclaimer::warm() {
   if (!willing_ || context_.env.loop.now() + kWarmAhead < next_at_) return;
   std::set<GroupId> groups = away_;
   groups.insert(coming_.begin(), coming_.end());
-  warmer_.warm(groups, away_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
+  warmer_.warm(groups, away_.empty() && !coming_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
 }
 
 void Reclaimer::reclaim_if_due() {

@@ -11,14 +11,13 @@ namespace th::cluster {
 // wait. Loop thread only.
 class Reclaimer {
  public:
-  explicit Reclaimer(Context context);
+  Reclaimer(Context context, Warmer& warmer);
 
   void tick(bool willing);
   // The placement is about to give it these groups. Returns whether it is still warming up for them.
   bool prepare(std::vector<GroupId> coming);
 
  private:
-  bool prefers(GroupId group, NodeId node) const;
   void on_leader_change(GroupId group, LeaderHint hint);
   void hand_over(NodeId to, const Reclaim& reclaim);
   void stumble();
@@ -28,7 +27,7 @@ class Reclaimer {
   void reclaim_if_due();
 
   Context context_;
-  Warmer warmer_;
+  Warmer& warmer_;
   std::set<GroupId> away_;       // Preferred here and led elsewhere.
   std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
   std::vector<GroupId> coming_;

@@ -32,7 +32,7 @@ GroupReport describe_led(const Catalog& catalog, const GroupStatus& status,
 
 }  // namespace
 
-Reporter::Reporter(Context context, const Joiner& joiner, const Steward& steward)
+Reporter::Reporter(Context context, const Joiner& joiner, Steward& steward)
     : context_(context), joiner_(joiner), steward_(steward), disk_timer_(context.env.loop) {
   context.bus.serve<Inspect>([this](NodeId, Inspect, Done<Inspection> reply) { reply(inspect()); });
   measure_disk();

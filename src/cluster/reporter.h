@@ -9,7 +9,7 @@ namespace th::cluster {
 // Says how this node is, and asks all the others when an operator wants to know. Loop thread only.
 class Reporter {
  public:
-  Reporter(Context context, const Joiner& joiner, const Steward& steward);
+  Reporter(Context context, const Joiner& joiner, Steward& steward);
 
   bool ready();
   // Callers that arrive while the nodes are being asked share the next round.
@@ -25,7 +25,7 @@ class Reporter {
 
   Context context_;
   const Joiner& joiner_;
-  const Steward& steward_;
+  Steward& steward_;
   bool caught_up_ = false;  // It stays true, so that an election does not take the node out of a load balancer.
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;

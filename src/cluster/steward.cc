@@ -40,7 +40,9 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
     : context_(context),
       meter_(meter),
       mover_(context, refresher),
-      reclaimer_(context),
+      warmer_(context),
+      heat_keeper_(context, warmer_),
+      reclaimer_(context, warmer_),
       worked_(meter.worked()),
       timer_(context.env.loop) {
   context.catalog.on_change([this] {
@@ -80,6 +82,7 @@ bool Steward::slow() const { return bulletin() != nullptr && contains(bulletin()
 
 void Steward::tick() {
   update_willing();
+  heat_keeper_.rewarm();
   reclaimer_.tick(willing_);
   if (bulletin() != nullptr) mover_.tick();
   probe_log();

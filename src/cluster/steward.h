@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/heat_keeper.h"
 #include "cluster/load_meter.h"
 #include "cluster/mover.h"
 #include "cluster/reclaimer.h"
@@ -17,7 +18,8 @@ class Steward {
   const Bulletin* bulletin() const;
 
   bool slow() const;
-  bool warm() const { return warm_; }
+  // Whether the services are loaded, and the rows that calls read before a restart.
+  bool warm() { return warm_ && !heat_keeper_.rewarm(); }
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void step_aside(Task done);
@@ -34,6 +36,8 @@ class Steward {
   Context context_;
   LoadMeter& meter_;
   Mover mover_;
+  Warmer warmer_;
+  HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;

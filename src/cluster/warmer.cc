@@ -43,12 +43,16 @@ void Warmer::warm(const std::set<GroupId>& groups, Pace pace) {
 void Warmer::ask(NodeId leader, const AskHeat& question) {
   ++asking_;
   context_.bus.ask(leader, question, kAskTimeout, [this](Result<AskHeat::Reply> heats) {
+    if (heats) add(*std::move(heats));
     --asking_;
-    if (!heats) return;
-    const bool idle = queue_.empty();
-    for (auto& [group, heat] : *heats) queue_.emplace_back(group, std::move(heat));
-    if (idle) warm_next();
   });
+}
+
+void Warmer::add(Heats heats) {
+  if (!working()) working_since_ = context_.env.loop.now();
+  const bool idle = queue_.empty();
+  for (auto& [group, heat] : heats) queue_.emplace_back(group, std::move(heat));
+  if (idle) warm_next();
 }
 
 void Warmer::warm_next() {

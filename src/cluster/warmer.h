@@ -17,6 +17,7 @@ class Warmer {
 
   // Begins on those of the groups that it has not begun on. Groups that are no longer named are forgotten.
   void warm(const std::set<GroupId>& groups, Pace pace);
+  void add(Heats heats);
   bool working() const { return asking_ > 0 || !queue_.empty(); }
   // Whether it has work that is worth waiting for. It never has for long.
   bool busy() const;

@@ -50,6 +50,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "cluster.leaders_moved_by_rows",
     "cluster.next_stage",
     "cluster.notice_to_lead",
+    "cluster.rewarmed",
     "cluster.warmed_to_lead",
     "proposer.lost_message",
     "proposer.resent",

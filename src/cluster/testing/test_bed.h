@@ -31,9 +31,11 @@ class EchoMachine final : public StateMachine {
   Fn<Result<Checkpoint>()> freeze(Purpose /*purpose*/) override {
     return [checkpoint = Checkpoint{.index = applied_, .meta = encode(commands)}] { return checkpoint; };
   }
-  Bytes heat() const override { return "hot"; }
+  Bytes heat() const override { return hot; }
+  void warm(std::string_view heat) override { hot = heat; }
 
   std::vector<Bytes> commands;
+  Bytes hot = "a little";
 
  private:
   LogIndex applied_;
