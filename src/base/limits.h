@@ -129,7 +129,7 @@ struct Limits {
   Duration host_message_cost = 80us;    // but at least this much for each message, which spares the coordinator.
   Duration slowest_wave_gap = 100ms;    // While orders are slow to return, waves keep further apart, up to this.
   std::uint64_t relay_from_hosts = 48;  // A cluster with this many sends its waves through relays.
-  Duration relay_turn = 500ms;          // Then the next host of the cell takes over.
+  Duration relay_turn = 10ms;           // With the first wave after this, the next host of the cell takes over.
   Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;

@@ -18,12 +18,13 @@ Gate::Gate(std::span<const PartitionId> expected, std::uint32_t partition_count)
 Gate::Verdict Gate::judge(std::span<const PartitionId> asked, std::span<const Covered> covered) const {
   auto unmatched = asked.begin();
   for (const Covered& one : covered) {
-    unmatched = std::find(unmatched, asked.end(), one.partition);
+    while (unmatched != asked.end() && *unmatched != one.partition) ++unmatched;
     if (unmatched == asked.end()) return Verdict::unasked;
     ++unmatched;
     const State slot = slots_[one.partition.value];
     if (slot == State::unexpected) return Verdict::unasked;
     if (slot == State::filled && !planted(PlantedFault::slot_filled_twice)) return Verdict::overlap;
+    if (evicted_epochs_.empty()) continue;
     const auto evicted = evicted_epochs_.find(one.partition);
     if (evicted != evicted_epochs_.end() && one.epoch < evicted->second) return Verdict::stale_epoch;
   }

@@ -13,6 +13,8 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
       deadline_(deadline),
       done_(std::move(done)),
       work_(std::make_shared<Work>(this, Combiner(budget))) {
+  parts_.reserve(scatter.parts().size());
+  work_->reports.reserve(scatter.parts().size());
   for (std::uint32_t part = 0; part < scatter.parts().size(); ++part) {
     if (!scatter.parts()[part].report) continue;
     parts_.push_back(part);

@@ -45,6 +45,7 @@ void Paths::cut_cells(std::vector<NodeId> members) {
   members_ = std::move(members);
   hosts_.clear();
   ranks_.clear();
+  last_hosts_.clear();
   const auto count = static_cast<std::uint32_t>(members_.size());
   // A cell of three or more has a relay that is neither end of a cut link.
   cells_.assign(std::max(1U, std::min(count / 3, static_cast<std::uint32_t>(std::sqrt(count)))), {});
@@ -62,6 +63,19 @@ std::uint32_t Paths::rank_of(NodeId node) {
   return entry->second;
 }
 
+std::uint32_t Paths::rank_of(NodeId host, PartitionId led) {
+  if (led.value >= last_hosts_.size()) last_hosts_.resize(std::size_t{led.value} + 1);
+  Ranked& last = last_hosts_[led.value];
+  if (last.host != host || !host) last = {host, rank_of(host)};
+  return last.rank;
+}
+
+void Paths::on_wave_sent(Instant now) {
+  if (now < turn_ends_) return;
+  ++turn_;
+  turn_ends_ = now + limits_.relay_turn;
+}
+
 void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
 void Paths::spare(NodeId node, Instant now) { hosts_[rank_of(node)].spared_until = now + kSpared; }
 
@@ -73,14 +87,14 @@ NodeId Paths::relay_of(Cell& cell, Instant now) {
     return (now < host.leads_until ? 0 : 2) + (now < host.spared_until ? 1 : 0);
   };
   const Host& current = hosts_[cell.relay];
-  if (now < cell.turn_ends && usable(current) && now < current.leads_until) return current.id;
+  if (cell.turn == turn_ && usable(current) && now < current.leads_until) return current.id;
   const std::uint32_t size = cell.end - cell.begin;
   for (const int most_flaws : {0, 1, 2, 3}) {
     for (std::uint32_t step = 1; step <= size; ++step) {
       const std::uint32_t rank = cell.begin + (cell.relay - cell.begin + step) % size;
       if (!usable(hosts_[rank]) || flaws(hosts_[rank]) > most_flaws) continue;
       cell.relay = rank;
-      cell.turn_ends = now + limits_.relay_turn;
+      cell.turn = turn_;
       return hosts_[rank].id;
     }
   }
@@ -100,7 +114,7 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
 Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
   // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.
   std::vector<std::uint32_t> ranks(wanted.size());
-  std::ranges::transform(wanted, ranks.begin(), [this](const Wanted& one) { return rank_of(one.host); });
+  std::ranges::transform(wanted, ranks.begin(), [&](const Wanted& one) { return rank_of(one.host, targets.partitions[one.position]); });
   std::vector<std::uint32_t> starts(hosts_.size() + 1);
   Split split;
   for (const std::uint32_t rank : ranks) {
@@ -115,25 +129,23 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
   // With fewer hosts than cells, relays would add a hop and save no message.
   const bool wide =
       prefer == Prefer::relays && members_.size() >= limits_.relay_from_hosts && split.hosts > cells_.size();
-  const Cell* open_cell = nullptr;  // That of the last relayed share.
-  std::size_t open_share = 0;
-  for (std::uint32_t rank = 0; rank < hosts_.size(); ++rank) {
-    if (starts[rank] == starts[rank + 1]) continue;
+  split.shares.reserve(wide ? cells_.size() : split.hosts);
+  const auto targets_of = [&](std::uint32_t first_rank, std::uint32_t end_rank) {
+    return targets.select(std::span(sorted).first(starts[end_rank]).subspan(starts[first_rank]));
+  };
+  for (std::uint32_t rank = 0, end = 0; rank < hosts_.size(); rank = end) {
     const Host& host = hosts_[rank];
+    end = rank + 1;
+    if (starts[rank] == starts[end]) continue;
     const NodeId relay =
         host.cell != nullptr && (wide || now < host.shunned_until) ? relay_of(*host.cell, now) : NodeId{};
-    if (!relay) {
-      split.shares.push_back({host.id});
-      split.shares.back().targets.partitions.reserve(starts[rank + 1] - starts[rank]);
-    } else if (std::exchange(open_cell, host.cell) != host.cell) {
-      open_share = split.shares.size();
-      split.shares.push_back({relay});
-      split.shares.back().targets.partitions.reserve(starts[host.cell->end] - starts[rank]);
-      split.shares.back().legs.reserve(host.cell->end - rank);
+    if (relay && wide) end = host.cell->end;
+    Share& share = split.shares.emplace_back(relay ? relay : host.id, targets_of(rank, end));
+    if (!relay) continue;
+    share.legs.reserve(end - rank);
+    for (std::uint32_t leg = rank; leg < end; ++leg) {
+      if (starts[leg] < starts[leg + 1]) share.legs.push_back({hosts_[leg].id, starts[leg + 1] - starts[rank]});
     }
-    Share& share = relay ? split.shares[open_share] : split.shares.back();
-    for (std::uint32_t i = starts[rank]; i < starts[rank + 1]; ++i) share.targets.append(targets, sorted[i]);
-    if (relay) share.legs.push_back({host.id, static_cast<std::uint32_t>(share.targets.partitions.size())});
   }
   return split;
 }

@@ -14,8 +14,8 @@ namespace th {
 // Chooses the way from a coordinator to each host. Any choice gives the same answer. A pure state machine.
 //
 // Hosts are cut into cells of about the square root of their number, zone by zone. In a large cluster, one order goes
-// to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, which
-// spreads that work. In a cluster of any size, a host that the coordinator has just failed to reach is asked through
+// to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, of one
+// wave under load: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the coordinator has just failed to reach is asked through
 // its cell's relay, since only the link between the two may be at fault.
 class Paths {
  public:
@@ -45,6 +45,8 @@ class Paths {
   // If a wave that reaches this many hosts may as well visit all: each cell's relay, and its members.
   std::vector<std::pair<NodeId, std::span<const NodeId>>> tour(std::int64_t reached, Instant now);
 
+  // Turns end only here, so that a wave has one relay in each cell.
+  void on_wave_sent(Instant now);
   // The node was silent, or its connection broke.
   void shun(NodeId node, Instant now);
   // The node has work queued, so others should relay if they can.
@@ -57,7 +59,7 @@ class Paths {
     std::uint32_t begin = 0;  // Ranks.
     std::uint32_t end = 0;
     std::uint32_t relay = 0;
-    Instant turn_ends;
+    std::uint64_t turn = 0;  // For which the relay was chosen.
   };
   struct Host {
     NodeId id;
@@ -67,9 +69,14 @@ class Paths {
     Instant shunned_until;
     Instant spared_until;
   };
+  struct Ranked {
+    NodeId host;
+    std::uint32_t rank = 0;
+  };
 
   void cut_cells(std::vector<NodeId> members);
   std::uint32_t rank_of(NodeId node);
+  std::uint32_t rank_of(NodeId host, PartitionId led);
   NodeId relay_of(Cell& cell, Instant now);
 
   const Limits& limits_;
@@ -80,7 +87,10 @@ class Paths {
   std::vector<Cell> cells_;
   std::vector<Host> hosts_;  // By rank: the members, then strangers.
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;
+  std::vector<Ranked> last_hosts_;  // By partition, which spares most look-ups in ranks_.
   std::int64_t coordinators_ = 1;
+  std::uint64_t turn_ = 1;
+  Instant turn_ends_;
 };
 
 }  // namespace th

@@ -43,6 +43,7 @@ class PathsTest : public testing::Test {
         }
       }
     }
+    if (ends_wave) paths.on_wave_sent(now);
     EXPECT_EQ(reached.size(), wanted.size());
     for (const Paths::Wanted& one : wanted) EXPECT_EQ(reached[one.position], one.host);
     return via;
@@ -60,6 +61,7 @@ class PathsTest : public testing::Test {
   Targets targets;
   std::vector<Paths::Wanted> wanted;
   Instant now{1h};
+  bool ends_wave = true;
 };
 
 TEST_F(PathsTest, ASmallClusterIsAskedDirectly) {
@@ -88,6 +90,16 @@ TEST_F(PathsTest, EveryHostTakesATurnButThoseSpared) {
   for (int turn = 0; turn < 10; ++turn, now += limits.relay_turn) relays.merge(receivers(split()));
   EXPECT_EQ(relays.size(), 99);
   EXPECT_FALSE(relays.contains(NodeId(7)));
+}
+
+TEST_F(PathsTest, AWaveHasOneRelayACellHoweverLongItGathers) {
+  form(100);
+  ends_wave = false;
+  const std::set<NodeId> first = receivers(split());
+  now += 3 * limits.relay_turn;
+  EXPECT_EQ(receivers(split()), first);
+  paths.on_wave_sent(now);
+  for (const NodeId relay : receivers(split())) EXPECT_FALSE(first.contains(relay));
 }
 
 TEST_F(PathsTest, AHostThatHasLostItsPartitionsIsNoRelay) {

@@ -30,10 +30,8 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
     relay_.waves_.hold_replies(box_.hold());
     for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
-      Order part{{}, order_.time_left_us, order_.sources, order_.job, {}, {}, order_.witnessed};
-      const std::uint32_t begin = leg_begin(order_.legs, leg);
-      part.targets.partitions.reserve(order_.legs[leg].end - begin);
-      for (std::uint32_t i = begin; i < order_.legs[leg].end; ++i) part.targets.append(order_.targets, i);
+      Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
+      Order part{{}, order_.time_left_us, order_.sources, order_.job, std::move(targets), {}, order_.witnessed};
       report_.relayed_bytes += part.size_bytes();
       legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, std::move(part), *this, leg);
     }
@@ -103,7 +101,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       return std::move(merged);
     }();
     for (const KeptSource& source : sources_) {
-      if (source.kept && !report_.kept) relay_.waves_.release(source);
+      if (source.kept && !report_.kept) relay_.waves_.release_in_passing(source);
     }
     if (--relay_.open_orders_[&box_] == 0) relay_.open_orders_.erase(&box_);
     box_.add(std::move(report_));

@@ -101,7 +101,7 @@ KeptStore::Holding hold_relayed_tallies(Env& env, Waves& waves, Merger merger, s
           .on_release =
               [held] {
                 for (const KeptSource& source : held->sources) {
-                  if (source.kept) held->waves.release(source);
+                  if (source.kept) held->waves.release_in_passing(source);
                 }
               }};
 }

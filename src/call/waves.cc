@@ -10,6 +10,7 @@ namespace th {
 namespace {
 
 constexpr Duration kWatchInterval = 20ms;
+constexpr Duration kReleaseWait = 250ms;
 constexpr std::size_t kFewHosts = 8;
 
 }  // namespace
@@ -23,6 +24,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       last_id_(env.loop.random() >> 1),
       wave_timer_(env.loop),
       watch_timer_(env.loop),
+      release_timer_(env.loop),
       waves_(env.metrics.counter("coordinator_waves_total", "Waves sent to hosts")),
       lost_(env.metrics.counter("coordinator_lost_asks_total", "Orders and questions given up on a failed host")) {
   paths_.follow(*cluster.catalog());
@@ -60,6 +62,25 @@ void Waves::release(KeptSource source) {
   Host& host = hosts_[source.host];
   host.outbox.releases.push_back(source.kept);
   list(source.host, host);
+}
+
+void Waves::release_in_passing(KeptSource source) {
+  Host& host = hosts_[source.host];
+  if (host.crowded) return release(source);
+  if (host.outbox.releases.empty()) host.releases_since = env_.loop.now();
+  host.outbox.releases.push_back(source.kept);
+  if (!release_timer_.pending()) release_timer_.start(kReleaseWait, [this] { send_old_releases(); });
+}
+
+void Waves::send_old_releases() {
+  bool more = false;
+  for (auto& [node, host] : hosts_) {
+    if (host.outbox.releases.empty()) continue;
+    const bool old = env_.loop.now() - host.releases_since >= kReleaseWait;
+    if (old) list(node, host);
+    more = more || !old;
+  }
+  if (more) release_timer_.start(kReleaseWait, [this] { send_old_releases(); });
 }
 
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
@@ -139,11 +160,14 @@ void Waves::send_wave() {
     host.outbox.polls.clear();
   }
   outgoing_.clear();
+  paths_.on_wave_sent(now);
   waves_.Increment();
 }
 
 void Waves::on_replies(NodeId from, Replies replies) {
-  hosts_[from].heard = env_.loop.now();
+  Host& host = hosts_[from];
+  host.heard = env_.loop.now();
+  host.crowded = replies.crowded;
   if (replies.busy) paths_.spare(from, env_.loop.now());
   for (const Backlog& backlog : replies.backlogs) {
     for (auto& listener : backlog_listeners_) listener(backlog);

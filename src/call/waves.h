@@ -51,8 +51,10 @@ class Waves {
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   void cancel(AskId id);
   void poll(NodeId node, Poll poll);
-  // Rides with a later wave.
+  // Leaves with the next wave.
   void release(KeptSource source);
+  // Waits a while for a wave that goes to its host anyway, as in a relay's next turn, unless that host is crowded.
+  void release_in_passing(KeptSource source);
 
   // Whether other calls are running, and so whether a wave is worth waiting for.
   void set_busy(bool busy) { busy_ = busy; }
@@ -66,6 +68,8 @@ class Waves {
     std::int64_t legs = 0;  // The most of any order in the outbox.
     std::size_t open_asks = 0;
     Instant heard;  // Or when it came to owe a reply.
+    Instant releases_since;
+    bool crowded = false;
 
     // A cancelled ask may still be in the outbox, which only delays a suspicion until the next wave.
     bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }
@@ -84,6 +88,7 @@ class Waves {
   void schedule_wave();
   void add_poll(std::int64_t reached);
   void send_wave();
+  void send_old_releases();
   void on_report(NodeId from, Report report);
   void on_witnessed(Report report, bool passed);
   void on_replies(NodeId from, Replies replies);
@@ -110,6 +115,7 @@ class Waves {
   RoundTrip round_trip_;
   Timer wave_timer_;
   Timer watch_timer_;
+  Timer release_timer_;
   prometheus::Counter& waves_;
   prometheus::Counter& lost_;
 };

@@ -33,6 +33,8 @@ Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
   return id;
 }
 
+bool KeptStore::crowded() const { return kept_bytes_ > env_.limits.kept_tally_bytes / 8; }
+
 void KeptStore::release(KeptId id) {
   const auto entry = kept_.extract(id);
   if (!entry) return;

@@ -25,6 +25,7 @@ class KeptStore {
   Result<KeptId> keep(Holding holding, Instant deadline);
   void release(KeptId id);
   void answer(Question question, Done<Bytes> done);
+  bool crowded() const;
 
  private:
   struct Kept {

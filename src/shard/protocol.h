@@ -2,7 +2,9 @@
 
 // What a coordinator and the hosts of partitions say to each other.
 
+#include <algorithm>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -41,11 +43,35 @@ struct Targets {
   std::optional<abi::Values> keys;      // Absent means all rows. Otherwise by partition, then ascending.
   std::vector<std::uint32_t> key_ends;  // Where each partition's keys end.
 
-  // Appends one partition of `from`, with its keys.
-  void append(const Targets& from, std::size_t position);
+  // The partitions at these positions, with their keys.
+  template <std::ranges::sized_range Positions>
+  Targets select(const Positions& positions) const;
   // Replaces `out` with one partition's keys.
   void copy_keys(std::size_t position, abi::Values& out) const;
+  std::uint32_t key_begin(std::size_t position) const { return position == 0 ? 0 : key_ends[position - 1]; }
 };
+
+template <std::ranges::sized_range Positions>
+Targets Targets::select(const Positions& positions) const {
+  Targets chosen{std::vector<PartitionId>(positions.size())};
+  std::ranges::transform(positions, chosen.partitions.begin(), [this](std::size_t at) { return partitions[at]; });
+  if (!keys) return chosen;
+  chosen.key_ends.resize(positions.size());
+  std::uint32_t count = 0;
+  std::ranges::transform(positions, chosen.key_ends.begin(),
+                         [&](std::size_t at) { return count += key_ends[at] - key_begin(at); });
+  const auto pick = [&]<class List>(const List& all) -> abi::Values {
+    List list(count);
+    auto out = list.begin();
+    for (const std::size_t at : positions) {
+      // Most have one key, for which a call of memmove would cost more than the copy.
+      for (std::uint32_t key = key_begin(at); key < key_ends[at]; ++key) *out++ = all[key];
+    }
+    return list;
+  };
+  chosen.keys = std::visit(pick, *keys);
+  return chosen;
+}
 
 // A run of an order's targets, and the host that should lead them.
 struct Leg {
@@ -167,6 +193,7 @@ struct Replies {
   std::vector<Testimony> testimonies;
   std::vector<Backlog> backlogs;  // A relay's include those of its hosts.
   bool busy = false;              // The sender has a backlog of its own.
+  bool crowded = false;           // Its kept tallies take much of their room.
 };
 
 // Between hosts, for Question::slice_of.

@@ -11,8 +11,8 @@ constexpr Duration kTestimonyHold = 2ms;  // Lets a relay pass on that of its ho
 
 }  // namespace
 
-ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator)
-    : env_(env), bus_(bus), scheduler_(scheduler), coordinator_(coordinator), timer_(env.loop) {}
+ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, const KeptStore& kept, NodeId coordinator)
+    : env_(env), bus_(bus), scheduler_(scheduler), kept_(kept), coordinator_(coordinator), timer_(env.loop) {}
 
 void ReplyBox::owe(std::size_t replies, Duration hold) {
   hold_ = hold;
@@ -66,6 +66,7 @@ void ReplyBox::flush() {
   const std::vector<Backlog> own = scheduler_.backlogs();
   for (const Backlog& backlog : own) pass_on(backlog);
   ready_.busy = !own.empty();
+  ready_.crowded = kept_.crowded();
   bus_.send(coordinator_, ready_);
   ready_.reports.clear();
   ready_.answers.clear();

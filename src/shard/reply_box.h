@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "shard/kept_store.h"
 #include "shard/protocol.h"
 #include "shard/scheduler.h"
 
@@ -11,7 +12,7 @@ namespace th {
 // for, or else after the wave's hold, so that a slow call does not keep back the rest. Loop thread only.
 class ReplyBox {
  public:
-  ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, NodeId coordinator);
+  ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, const KeptStore& kept, NodeId coordinator);
 
   void owe(std::size_t replies, Duration hold);
   void add(Report report);
@@ -32,6 +33,7 @@ class ReplyBox {
   Env& env_;
   Bus& bus_;
   const Scheduler& scheduler_;
+  const KeptStore& kept_;
   const NodeId coordinator_;
   Replies ready_;
   std::deque<std::size_t> owed_;  // By wave.

@@ -46,7 +46,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
 }
 
 ReplyBox& ShardHost::box(NodeId coordinator) {
-  return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, coordinator).first->second;
+  return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
