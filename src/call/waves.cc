@@ -141,7 +141,7 @@ void Waves::send_wave() {
   const Instant now = env_.loop.now();
   // Waves that would only queue behind each other, in the network or on the hosts, may as well be fewer and fuller.
   // Relayed ones cost the most, and about one is kept in flight.
-  const Duration queueing = round_trip_.typical(now) * (relayed > 0 ? 3 : 1) / 4;
+  const Duration queueing = congestion_.wait(now) * (relayed > 0 ? 3 : 1) / 4;
   const Duration gap = std::max(env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators()),
                                 std::min(queueing, env_.limits.slowest_wave_gap));
   next_wave_ = now + gap;
@@ -170,6 +170,7 @@ void Waves::on_replies(NodeId from, Replies replies) {
   host.crowded = replies.crowded;
   if (replies.busy) paths_.spare(from, env_.loop.now());
   for (const Backlog& backlog : replies.backlogs) {
+    congestion_.note(backlog, env_.loop.now());
     for (auto& listener : backlog_listeners_) listener(backlog);
   }
   for (Testimony& testimony : replies.testimonies) {
@@ -189,7 +190,7 @@ void Waves::on_report(NodeId from, Report report) {
     return;
   }
   const Instant now = env_.loop.now();
-  round_trip_.add(now - ask->made, now);
+  congestion_.note_round_trip(now - ask->made, now);
   if (!ask->poll.id) return ask->asker->on_report(ask->tag, std::move(report));
   asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
   witnesses_.hold(std::move(report), ask->poll);

@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
+#include "call/congestion.h"
 #include "call/paths.h"
-#include "call/round_trip.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
 #include "shard/protocol.h"
@@ -112,7 +112,7 @@ class Waves {
   Instant next_wave_;
   Duration hold_{};  // Of the last wave.
   Duration least_hold_{};
-  RoundTrip round_trip_;
+  Congestion congestion_;
   Timer wave_timer_;
   Timer watch_timer_;
   Timer release_timer_;

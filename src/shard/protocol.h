@@ -183,6 +183,7 @@ struct Backlog {
   FlowId flow;
   std::int64_t wait_us = 0;    // No more than the queue has lasted.
   std::int64_t queued_us = 0;  // By the expected costs alone.
+  std::uint64_t tasks = 0;
 };
 
 // A host sends one at least every Limits::heartbeat_interval, or hold, while it owes a reply, so silence means failure.

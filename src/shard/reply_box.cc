@@ -41,6 +41,7 @@ void ReplyBox::pass_on(Backlog backlog) {
   if (known == ready_.backlogs.end()) return ready_.backlogs.push_back(backlog);
   known->wait_us = std::max(known->wait_us, backlog.wait_us);
   known->queued_us = std::max(known->queued_us, backlog.queued_us);
+  known->tasks = std::max(known->tasks, backlog.tasks);
 }
 
 Duration ReplyBox::longest_silence() const { return std::max(hold_, env_.limits.heartbeat_interval); }

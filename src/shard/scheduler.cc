@@ -118,7 +118,7 @@ std::vector<Backlog> Scheduler::backlogs() const {
   for (const auto& [id, flow] : flows_) {
     if (flow.queue.empty()) continue;
     if (const Duration wait = wait_of(flow); wait >= kNoticeableWait)
-      all.push_back({id, wait.count(), work_ahead(flow).count()});
+      all.push_back({id, wait.count(), work_ahead(flow).count(), flow.queue.size()});
   }
   return all;
 }
