@@ -127,7 +127,7 @@ struct Limits {
   Duration wave_spacing = 7ms;          // up to this much for each coordinator
   Duration longest_wave_gap = 40ms;     // and this much in all, which spares the hosts,
   Duration host_message_cost = 80us;    // but at least this much for each message, which spares the coordinator.
-  Duration slowest_wave_gap = 100ms;    // While orders are slow to return, waves keep further apart, up to this.
+  Duration slowest_wave_gap = 100ms;    // While orders queue, waves keep further apart, up to this.
   std::uint64_t relay_from_hosts = 48;  // A cluster with this many sends its waves through relays.
   Duration relay_turn = 10ms;           // With the first wave after this, the next host of the cell takes over.
   Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.

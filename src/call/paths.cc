@@ -114,7 +114,8 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
 Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
   // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.
   std::vector<std::uint32_t> ranks(wanted.size());
-  std::ranges::transform(wanted, ranks.begin(), [&](const Wanted& one) { return rank_of(one.host, targets.partitions[one.position]); });
+  std::ranges::transform(wanted, ranks.begin(),
+                         [&](const Wanted& one) { return rank_of(one.host, targets.partitions[one.position]); });
   std::vector<std::uint32_t> starts(hosts_.size() + 1);
   Split split;
   for (const std::uint32_t rank : ranks) {

@@ -15,8 +15,9 @@ namespace th {
 //
 // Hosts are cut into cells of about the square root of their number, zone by zone. In a large cluster, one order goes
 // to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, of one
-// wave under load: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the coordinator has just failed to reach is asked through
-// its cell's relay, since only the link between the two may be at fault.
+// wave under load: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the
+// coordinator has just failed to reach is asked through its cell's relay, since only the link between the two may be at
+// fault.
 class Paths {
  public:
   // What one node is sent.

@@ -107,7 +107,7 @@ TEST_F(PathsTest, AHostThatHasLostItsPartitionsIsNoRelay) {
   split();
   for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value + 3) / 4 * 4);
   for (int step = 0; step < 50; ++step) {
-    now += limits.relay_turn / 5;
+    now += 100ms;
     for (const NodeId relay : receivers(split())) EXPECT_EQ(relay.value % 4, 0);
   }
 }

@@ -87,7 +87,7 @@ CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint6
 
 void CopyCache::Family::sort() {
   const auto middle = entries.end() - static_cast<std::ptrdiff_t>(std::exchange(unsorted, 0));
-  std::ranges::stable_sort(middle, entries.end(), {}, &Entry::place);
+  std::ranges::sort(middle, entries.end(), {}, &Entry::place);
   std::ranges::inplace_merge(entries, middle, {}, &Entry::place);
 }
 

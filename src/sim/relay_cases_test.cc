@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sim/test_script.h"
 
 namespace th::sim {
@@ -97,6 +99,31 @@ TEST_P(Relays, LosingAHostBehindARelayBetweenTopKRoundsKeepsTheAnswerExact) {
   EXPECT_GT(probe_counts()["relay.question_failed"], failures);
 }
 
+class RelaysWithKeptTallies : public Relays {
+ protected:
+  // Makes a top-K call, and gives how long after its answer the relays had released all that their hosts kept.
+  Duration time_to_release() {
+    write_many();
+    std::set<KeptId> kept;
+    drop("watch", [&](const Packet& it) {
+      if (!between_hosts(it)) return false;
+      for (const Report& report : read<Replies>(it).value_or(Replies()).reports) {
+        if (report.kept) kept.insert(report.kept);
+      }
+      for (const KeptId id : read<Wave>(it).value_or(Wave()).releases) kept.erase(id);
+      return false;
+    });
+    EXPECT_THAT(call({.k = 3}, 10s), HasStatus(200));
+    const Duration answered = world.elapsed();
+    EXPECT_FALSE(kept.empty());
+    EXPECT_TRUE(world.run_until([&] { return kept.empty(); }, 1s));
+    lift("watch");
+    return world.elapsed() - answered;
+  }
+};
+
+TEST_P(RelaysWithKeptTallies, ARelayWaitsAWhileForAWaveToCarryItsReleases) { EXPECT_GT(time_to_release(), 200ms); }
+
 // The old leader hears nothing of consensus and its timers stand, so it scans as if it still led.
 TEST_P(Relays, WitnessesExposeADeposedLeader) {
   const NodeId old = bed.leader(kGroup);
@@ -135,6 +162,7 @@ TEST_P(NoRelays, AHostThatItsCoordinatorCannotReachIsAskedThroughAnother) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Relays, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, RelaysWithKeptTallies, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, NoRelays, kScriptSeeds);
 
 }  // namespace
