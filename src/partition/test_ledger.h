@@ -72,18 +72,20 @@ class LedgerPartition {
       const auto merchant = draw_merchant_rank() * 7919 % 200'000;
       const std::uint64_t country = random_.below(1 + random_.below(40));
       const std::array code{static_cast<char>('A' + country / 8), static_cast<char>('A' + country % 8)};
-      last_account_ = id_of(draw_rank(random_));
-      builder.append(std::array<Value, 8>{last_id_, last_account_, now_us_ - late_us, merchant, amount,
-                                          random_.pick(kKinds), std::string_view(code.data(), code.size()),
+      const std::int64_t account = id_of(draw_rank(random_));
+      if (last_id_ % kSampledOneIn == 0) sampled_.push_back({last_id_, account, now_us_ - late_us});
+      builder.append(std::array<Value, 8>{last_id_, account, now_us_ - late_us, merchant, amount, random_.pick(kKinds),
+                                          std::string_view(code.data(), code.size()),
                                           static_cast<std::int64_t>(random_.below(1000))});
     }
     return std::move(builder).finish();
   }
 
-  // Other values for the last row.
+  // Other values for an earlier row, of any age.
   Bytes correction() {
+    const auto [id, account, time_us] = random_.pick(sampled_);
     RowBatchBuilder builder(schema());
-    builder.append(std::array<Value, 8>{last_id_, last_account_, now_us_, draw_merchant_rank(), draw_amount(random_),
+    builder.append(std::array<Value, 8>{id, account, time_us, draw_merchant_rank(), draw_amount(random_),
                                         std::string_view("refund"), std::string_view("AA"), std::int64_t{0}});
     return std::move(builder).finish();
   }
@@ -91,6 +93,7 @@ class LedgerPartition {
  private:
   static constexpr std::uint32_t kAccounts = 10'000'000;
   static constexpr double kRowsAnHour = 4'560'000;
+  static constexpr std::int64_t kSampledOneIn = 64;
   static constexpr double kMerchants = 200'000;
 
   // About the sum of rank^-skew, for a skew below 1.
@@ -120,7 +123,7 @@ class LedgerPartition {
   double mean_gap_us_ = 0;
   std::int64_t now_us_ = kStartUs;
   std::int64_t last_id_ = 0;
-  std::int64_t last_account_ = 0;
+  std::vector<std::array<std::int64_t, 3>> sampled_;  // The id, account and time of some rows.
 };
 
 }  // namespace th::rig
