@@ -106,7 +106,6 @@ CopyPage::CopyPage(const CopyPage& other, std::size_t slot)
 
 CopyPage::CopyPage(const CopyPage& other, std::span<const std::uint32_t> removed)
     : views_(other.views_),
-      fences_(other.fences_),
       zones_(other.zones_),
       form_(other.form_),
       buffers_(other.buffers_.size()),
@@ -158,30 +157,14 @@ std::shared_ptr<const CopyPage> CopyPage::sorted_by(std::size_t slot, bool& may_
     if (++sorted.wishes < kWishesBeforeSorting || !may_sort) return nullptr;
     sorted.wishes = 0;
   }
-  if (!has_room_to_sort()) return nullptr;
+  // New rows need room more than this does.
+  if (!form_->room->fits(size_bytes_ + form_->room->most_bytes / 8)) return nullptr;
   may_sort = false;
   TH_PROBE("table_copy.page_sorted");
   auto page = std::make_shared<const CopyPage>(*this, slot);
   const std::lock_guard lock(mutex_);
   return sorted_[slot].page = std::move(page);
 }
-
-std::shared_ptr<CopyPage> CopyPage::without(absl::FunctionRef<std::vector<std::uint32_t>(const CopyPage&)> find) const {
-  const std::vector<std::uint32_t> rows = find(*this);
-  if (rows.empty()) return nullptr;
-  auto page = std::make_shared<CopyPage>(*this, rows);
-  {
-    const std::lock_guard lock(mutex_);
-    page->sorted_ = sorted_;
-  }
-  for (Sorted& sorted : page->sorted_) {
-    if (sorted.page) sorted.page = has_room_to_sort() ? sorted.page->without(find) : nullptr;
-  }
-  return page;
-}
-
-// New rows need room more than a sorted form does.
-bool CopyPage::has_room_to_sort() const { return form_->room->fits(size_bytes_ + form_->room->most_bytes / 8); }
 
 void CopyPage::forget_sorted() const {
   const std::lock_guard lock(mutex_);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <mutex>
 
@@ -62,8 +60,6 @@ class CopyPage {
   // The orders in a stretch of CopyForm::zone_rows rows, which is full.
   Range zone(std::uint32_t number) const { return zones_[number]; }
   bool has_removed() const { return has_removed_; }
-  // A page like this, with its sorted forms, in each of which the rows that `find` gives are removed. Null if none are.
-  std::shared_ptr<CopyPage> without(absl::FunctionRef<std::vector<std::uint32_t>(const CopyPage&)> find) const;
 
   // For the appending thread.
   std::uint32_t room() const { return capacity_rows_ - rows_; }
@@ -83,7 +79,6 @@ class CopyPage {
   };
 
   void charge();
-  bool has_room_to_sort() const;
   // `read(part, slot, numbers)` gives the values or the nulls of all its rows.
   template <class Read>
   void fill(Read read);

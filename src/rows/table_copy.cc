@@ -222,27 +222,22 @@ TableCopy::End TableCopy::follow(const Source& source, std::size_t at, LooseRows
 
 // `removed` grows by the orders of the rows that were found in each hole.
 void TableCopy::remove_rows(CopyVersion::Page& page, std::span<const Hole> holes, std::span<Range> removed) {
-  const auto find = [&](const CopyPage& in) {
-    std::vector<std::uint32_t> rows;
-    for (std::size_t at = 0; at < holes.size(); ++at) {
-      if (!page.order.overlaps(holes[at].orders)) continue;
-      const Packed& orders = in.column(0).values;
-      const std::int64_t source = source_number(holes[at].source);
-      const auto keep = [&](Run run, std::uint64_t* mask) {
-        keep_inside(orders, run, holes[at].orders, mask);
-        keep_inside(in.column(form_->source_slot()).values, run, {source, source}, mask);
-      };
-      for (const std::uint32_t row : select_rows(page.rows, nullptr, keep))
-        removed[at].include(orders[rows.emplace_back(row)]);
-      debt_rows_ += page.rows / kSearchesInARewrite;
-    }
-    return rows;
-  };
-  if (!page.page) return;
-  if (auto mended = page.page->without(find)) {
-    page.page = std::move(mended);
-    debt_rows_ += page.rows;
+  std::vector<std::uint32_t> rows;
+  for (std::size_t at = 0; at < holes.size(); ++at) {
+    if (!page.order.overlaps(holes[at].orders)) continue;
+    const Packed& orders = page.page->column(0).values;
+    const std::int64_t source = source_number(holes[at].source);
+    const auto keep = [&](Run run, std::uint64_t* mask) {
+      keep_inside(orders, run, holes[at].orders, mask);
+      keep_inside(page.page->column(form_->source_slot()).values, run, {source, source}, mask);
+    };
+    for (const std::uint32_t row : select_rows(page.rows, nullptr, keep))
+      removed[at].include(orders[rows.emplace_back(row)]);
+    debt_rows_ += page.rows / kSearchesInARewrite;
   }
+  if (rows.empty()) return;
+  page.page = std::make_shared<CopyPage>(*page.page, rows);
+  debt_rows_ += page.rows;
 }
 
 // The copy has taken in the sources' new rows, some of which may be gone again.
