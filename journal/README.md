@@ -15,7 +15,7 @@ outline that was written before the code.
 | [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds |
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
 | [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
-| [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, and why shared scans lost |
+| [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 
 | User code | Decides |

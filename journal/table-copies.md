@@ -163,12 +163,14 @@ One replace a second on each host made wide calls four times as dear, and ten a 
 
 Rows keep their places, so "the rows since" stays two counters. A copy ends once rewriting pages has cost eight whole rewrites more than it has saved, and the host then waits ever longer for the next.
 
-| Replaces a second on each of 12 hosts | 1 | 10 | 200 | 5,000 |
+| Replaces a second on each of 12 hosts, ms a call | 1 | 10 | 200 | 5,000 |
 |---|---|---|---|---|
-| Before, ms a call | 3.7 | 9.4 | 8.3 | 8.8 |
-| After | 0.87 | 0.87 | 2.4 | 4.6 |
+| Before, of newest rows | 3.7 | 9.4 | 8.3 | 8.8 |
+| After, of newest rows (the bench of 945cc7e, "Let a table copy and unaffected partials outlive replaces and deletes") | 0.87 | 0.87 | 2.4 | 4.6 |
+| After, of any row in the last four hours | 0.97 | 2.2 | 6.3 | 8.9 |
 
-No cache costs 8 to 10 ms there. Each replace is of a partition's newest row, which ends the most partials and rewrites the smallest pages. Replaces of older rows were tested for their answers, but not timed.
+No cache costs 8 to 10 ms there. We guessed that older rows cost more because their large pages are sorted again, and removed the rows from the sorted forms too
+("Carry a page's sorted forms over a removal"). That gave 0.97, 2.3, 6.4 and 8.6, so it was taken out. The likelier cause is that an older row lies in more of the partials.
 
 ## What is left
 
