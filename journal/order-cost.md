@@ -62,8 +62,15 @@ The mix's gain is within the noise of these runs.
 Two changes came of profiling the mix with the caches off. Each was timed in one process, in turn with the code before it, over 100 partitions an order.
 
 - **The search for a window's start.** A block's first hour holds only its few late rows, so interpolation kept guessing too high. The first probe
-  now gives the density of the rows above it, and the next guess follows that. A wide summary fell from 1.72 to 1.61 ns a row. The cluster's figures above lack this.
+  now gives the density of the rows above it, and the next guess follows that. A wide summary fell from 1.72 to 1.61 ns a row.
 - **The screen of a local top** tests 32 rows into a mask before it moves any. A top of accounts fell from 4.8 to 4.5 ns a row, with its scan.
+
+The cluster's figures above lack the first. With it, and with other changes of the same days outside the scan, at a load of 70 to 110:
+
+| µs a call | Scan threads before | After | All threads before | After |
+|---|---|---|---|---|
+| The mix, runs of 10 s | 5,441, 5,306, 5,458 | 4,853, 4,670, 4,725 | 10,597, 9,904, 10,224 | 9,591, 9,115, 9,334 |
+| A | 710, 637, 820 | 637, 633, 752 | 2,292, 2,148, 2,528 | 2,164, 2,214, 2,316 |
 
 ## What did not help
 
