@@ -109,7 +109,12 @@ every row; and making the next copy during the notice, which is the next thing t
 | | Missed of 180,000: growing, shrinking | Copies in the burst | Time |
 |---|---|---|---|
 | Before (568b28e) | 2,484, 3,459 | 126, 399 | 44 s, 64 s |
-| With the cures | 517, 0 | 23, 15 | 45 s, 71 s |
+| With the cures, and the changes to admission that were later dropped (see below) | 517, 0 | 23, 15 | 45 s, 71 s |
+| The cures and cheaper orders (f095012), first run | 787, 14 | | 46 s, 67 s |
+| The same, second run | 111, 2 | | 44 s, 69 s |
+
+So shrinking meets the target of 180, and growing did in one run of three. In the last two, every miss was a refusal during the burst, and no
+admitted call took over 773 ms.
 
 **Pacing.** A move of a small replica costs about 15 ms of CPU and takes over half a second, mostly waiting for sweeps. So one at
 a time for any host that was half busy spared it about 3%, and made a resize of one-core machines very slow. A move is now taken to
@@ -124,7 +129,7 @@ The same machine, with 2,000 calls/s from the moment that `cluster up` returned 
 | Before (568b28e) | 3,449 |
 | With the cures above | 1,904, 2,425 |
 | Also: guessed costs add nothing to a backlog, and reports last 100-200 ms in place of 250-500 | 2,188, 1,788 |
-| **The heat is kept on disk, and read in before a node is ready**: with and without the last row | 0, 0 |
+| **The heat is kept on disk, and read in before a node is ready**: with and without the last row, and twice at f095012 | 0, 0, 0, 0 |
 
 Admission was the wrong guess. It did refuse calls after the queues had gone, but without that as many missed their deadline: decoding
 the blocks takes over a second, whoever waits for it. Those two changes were dropped.
