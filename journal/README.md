@@ -52,6 +52,7 @@ outline that was written before the code.
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
 | [everyday.md](everyday.md) | unsafe defaults, the commands' costs, and the full-size node |
+| [readiness.md](readiness.md) | how a node notices that it is cut off |
 | [assumptions.md](assumptions.md) | the code read against RocksDB, OpenSSL, HTTP and the file system, and a second look at the defaults |
 | [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |
 | [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |

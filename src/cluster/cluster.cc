@@ -3,6 +3,7 @@
 #include "catalog/machine.h"
 #include "cluster/catch_up.h"
 #include "cluster/changer.h"
+#include "cluster/contact.h"
 #include "cluster/founder.h"
 #include "cluster/governor.h"
 #include "cluster/proposal_host.h"
@@ -25,6 +26,7 @@ struct Cluster::Parts {
     if (news.bulletin) {
       router.learn(kCatalogGroup, news.bulletin->leader);
       joiner.note_sweep();
+      contact.note_sweep();
     }
     return steward.hear(news);
   }
@@ -40,6 +42,7 @@ struct Cluster::Parts {
   cluster::Enrolment enrolment{context, options};
   cluster::Founder founder{context, enrolment};
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
+  cluster::Contact contact{context};
   LoadMeter meter{context.env, context.replicas};
   cluster::Steward steward{context, refresher, meter};
   cluster::Retention retention{context, steward};
@@ -77,6 +80,7 @@ Proposer& Cluster::proposer() { return parts_->proposer; }
 LoadMeter& Cluster::meter() { return parts_->meter; }
 
 bool Cluster::ready() const { return parts_->reporter.ready(); }
+bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
 

@@ -190,4 +190,10 @@ struct Inspect {
   using Reply = Inspection;
 };
 
+// On the lane that load does not hold up.
+struct Ping {
+  static constexpr MessageKind kKind{241, Lane::consensus};
+  using Reply = void;
+};
+
 }  // namespace th::cluster

@@ -177,6 +177,7 @@ std::optional<std::string> Testbed::ailment() {
   }
   for (const NodeId id : ids_) {
     if (!node(id)->cluster().ready()) return fmt::format("node {} is not ready", id);
+    if (node(id)->cluster().cut_off()) return fmt::format("node {} takes itself for cut off", id);
   }
   return std::nullopt;
 }
