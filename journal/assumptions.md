@@ -23,9 +23,7 @@ Copy a stopped node's folder to a larger disk, run it there, and go back to the 
 there, and the old disk passed for whole. Each folder of boot memory now bears a mark of the secret and the node's id, and a start removes
 any other with its mark.
 
-**The same move between two machines is still open**, and is listed among the guarantees' assumptions. Nothing on the first machine can know of it.
-Letting a proof expire would only narrow the gap, and would make a long stop need `declare-lost` when another replica is dead. Closing it takes peers that
-remember a node's latest run.
+Between two machines only the peers can know of the move: see [old-disks.md](old-disks.md#a-copy-on-another-machine).
 
 ## Other mismatches
 

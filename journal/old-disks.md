@@ -28,3 +28,27 @@ voter unless a majority has lost it, and that is outside the promise.
 **What it costs.** In simulation a group serves again within 500 ms of a power loss on all its nodes
 (`R3_PowerLossEverywhereKeepsWhatWasAcknowledged`). The real cost is the one that the design accepted: a reboot while
 another voter is down stops the group until that voter returns or is declared lost.
+
+## A copy on another machine
+
+Copy B's folder to another machine, let the copy and A acknowledge a write, and start the original again without a reboot. Its boot memory
+vouches for it. In `Moved.TheOriginalCannotElect` it then elected a leader with C, and the write was lost.
+
+| Option | Why not, or why |
+|---|---|
+| A proof expires | only narrows the gap, and a long stop would need `declare-lost` when another replica is dead |
+| Every start asks its peers | a plain restart would wait for a peer that is down |
+| A copy is a new incarnation | needs a leader to change the members, so all nodes could not move at once; and a move must be told from a reboot |
+| Peers keep the latest random mark | a late message from the original would win it back |
+| **Peers keep the highest generation** | needs no leader and no clock, and a restart with proof changes nothing |
+
+The plain rule needed three additions, each with a test:
+
+- **The original may have the higher count**, by rebooting after the copy was made. So a node that is refused goes into doubt again while it runs, above the count that it was told.
+  Every disk that is rolled back past a reboot takes this path too.
+- **A voter that joins later may never meet the copy**, as followers do not talk to each other. So generations travel with whatever passes on a configuration.
+  They enter the log before it, and so need no sync of their own.
+- **Witnesses are counted by a coordinator**, which may know no generation. So witness and leader both mix it into the names that they give.
+
+It costs a sync before the first answer to a node that has rebooted, and a number in each message. A move that is abandoned half way
+leaves the original in doubt as well. Moves that were made under 0.2.0 are not known.

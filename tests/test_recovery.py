@@ -115,3 +115,45 @@ def test_a_node_returns_on_an_old_disk(start_cluster, tmp_path, wiped_between):
         cluster.kill(1)
         traffic.await_progress()
     ledger.check()
+
+
+def test_a_node_returns_from_another_machine_to_its_original_folder(start_cluster, tmp_path, monkeypatch):
+    boot, first_machine = tmp_path / "boot", tmp_path / "first-machine"
+    monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(boot))
+    cluster = start_cluster(nodes=3, partitions=24)
+    ledger = Ledger(cluster)
+    ledger.write(500)
+    cluster.kill(2)
+    memory = next(each for each in boot.iterdir() if (each / "owner").resolve() == cluster.data_dir(2).resolve())
+    shutil.copytree(cluster.data_dir(2), first_machine / "data")
+    shutil.move(memory, first_machine / "memory")
+    cluster.start(2)
+    cluster.await_healthy()
+    cluster.kill(3)
+    ledger.write(500)
+
+    cluster.kill(1, 2)
+    cluster.wipe(2)
+    shutil.rmtree(memory)
+    shutil.move(first_machine / "data", cluster.data_dir(2))
+    shutil.move(first_machine / "memory", memory)
+    cluster.start(2)
+    cluster.start(3)
+    eventually(lambda: "later copy of its data folder" in cluster.log(2), "node 2 to learn that its disk is old")
+    assert cluster.log(2).count("nothing proves") == 1
+    assert not any(partition["leader"] for partition in cluster.status()["partitions"])
+    cluster.start(1)
+    cluster.await_healthy()
+    ledger.check()
+
+
+def test_a_node_is_not_ready_while_it_reaches_no_other(start_cluster):
+    cluster = start_cluster(nodes=3)
+    cluster.await_healthy()
+    for node in (2, 3):
+        cluster.pause(node)
+    eventually(lambda: cluster.request("GET", "/readyz", node=1).status == 503, "node 1 to notice")
+    assert "cannot reach" in cluster.request("GET", "/readyz", node=1).json()["detail"]
+    cluster.resume(2)
+    eventually(lambda: cluster.request("GET", "/readyz", node=1).status == 200, "node 1 to be ready again")
+    cluster.resume(3)

@@ -33,6 +33,19 @@ void Host::power_loss() {
   boot_memory_.wipe();
 }
 
+Host::Machine Host::move_to_copy() {
+  crash();
+  Machine original{disk_.copy(), boot_memory_.copy()};
+  boot_memory_.wipe();
+  return original;
+}
+
+void Host::move_back(const Machine& original) {
+  crash();
+  disk_.restore(original.disk);
+  boot_memory_.restore(original.boot_memory);
+}
+
 void Host::resume() {
   paused_ = false;
   wake();

@@ -61,6 +61,13 @@ class Host {
   void crash_at_change(unsigned n) { fuse_ = Fuse{n, false}; }
   void power_loss_at_change(unsigned n) { fuse_ = Fuse{n, true}; }
   void defuse() { fuse_.reset(); }
+  // Both crash the process. The node goes on with a copy of its disk on another machine, and later on the original.
+  struct Machine {
+    Disk::Image disk;
+    Disk::Image boot_memory;
+  };
+  Machine move_to_copy();
+  void move_back(const Machine& original);
   // Why the last process called Env::halt, which acts like a crash.
   const std::optional<Error>& halted() const { return halted_; }
 

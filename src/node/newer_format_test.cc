@@ -83,7 +83,7 @@ class NewerFormat : public testing::Test {
 };
 
 TEST_F(NewerFormat, OfTheRecordsInTheLog) {
-  log(encode(replica::Record(replica::NodeRecord{.format = 2, .incarnation = kSelf.incarnation})));
+  log(encode(replica::Record(replica::NodeRecord{replica::kRecordFormat + 1, kSelf.incarnation})));
   expect_refusal("newer release");
 }
 

@@ -11,7 +11,9 @@ void Raft::campaign() {
   if (!leader_.node && ++tries_ % kTriesPerInquiry == 0) inquire(log_.configuration());
   if (state_.in_doubt) return ask_questions();
   if (leader_.node) return;
-  if (tries_ % kTriesPerFloorReview == 0 && state_.floor > log_.last()) review_floor();
+  // A floor may name an entry that only one replica had, and has since lost: then no log would ever reach it. If no
+  // voter holds an entry, it was never committed, or else a majority has lost it.
+  if (tries_ % kTriesPerFloorReview == 0 && state_.floor > log_.last()) ask_afresh();
   if (members().has_voter(self_) && may_vote_for(log_.last())) seek_pre_votes();
 }
 
@@ -124,6 +126,16 @@ void Raft::take_office() {
   term_start_ = log_.last_index();
 }
 
+void Raft::begin_doubt() {
+  if (role_ != Role::follower || standing_) resign();
+  outbox_.clear();
+  held_.clear();
+  owes_ack_ = ack_awaited_ = false;
+  state_.in_doubt = true;
+  change_state();
+  ask_afresh();
+}
+
 void Raft::set_lost(std::vector<Member> lost) {
   lost_ = std::move(lost);
   try_to_end_doubt();
@@ -155,9 +167,7 @@ void Raft::on(Member from, Term term, const Answer& answer) {
   }
 }
 
-// A floor may name an entry that only one replica had, and has since lost: then no log would ever reach it. If no voter
-// holds an entry, it was never committed, or else a majority has lost it.
-void Raft::review_floor() {
+void Raft::ask_afresh() {
   const std::set<Member> callers = doubt_ ? doubt_->take_callers() : std::set<Member>();
   ++nonce_;
   doubt_.emplace(self_, nonce_, state_.term, describe(nonce_));

@@ -95,6 +95,8 @@ class Raft {
   bool transferring() const { return static_cast<bool>(successor_.node); }
 
   // ---- Doubt
+  // The disk has turned out to be an old one. Takes back every message that has not left.
+  void begin_doubt();
   void set_lost(std::vector<Member> lost);
   // Without a leader, asks these whether it was removed. Every member that it remembers may be gone.
   void ask_if_removed(const std::vector<Member>& others);
@@ -168,7 +170,7 @@ class Raft {
   void inquire(const Configuration& among);
   void ask_questions();
   void try_to_end_doubt();
-  void review_floor();
+  void ask_afresh();
   void tell_if_removed(Member sender);
   void on(Member from, Term term, const PreVote& request);
   void on(Member from, Term term, const Question& question);

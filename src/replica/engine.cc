@@ -19,27 +19,31 @@ constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
 
 }  // namespace
 
-Replicas::Parts::Parts(Env& node_env, Bus& bus, MakeMachine make_machine)
+Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
     : env(node_env),
       groups(env, [this] { end_turn(); }),
       store(env, groups),
-      peers(env, bus, groups, store),
+      peers(env, node_bus, groups, store),
       fences(env, groups, peers),
-      shipper(env, bus, groups, store, peers),
+      shipper(env, node_bus, groups, store, peers),
       machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
       checkpoints(env, groups, store, machines),
-      snapshot_server(env, bus, groups, machines, checkpoints),
-      snapshot_fetcher(env, bus, groups, store, machines),
+      snapshot_server(env, node_bus, groups, store, machines, checkpoints),
+      snapshot_fetcher(env, node_bus, groups, store, machines),
       steward(env, groups, peers),
+      bus(node_bus),
       ticker(env.loop) {}
 
-Result<> Replicas::Parts::open(Bus& bus) {
+Result<> Replicas::Parts::open() {
   TH_TRY(env.disk.remove("incoming"));
   TH_TRY(store.open());
   TH_TRY(machines.open());
   short_of_room = TH_TRY(env.disk.free_bytes()) < env.limits.disk_reserve_bytes;
   bus.on<Batch>([this](NodeId from, Batch batch) { receive(from, std::move(batch)); });
   bus.serve<Cargo>([this](NodeId from, Cargo cargo, Done<> done) { receive(from, cargo, std::move(done)); });
+  bus.on<Outdated>([this](NodeId, Outdated notice) {
+    if (notice.to == store.self().incarnation) learn(store.self(), notice.known);
+  });
   bus.on_peer_reset([this](NodeId node, Lane lane) {
     if (lane == Lane::consensus) peers.on_reset(node);
   });
@@ -56,8 +60,24 @@ Replica& Replicas::Parts::create(GroupId group) {
   return replica;
 }
 
+bool Replicas::Parts::admit(Member from, Generation generation) {
+  const Generation known = store.generation(from);
+  if (generation > known) learn(from, generation);
+  if (generation < known) bus.send(from.node, Outdated{from.incarnation, known});
+  return generation >= known;
+}
+
+void Replicas::Parts::learn(Member member, Generation generation) {
+  if (member != store.self()) return store.raise_generation(member, generation);
+  if (generation <= store.generation(member)) return;
+  TH_PROBE("replica.outdated");
+  log::warn("this node has run on a later copy of its data folder, so its replicas ask their peers first");
+  peers.drop_unsent();
+  store.doubt_disk(generation);
+}
+
 void Replicas::Parts::receive(NodeId from, Batch batch) {
-  if (from == env.self) return;
+  if (from == env.self || !admit({from, batch.from}, batch.generation)) return;
   Peer& peer = peers.peer({from, batch.from});
   if (batch.to != store.self().incarnation) return deliver(peer, batch.items, /*for_earlier_disk=*/true);
   peers.receive(peer, batch);
@@ -66,6 +86,8 @@ void Replicas::Parts::receive(NodeId from, Batch batch) {
 
 void Replicas::Parts::receive(NodeId from, Cargo cargo, Done<> done) {
   if (cargo.to != store.self().incarnation) return done(fail(Code::not_found, "incarnation", "that disk is gone"));
+  if (!admit({from, cargo.from}, cargo.generation))
+    return done(fail(Code::conflict, "outdated", "an old disk sent it"));
   deliver(peers.peer({from, cargo.from}), cargo.items);
   if (store.unsynced_bytes() < kUnsyncedCargoBytes) return done({});
   store.after_sync([done = std::move(done)]() mutable { done({}); });
@@ -77,23 +99,32 @@ void Replicas::Parts::deliver(Peer& from, std::string_view items, bool for_earli
     if (!reader.ok()) return log::warn("node {} sent a Raft message that this release cannot read", from.member.node);
     // A new disk promises nothing in the name of an old one, but it may know that the sender was removed.
     if (for_earlier_disk && !std::holds_alternative<raft::Inquiry>(item.body)) continue;
-    Replica* replica = groups.find(item.group);
-    if (!replica) replica = receive_while_absent(from, item);
-    if (!replica) continue;
-    raft::Raft& raft = replica->raft;
-    // A log that cannot be written must not pile up in memory. The leader sends the entries again.
-    auto* const append = std::get_if<raft::Append>(&item.body);
-    if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) continue;
-    // Standing would depose the leader at once, and replace it only after this node's sync.
-    if (append && append->take_over && log_is_late()) append->take_over = false;
-    if (std::holds_alternative<raft::TakeOver>(item.body) && store.sync_delay_exceeds(env.limits.suspect_after))
-      continue;
-    raft.receive(from.member, item.term, item.body);
-    if (!raft.leader().node && !from.suspected && from.claims({item.group, raft.term()})) {
-      raft.follow(from.member, raft.term());
+    for (const auto& [member, generation] : std::exchange(item.generations, {})) learn(member, generation);
+    if (!std::holds_alternative<raft::Question>(item.body) || store.generations_synced()) {
+      deliver(from, std::move(item));
+    } else if (!store.sync_delay_exceeds(kStuckAfter)) {
+      // The answer promises that the asker's earlier generations are refused from now on.
+      store.after_sync([this, &from, item = std::move(item)] { deliver(from, item); });
     }
-    groups.touch(*replica);
   }
+}
+
+void Replicas::Parts::deliver(Peer& from, Item item) {
+  Replica* replica = groups.find(item.group);
+  if (!replica) replica = receive_while_absent(from, item);
+  if (!replica) return;
+  raft::Raft& raft = replica->raft;
+  // A log that cannot be written must not pile up in memory. The leader sends the entries again.
+  auto* const append = std::get_if<raft::Append>(&item.body);
+  if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) return;
+  // Standing would depose the leader at once, and replace it only after this node's sync.
+  if (append && append->take_over && log_is_late()) append->take_over = false;
+  if (std::holds_alternative<raft::TakeOver>(item.body) && store.sync_delay_exceeds(env.limits.suspect_after)) return;
+  raft.receive(from.member, item.term, item.body);
+  if (!raft.leader().node && !from.suspected && from.claims({item.group, raft.term()})) {
+    raft.follow(from.member, raft.term());
+  }
+  groups.touch(*replica);
 }
 
 // An absent replica never votes. It tells those in doubt what it had, and appears if a leader lists it.

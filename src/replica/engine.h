@@ -13,8 +13,8 @@ namespace th {
 struct Replicas::Parts {
   using Replica = replica::Replica;
 
-  Parts(Env& node_env, Bus& bus, MakeMachine make_machine);
-  Result<> open(Bus& bus);
+  Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine);
+  Result<> open();
 
   Replica& create(GroupId group);
   bool disk_full() const { return short_of_room || store.waiting_for_room(); }
@@ -40,6 +40,9 @@ struct Replicas::Parts {
   void receive(NodeId from, replica::Batch batch);
   void receive(NodeId from, replica::Cargo cargo, Done<> done);
   void deliver(replica::Peer& from, std::string_view items, bool for_earlier_disk = false);
+  void deliver(replica::Peer& from, replica::Item item);
+  bool admit(Member from, replica::Generation generation);
+  void learn(Member member, replica::Generation generation);
   Replica* receive_while_absent(replica::Peer& from, const replica::Item& item);
 
   void end_turn();
@@ -50,6 +53,7 @@ struct Replicas::Parts {
   void check_room();
   void export_gauges();
 
+  Bus& bus;
   Timer ticker;
   Instant tick_at;
   Instant beat_at;

@@ -81,14 +81,19 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
   groups_.wake();
 }
 
-const Bytes& Fences::testify(Member self) {
-  if (std::exchange(testimony_shape_, groups_.shape()) == groups_.shape()) return testimony_;
-  KnownTerms terms{self};
+const Bytes& Fences::testify(const Store& store) {
+  const std::pair version(groups_.shape(), store.generations_version());
+  if (std::exchange(testimony_version_, version) == version) return testimony_;
+  const auto alias = [&](Member member) {
+    return Member{member.node, Incarnation(member.incarnation.value ^ store.generation(member).value)};
+  };
+  KnownTerms terms{alias(store.self())};
   for (const auto& [id, replica] : groups_.all()) {
     const raft::Raft& raft = replica->raft;
     if (kind_of(id) != GroupKind::partition || raft.state().in_doubt) continue;
-    terms.entries.push_back(
-        {partition_of(id), raft.term(), raft.leading() ? raft.members().voters : std::vector<Member>()});
+    std::vector<Member> voters;
+    if (raft.leading()) std::ranges::transform(raft.members().voters, std::back_inserter(voters), alias);
+    terms.entries.push_back({partition_of(id), raft.term(), std::move(voters)});
   }
   return testimony_ = encode(terms);
 }

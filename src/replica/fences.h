@@ -17,7 +17,7 @@ class Fences {
   Fences(Env& env, Groups& groups, Peers& peers) : env_(env), groups_(groups), peers_(peers), timer_(env.loop) {}
 
   void start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done, Majority majority);
-  const Bytes& testify(Member self);
+  const Bytes& testify(const Store& store);
   // Asks for the echoes that new fences need, and ends the fences that are decided.
   void end_turn();
 
@@ -61,7 +61,7 @@ class Fences {
   std::vector<Voter> voters_;
   std::pair<std::uint64_t, std::uint64_t> quorums_version_;
   Bytes testimony_;
-  std::uint64_t testimony_shape_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> testimony_version_;
   std::list<Pending> pending_;
   bool echoes_wanted_ = false;
   Instant next_round_at_;

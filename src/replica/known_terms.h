@@ -7,7 +7,8 @@
 namespace th {
 
 // What one node can say for a fence that another counts: the term of each partition of which it has a replica that is
-// not in doubt.
+// not in doubt. Each incarnation here has its Generation mixed in, so a witness on an outdated copy of its disk is not
+// among the leader's voters.
 struct KnownTerms {
   struct Entry {
     PartitionId partition;

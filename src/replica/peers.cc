@@ -43,9 +43,20 @@ void Peers::mark_due(Peer& peer) {
   groups_.wake();
 }
 
-void Peers::post(Peer& to, const Item& item, bool urgent) {
-  abi::Writer(to.items).put(item);
+void Peers::post(Peer& to, Item item, bool urgent) {
+  pack(to.items, std::move(item));
   if (urgent) mark_due(to);
+}
+
+void Peers::pack(Bytes& items, Item item) const {
+  const auto* append = std::get_if<raft::Append>(&item.body);
+  const bool changes_members = append && std::ranges::any_of(append->entries, &raft::EntryView::is_membership);
+  if (changes_members || std::holds_alternative<raft::Answer>(item.body)) item.generations = store_.generations();
+  abi::Writer(items).put(item);
+}
+
+void Peers::drop_unsent() {
+  for (auto& [member, peer] : peers_) peer.items.clear();
 }
 
 void Peers::ask_for_echo(Peer& peer) {
@@ -252,6 +263,7 @@ void Peers::send(Peer& peer) {
   work_out_dissent(peer);
   Batch batch{.from = store_.self().incarnation,
               .to = peer.member.incarnation,
+              .generation = store_.generation(store_.self()),
               .run = run_,
               .round = round_,
               .wants_echo = std::exchange(peer.wants_echo, false),

@@ -66,7 +66,10 @@ class Peers {
   // Changes whenever confirms() or a suspicion may have.
   std::uint64_t version() const { return version_; }
 
-  void post(Peer& to, const Item& item, bool urgent);
+  void post(Peer& to, Item item, bool urgent);
+  // Appends the item to `items`, with the generations if its receiver needs them.
+  void pack(Bytes& items, Item item) const;
+  void drop_unsent();
   void ask_for_echo(Peer& peer);
   void set_condition(bool unwilling, bool disk_full);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/messages.h"
+#include "replica/generations.h"
 #include "replica/state_machine.h"
 #include "wire/bus.h"
 
@@ -11,6 +12,9 @@ struct Item {
   GroupId group;
   Term term;
   raft::Body body;
+  // All that the sender knows, with an Answer or an Append that changes the members. So a voter that is new, or has
+  // lost its records, knows what the others do.
+  Generations generations;
 };
 
 // "I lead this group in this term, and you are a member."
@@ -35,6 +39,7 @@ struct Batch {
   static constexpr MessageKind kKind{100, Lane::consensus};
   Incarnation from;
   Incarnation to;
+  Generation generation;    // The sender's.
   std::uint64_t run = 0;    // Random, and new for each process.
   std::uint64_t round = 0;  // Counts up within the run.
   bool wants_echo = false;
@@ -52,7 +57,15 @@ struct Cargo {
   using Reply = void;
   Incarnation from;
   Incarnation to;
+  Generation generation;
   std::string_view items;
+};
+
+// Answers a Batch or Cargo that was ignored, as its sender is known to have had a higher generation.
+struct Outdated {
+  static constexpr MessageKind kKind{105, Lane::consensus};
+  Incarnation to;
+  Generation known;
 };
 
 // Asks any healthy replica for a fresh checkpoint, whose files it then keeps open.
@@ -64,6 +77,7 @@ struct OpenSnapshot {
     raft::Position position;
     raft::Configuration configuration;
     Checkpoint checkpoint;
+    Generations generations;
   };
   GroupId group;
   LogIndex at_least;

@@ -3,12 +3,13 @@
 #include <variant>
 
 #include "raft/messages.h"
+#include "replica/generations.h"
 #include "replica/state_machine.h"
 
 // What Replicas keeps in the node's log. See docs/formats/replica-records.md.
 namespace th::replica {
 
-inline constexpr std::uint32_t kRecordFormat = 1;
+inline constexpr std::uint32_t kRecordFormat = 2;
 
 // What is left of a replica that was removed. If the group comes back, its promises start from here.
 struct Tombstone {
@@ -53,6 +54,11 @@ struct BaseRecord {
   bool keeps_entries = false;
 };
 
-using Record = std::variant<NodeRecord, StateRecord, EntryRecord, BaseRecord, Tombstone>;
+// Replaces the generations of the members that it names.
+struct GenerationRecord {
+  Generations generations;
+};
+
+using Record = std::variant<NodeRecord, StateRecord, EntryRecord, BaseRecord, Tombstone, GenerationRecord>;
 
 }  // namespace th::replica

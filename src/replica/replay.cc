@@ -59,6 +59,10 @@ void Replay::take(raft::Place /*place*/, Tombstone record) {
   tombstones[record.group] = std::move(record);
 }
 
+void Replay::take(raft::Place /*place*/, const GenerationRecord& record) {
+  for (const auto& [member, generation] : record.generations) generations[member] = generation;
+}
+
 Result<> Replay::finish() const {
   if (unreadable_) return fail(Code::failed, "newer_format", "the log holds records of a newer release");
   for (const auto& [id, group] : groups) {

@@ -24,6 +24,7 @@ class Replay {
 
   NodeRecord node;  // Its tombstones are moved to the map below.
   std::map<GroupId, Tombstone> tombstones;
+  Generations generations;
   std::map<GroupId, RecoveredGroup> groups;
   std::map<std::uint64_t, std::uint64_t> segment_weights;
 
@@ -33,6 +34,7 @@ class Replay {
   void take(raft::Place place, const EntryRecord& record);
   void take(raft::Place place, BaseRecord record);
   void take(raft::Place place, Tombstone record);
+  void take(raft::Place place, const GenerationRecord& record);
 
   bool unreadable_ = false;
 };

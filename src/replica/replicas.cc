@@ -27,7 +27,7 @@ Replicas::~Replicas() = default;
 
 Result<std::unique_ptr<Replicas>> Replicas::open(Env& env, Bus& bus, MakeMachine make_machine) {
   auto parts = std::make_unique<Parts>(env, bus, std::move(make_machine));
-  TH_TRY(parts->open(bus));
+  TH_TRY(parts->open());
   return std::unique_ptr<Replicas>(new Replicas(std::move(parts)));
 }
 
@@ -72,7 +72,7 @@ void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std
   parts_->fences.start(std::move(groups), patience, std::move(done), majority);
 }
 
-const Bytes& Replicas::testify() { return parts_->fences.testify(self()); }
+const Bytes& Replicas::testify() { return parts_->fences.testify(parts_->store); }
 
 bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }
 

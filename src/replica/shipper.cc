@@ -153,10 +153,10 @@ void Shipper::send(Member to, std::vector<Parcel> parcels) {
     for (std::size_t which = 0; which < run.entries.size(); ++which) {
       append.entries[which].bytes = *run.entries[which].payload;
     }
-    abi::Writer(items).put(Item{run.group, term, std::move(append)});
+    peers_.pack(items, {run.group, term, std::move(append)});
     held.push_back(run.group);
   }
-  const Cargo cargo{store_.self().incarnation, to.incarnation, items};
+  const Cargo cargo{store_.self().incarnation, to.incarnation, store_.generation(store_.self()), items};
   bus_.ask(to.node, cargo, kCargoTimeout, [this, to, held = std::move(held)](const Result<>& delivered) {
     --docks_[to].under_way;
     groups_.wake();

@@ -155,6 +155,8 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
   OpenSnapshot::Reply& snapshot = fetch->snapshot;
   log::info("group {} was copied from node {} up to entry {}", replica.id, fetch->source, snapshot.position.index);
   installed_.Increment();
+  snapshot.generations.erase(store_.self());
+  for (const auto& [member, generation] : snapshot.generations) store_.raise_generation(member, generation);
   store_.save(replica);
   const bool emptied = replica.raft.install({snapshot.term, snapshot.position, snapshot.configuration});
   replica.base = {snapshot.position, snapshot.configuration, std::move(snapshot.checkpoint)};

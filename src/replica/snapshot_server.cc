@@ -11,9 +11,11 @@ constexpr Duration kAbandonedAfter = 15s;
 
 }  // namespace
 
-SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, Machines& machines, Checkpoints& checkpoints)
+SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines,
+                               Checkpoints& checkpoints)
     : env_(env),
       groups_(groups),
+      store_(store),
       machines_(machines),
       checkpoints_(checkpoints),
       sent_bytes_(env.metrics.counter("snapshot_sent_bytes_total", "Bytes of snapshots that peers read.")) {
@@ -40,7 +42,7 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
     if (!offer) return done(std::unexpected(offer.error()));
     const std::uint64_t handle = env_.loop.random();
     const auto& [position, configuration, checkpoint] = offer->base;
-    done(OpenSnapshot::Reply{handle, replica->raft.term(), position, configuration, checkpoint});
+    done(OpenSnapshot::Reply{handle, replica->raft.term(), position, configuration, checkpoint, store_.generations()});
     loans_[handle] = {from, replica, *std::move(offer), env_.loop.now()};
   });
 }

@@ -9,7 +9,7 @@ namespace th::replica {
 // Lets peers read checkpoints of this node's replicas, a few at a time and at a bounded rate. Loop thread only.
 class SnapshotServer {
  public:
-  SnapshotServer(Env& env, Bus& bus, Groups& groups, Machines& machines, Checkpoints& checkpoints);
+  SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines, Checkpoints& checkpoints);
 
   // Closes the snapshots that their readers have abandoned.
   void tick();
@@ -28,6 +28,7 @@ class SnapshotServer {
 
   Env& env_;
   Groups& groups_;
+  const Store& store_;
   Machines& machines_;
   Checkpoints& checkpoints_;
   std::map<std::uint64_t, Loan> loans_;

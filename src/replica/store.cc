@@ -22,6 +22,7 @@ Result<> Store::open() {
   TH_TRY(replay.finish());
   node_ = replay.node;
   tombstones_ = std::move(replay.tombstones);
+  generations_ = std::move(replay.generations);
   for (const auto& [segment, weight] : replay.segment_weights) {
     written_before_segment_[segment] = written_;
     written_ += weight;
@@ -32,16 +33,38 @@ Result<> Store::open() {
   const bool unproven = wal_->found() != DiskState::whole && node_.incarnation;
   const bool doubt = unproven && !planted(PlantedFault::vote_from_old_disk);
   if (!node_.incarnation) TH_TRY(start_afresh());
-  if (doubt) log::info("nothing proves that this disk is current, so its replicas ask their peers first");
-  node_.was_unproven |= doubt;
-  for (auto& [id, tombstone] : tombstones_) tombstone.state.in_doubt |= doubt;
   save_node();
-  for (auto& [id, group] : replay.groups) {
-    group.state.in_doubt |= doubt;
-    if (doubt) write(StateRecord{id, group.state});
-    adopt(id, std::move(group));
+  for (auto& [id, group] : replay.groups) adopt(id, std::move(group));
+  if (doubt) {
+    log::info("nothing proves that this disk is current, so its replicas ask their peers first");
+    doubt_disk(generation(self()));
   }
   return {};
+}
+
+// All is written in one task, so no crash leaves the new generation without the doubt.
+void Store::doubt_disk(Generation known) {
+  for (const auto& [id, replica] : groups_.all()) {
+    replica->raft.begin_doubt();
+    save(*replica);
+    groups_.touch(*replica);
+  }
+  node_.was_unproven = true;
+  for (auto& [id, tombstone] : tombstones_) tombstone.state.in_doubt = true;
+  generations_[self()] = generation_after(known, env_.loop.random());
+  save_node();
+}
+
+Generation Store::generation(Member member) const {
+  const auto found = generations_.find(member);
+  return found == generations_.end() ? Generation() : found->second;
+}
+
+void Store::raise_generation(Member member, Generation generation) {
+  if (generation <= this->generation(member)) return;
+  generations_[member] = generation;
+  write(GenerationRecord{{{member, generation}}});
+  generations_written_ = written_;
 }
 
 // Without its log the groups' files are of no use to this node, but they may be the last copy.
@@ -146,6 +169,7 @@ void Store::save_node() {
   record.format = kRecordFormat;
   for (const auto& [id, tombstone] : tombstones_) record.tombstones.push_back(tombstone);
   node_segment_ = write(std::move(record)).segment;
+  if (!generations_.empty()) write(GenerationRecord{generations_});
 }
 
 void Store::after_sync(Task task) {

@@ -31,6 +31,16 @@ class Store {
   Member self() const { return {env_.self, node_.incarnation}; }
   const Tombstone* tombstone(GroupId group) const;
 
+  Generation generation(Member member) const;
+  const Generations& generations() const { return generations_; }
+  // Keeps the generation of another member, if it is higher than the one known.
+  void raise_generation(Member member, Generation generation);
+  // Changes whenever a peer's generation does.
+  std::uint64_t generations_version() const { return generations_written_; }
+  bool generations_synced() const { return synced_ >= generations_written_; }
+  // Puts every replica, present or future, in doubt, and takes a generation above `known`.
+  void doubt_disk(Generation known);
+
   // Adds a replica with an empty log, bound by whatever this node may have promised in that group before.
   Replica& create(GroupId group);
   // Replaces a replica by a tombstone.
@@ -102,6 +112,8 @@ class Store {
   NodeRecord node_;
   std::uint64_t node_segment_ = 0;
   std::map<GroupId, Tombstone> tombstones_;
+  Generations generations_;
+  std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.
 
   Bytes scratch_;
   Turn turn_;

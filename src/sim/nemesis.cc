@@ -33,6 +33,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"start_without_disk", &Nemesis::start_without_disk},
           {"roll_back", &Nemesis::roll_back},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
+          {"move_and_return", &Nemesis::move_and_return},
           {"flip_bit", &Nemesis::flip_bit},
           {"lose_part_of_disk", &Nemesis::lose_part_of_disk},
           {"transfer_leadership", &Nemesis::transfer_leadership},

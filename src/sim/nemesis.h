@@ -67,6 +67,8 @@ class Nemesis {
   void roll_back();
   void restore_later(NodeId node, Duration delay);
   void roll_back_in_ambush();
+  void ambush(const std::vector<NodeId>& voters, Task forget);
+  void move_and_return();
   void flip_bit();
   void lose_part_of_disk();
 

@@ -113,17 +113,35 @@ void Nemesis::restore_later(NodeId node, Duration delay) {
   });
 }
 
-// Writes reach only the leader and one follower. Then that follower forgets them, and the leader is cut off.
 void Nemesis::roll_back_in_ambush() {
   const std::vector<NodeId> voters = bed_.voters(any_group());
   if (voters.size() < 3) return;
+  fake::Host& host = bed_.host(voters[1]);
+  ambush(voters, [&host, image = host.disk().copy()] {
+    host.crash();
+    host.disk().restore(image);
+  });
+}
+
+// A node runs on a copy of its disk on another machine, and then on the original, whose boot memory vouches for it.
+void Nemesis::move_and_return() {
+  const std::vector<NodeId> voters = bed_.voters(any_group());
+  if (voters.size() < 3) return;
+  fake::Host& host = bed_.host(voters[1]);
+  const auto move_back = [&host, original = host.move_to_copy()] { host.move_back(original); };
+  bed_.world().after(500ms + any_span(), [this, voters, move_back] {
+    if (!stopped_) ambush(voters, move_back);
+  });
+}
+
+// Writes reach only the leader and one follower. Then that follower forgets them, and the leader is cut off.
+void Nemesis::ambush(const std::vector<NodeId>& voters, Task forget) {
   const std::vector<NodeId> left_out(voters.begin() + 1 + std::ssize(voters) / 2, voters.end());
   for (const NodeId node : left_out) bed_.net().isolate(node);
-  undo_after(random_.between(200ms, 2s), [this, voters, image = bed_.host(voters[1]).disk().copy()] {
+  undo_after(random_.between(200ms, 2s), [this, voters, forget = std::move(forget)]() mutable {
     bed_.net().heal();
     if (!may_destroy(voters[1])) return;
-    bed_.host(voters[1]).crash();
-    bed_.host(voters[1]).disk().restore(image);
+    forget();
     for (std::size_t index = 0; index <= voters.size() / 2; ++index) {
       if (index != 1) bed_.net().isolate(voters[index]);
     }

@@ -31,6 +31,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "replica.hand_over",
     "replica.local_fault",
     "replica.log_lost",
+    "replica.outdated",
     "replica.outrun",
     "replica.overloaded",
     "replica.removed",
