@@ -32,7 +32,7 @@ another voter is down stops the group until that voter returns or is declared lo
 ## A copy on another machine
 
 Copy B's folder to another machine, let the copy and A acknowledge a write, and start the original again without a reboot. Its boot memory
-vouches for it. In `Moved.TheOriginalCannotElect` it then elected a leader with C, and the write was lost.
+vouches for it. In `Moved.TheOriginalCannotElect` it then elected a leader with C, and the write was lost. With this fault in the nemesis, 20 of the first 226 seeds failed.
 
 | Option | Why not, or why |
 |---|---|

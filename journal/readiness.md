@@ -4,11 +4,11 @@ Once a node had caught up, `/readyz` looked only at its own copy of the catalog.
 
 | Sign of a cut | Why not, or why |
 |---|---|
-| Suspected Raft peers | a gateway has none |
+| Its partitions have no leader | a gateway has none. But a host whose partitions have leaders need not ping, so a late sweep opens no connection |
 | No sweep from the catalog's leader | every node would leave at once when the catalog loses two replicas, though calls go on |
 | No other node answers | the nodes of a zone that is cut off still reach each other |
 | Ping every host | 90,000 connections among 300 nodes at each election of the catalog |
-| **No sweep, then no majority of the catalog's replicas, then none of 31 hosts** | sends nothing while all is well, and only the first pings during an election |
+| **No sweep, then no majority of the catalog's replicas, then none of 31 hosts** | sends nothing while all is well, and during an election only gateways send the first pings |
 
 The three steps take 1.1, 0.2 and 0.6 s. Pings use the consensus lane, a late answer still counts, and a node whose own timer was late starts again, so load does not
-make it flap. A minority that holds most of the catalog's replicas takes itself for the cluster and stays ready.
+make it flap. A minority that holds most of the catalog's replicas, or a host in it that still has leaders for most of its partitions, takes itself for the cluster and stays ready.

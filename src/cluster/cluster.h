@@ -45,7 +45,7 @@ class Cluster {
 
   // Whether this node has joined, is warm, and its replicas have caught up since it started. False once it is leaving.
   bool ready() const;
-  // Whether this node reaches neither the catalog nor most hosts. It knows within two seconds.
+  // Whether this node has lost touch with most of the cluster. It knows within two seconds.
   bool cut_off() const;
   // Whether the live artifacts are loaded. A node avoids leading until they are. Starts as true.
   void set_warm(bool warm);

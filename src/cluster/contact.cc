@@ -14,6 +14,14 @@ constexpr Duration kPingTimeout = 2s;
 constexpr Duration kStall = 100ms;
 constexpr std::size_t kMostHosts = 31;
 
+// Result groups do not count: the gateways may hold them among themselves.
+bool most_have_a_leader(const Replicas& replicas) {
+  std::vector<GroupId> groups = replicas.groups();
+  std::erase_if(groups, [](GroupId group) { return kind_of(group) != GroupKind::partition; });
+  const auto led = std::ranges::count_if(groups, [&](GroupId group) { return bool(replicas.hint(group).leader); });
+  return 2 * led > std::ssize(groups);
+}
+
 // Spread evenly, and the same each time, so that no further connections are opened.
 std::vector<NodeId> sample_of_hosts(const Catalog& catalog) {
   std::vector<NodeId> hosts;
@@ -46,7 +54,7 @@ void Contact::after(Duration delay, void (Contact::*step)()) {
 }
 
 void Contact::ping_catalog() {
-  if (!context_.catalog.formed()) return confirm();
+  if (!context_.catalog.formed() || most_have_a_leader(context_.replicas)) return confirm();
   const std::vector<NodeId>& replicas = context_.catalog->placement[kCatalogGroup.value];
   ping(replicas, replicas.size() / 2 + 1);
   after(kCatalogPatience, &Contact::ping_hosts);

@@ -4,8 +4,9 @@
 
 namespace th::cluster {
 
-// Notices that this node is cut off from the cluster. It sends nothing while the sweeps of the catalog's leader arrive.
-// When one is late, it pings the catalog's replicas, and unless most answer, a sample of all hosts. Loop thread only.
+// Notices that this node is cut off from the cluster. It sends nothing while the sweeps of the catalog's leader arrive,
+// or most of its partitions have a leader. Otherwise it pings the catalog's replicas, and unless most answer, a
+// sample of all hosts. Loop thread only.
 class Contact {
  public:
   explicit Contact(Context context);

@@ -1,3 +1,4 @@
+#include "cluster/protocol.h"
 #include "cluster/testing/test_bed.h"
 
 namespace th::cluster {
@@ -51,6 +52,17 @@ TEST_F(Contacts, LosingAMinorityThatHoldsTheCatalogCutsNoOneOff) {
   const std::vector<NodeId> replicas = bed.catalog().placement[kCatalogGroup.value];
   for (const NodeId node : std::span(replicas).first(replicas.size() / 2 + 1)) bed.host(node.value).power_loss();
   EXPECT_FALSE(anyone_cut_off_within(30s));
+}
+
+TEST_F(Contacts, HostsSendNoPingsWhileTheCatalogElects) {
+  std::set<NodeId> pingers;
+  bed.world.net().intercept([&](const fake::Packet& packet) {
+    if (packet.kind() == Ping::kKind.number) pingers.insert(packet.from);
+    return packet.kind() == Sweep::kKind.number ? fake::Verdict::drop : fake::Verdict::deliver;
+  });
+  bed.host(bed.leader_of(kCatalogGroup)).crash();
+  EXPECT_FALSE(anyone_cut_off_within(5s));
+  EXPECT_EQ(pingers, std::set{NodeId(kGateway)});
 }
 
 TEST_F(Contacts, ABusyNodeIsNotCutOff) {
