@@ -9,6 +9,7 @@ from faultrun.caller import census
 from faultrun.checker import judge
 from faultrun.record import Exchange, Record, Request
 from faultrun.recorder import read_rows
+from faultrun.steward import fresh, notes_schema
 from faultrun.verdict import PROMISES
 from faultrun.writer import TABLE
 
@@ -74,9 +75,18 @@ def entry(partition, rows):
     return {"id": partition, "epoch": 1, "node": partition + 1, "rows": rows}
 
 
+def guest(kind, at, status, url="node"):
+    request = Request(f"guest {kind}", "t1", "GET", "")
+    code = "unauthenticated" if status == 401 else "not_found"
+    exchange = answered(request, at, {}) if status == 200 else refused(request, at, status, code)
+    return dataclasses.replace(exchange, url=url)
+
+
 CALL = result("call", 5, A, B, C)
 SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
 EVENTS = [{"event": "setup", **SETUP}, {"event": "last_reads", "at": 100}, {"event": "end", "at": 110}]
+EVENTS += [{"event": "nodes", "ids": {"node": 1, "far": 2}}, {"event": "insisted", "ops": ["note"]}]
+EVENTS += [{"event": "fault", "fault": "old disk", "nodes": [1], "at": 50}]
 CORRECT = {
     "old deploy": answered(Request("deploy", "d1", "PUT", "", "one"), 0, {}),
     "deploy": answered(Request("deploy", "d2", "PUT", "", "two"), 1, {}),
@@ -100,6 +110,16 @@ CORRECT = {
     "late ids": window("w-late", 17, [(992, 10), (64, -1)], C, D, **{"from": 2}),
     "high amounts": window("w-high", 18, [(1000, 100)], A, **{"from": 0, "to": 2, "least": -94}),
     "one bucket": window("w-one", 19, [(992, 10)], C, **{"from": 0, "bucket": 47}),
+    "alter": answered(fresh("alter", "PUT", "", notes_schema(1)), 40, {}),
+    "columns": answered(fresh("columns", "GET", ""), 41, {"rows": [{"account": 1, "c0": None}]}),
+    "schema": Exchange(fresh("schema", "GET", ""), "node", 41, 41.1, 200, {}, notes_schema(1)),
+    "live token": guest("read", 42, 200),
+    "revoke": answered(Request("revoke", "t1", "DELETE", ""), 43, {"unheard": [2]}),
+    "revoked token": guest("read", 46, 401),
+    "token at an unheard node": guest("read", 46, 200, "far"),
+    "change at an unheard node": guest("change", 47, 401, "far"),
+    "token on an old disk": guest("read", 52, 200),
+    "detour": answered(Request("note", "note", "POST", ""), 55, {}),
     "expired": refused(CALL.request, 70, 410, "expired"),
     "last rows": listing(1, 101, A, C),
     "other last rows": listing(2, 102, B, D),
@@ -148,6 +168,13 @@ DOCTORED = {
     "an altered write taken": ("write once", {"altered write": answered(CORRECT["altered write"].request, 11, {})}),
     "mixed versions": ("artifact", edited("last call", versions=[2, 1, 2, 2])),
     "an old version": ("deploy", edited("last call", {"tallyhost-artifact": "one"}, versions=[1] * 4)),
+    "a read without a new column": ("columns", edited("columns", rows=[{"account": 1}])),
+    "a stale schema": ("columns", edited("schema", **json.loads(notes_schema(0)))),
+    "a revoked token that reads": ("revoked", {"revoked token": guest("read", 46, 200)}),
+    "a node that is not named": ("revoked", edited("revoke", unheard=[])),
+    "a revoked token that deploys": ("revoked", {"change at an unheard node": guest("change", 47, 404, "far")}),
+    "a token too new to revoke": ("revoked", {"revoke": refused(CORRECT["revoke"].request, 43, 404, "not_found")}),
+    "no way around a cut": ("detour", {"detour": refused(CORRECT["detour"].request, 55, 503, "unavailable")}),
     "an unmarked replay": ("errors", edited("replay", {"idempotent-replayed": ""})),
     "a final refusal of a good call": ("errors", {"refusal": refused(CALL.request, 4, 404, "not_found")}),
     "a wrong retryable": ("errors", edited("refusal", retryable=False)),
@@ -182,6 +209,8 @@ def test_a_window_must_show_a_replace(amount, shown, broken):
     assert set(verdict_on(changes).violations) == broken
 
 
-@pytest.mark.parametrize("events", [EVENTS[:2], [*EVENTS, {"event": "crash", "at": 50, "why": "status -6"}]])
+@pytest.mark.parametrize(
+    "events", [EVENTS[:2] + EVENTS[3:], [*EVENTS, {"event": "crash", "at": 50, "why": "status -6"}]]
+)
 def test_a_crash_or_an_unfinished_record_fails(events):
     assert set(verdict_on({}, events).violations) == {"progress"}

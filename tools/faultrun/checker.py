@@ -4,6 +4,7 @@ import collections
 import itertools
 
 from .check_calls import CallChecker
+from .check_catalog import TokenChecker, check_columns, check_detours
 from .check_rows import account_of, check_last_rows, check_reads, check_writes
 from .history import History
 from .meter import totals
@@ -18,6 +19,9 @@ FINAL = {
     "lookup": {(404, "not_found"), (410, "expired")},
     "receipt": {(404, "not_found"), (410, "expired")},
     "misuse": {(422, "key_reused"), (409, "conflict")},
+    "revoke": {(404, "not_found")},
+    "guest read": {(401, "unauthenticated")},
+    "guest change": {(401, "unauthenticated"), (404, "not_found")},
 }
 ROUTED_AFTER_S = 2  # The first part of a cut is spent on noticing it.
 
@@ -29,6 +33,9 @@ def judge(record: Record) -> Verdict:
     check_reads(record, history, verdict)
     check_writes(record, history, verdict)
     CallChecker(record, history, verdict).check()
+    check_columns(record, verdict)
+    TokenChecker(record, verdict).check()
+    check_detours(record, verdict)
     for exchange in record.exchanges:
         if exchange.status and exchange.request.kind != "setup":
             check_form(exchange, verdict)
@@ -89,7 +96,7 @@ def summary(record: Record) -> str:
         return f"{exchange.status} {exchange.problem().get('reason', '')}".strip() if exchange.status else "no answer"
 
     lines = [f"faults: {counted([event['fault'] for event in record.named('fault')]) or 'none recorded'}"]
-    for kind in ("write", "misuse", "call", "lookup", "receipt", "rows", "deploy"):
+    for kind in sorted({exchange.request.kind for exchange in record.exchanges} - {"setup"}):
         lines.append(f"{kind}: {counted([outcome(exchange) for exchange in record.of_kind(kind)])}")
     wide = sorted(
         call.done

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from .record import Exchange, RecordWriter, Request
 
 RETRY_PAUSE_S = 0.05
-TIMEOUT_S = {"deploy": 30.0, "setup": 30.0}
+TIMEOUT_S = {"deploy": 30.0, "setup": 30.0, "alter": 8.0, "grant": 8.0, "issue": 8.0, "revoke": 8.0}
 USUAL_TIMEOUT_S = 3.0
 # Most writes give up early, or one paused node would soon hold every writer, and leave nothing for a read to miss.
 HASTY_TIMEOUT_S = 0.3
@@ -56,9 +56,9 @@ class Client:
         self._token = token
         self._tls = ssl.create_default_context(cafile=ca)
 
-    def once(self, request: Request, url: str | None = None, payload: bytes | None = None) -> Exchange:
+    def once(self, request: Request, url: str | None = None, payload: bytes | None = None, token: str = "") -> Exchange:
         url = url or random.choice(self.urls)
-        headers = {"Authorization": f"Bearer {self._token}"}
+        headers = {"Authorization": f"Bearer {token or self._token}"}
         headers["Content-Type"] = "application/wasm" if payload and request.method == "PUT" else "application/json"
         if request.key:
             headers["Idempotency-Key"] = request.key

@@ -44,6 +44,7 @@ class Node:
         self.copy = folder / f"node-{number}.copy"
         self.log = folder / f"node-{number}.log"
         self.boot_memory = boot_folder / str(number)
+        self._other_boot_memory = boot_folder / f"{number}.other"
         self.process: subprocess.Popen[bytes] | None = None
 
     def signal(self, number: int) -> None:
@@ -60,6 +61,11 @@ class Node:
         shutil.rmtree(self.copy, ignore_errors=True)
         with contextlib.suppress(shutil.Error):  # A running node deletes files meanwhile.
             shutil.copytree(self.data, self.copy)
+
+    def swap_folders(self, machines_too: bool) -> None:
+        self.data, self.copy = self.copy, self.data
+        if machines_too:
+            self.boot_memory, self._other_boot_memory = self._other_boot_memory, self.boot_memory
 
     def restore_copy(self) -> None:
         self.wipe()

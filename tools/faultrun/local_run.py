@@ -36,11 +36,11 @@ class LocalRun:
             stack.callback(cluster.close)
             cluster.form(self.nodes, self.partitions, self.replicas)
             client = Client(cluster.urls(), cluster.token, record)
-            nemesis = Nemesis(cluster, client, self.seed, retention_s)
-            if not nemesis.await_health():
-                raise SetupError(f"the new cluster is not well: {cluster.ailment()}")
             recorder = Recorder(client, Workload(self.build / "services", retention_s, self.rate))
             stack.callback(recorder.abandon)
+            nemesis = Nemesis(cluster, client, self.seed, retention_s, recorder.insist_at)
+            if not nemesis.await_health():
+                raise SetupError(f"the new cluster is not well: {cluster.ailment()}")
             recorder.prepare()
             with self._background_load(cluster) if self.load else contextlib.nullcontext():
                 recorder.start()

@@ -19,6 +19,7 @@ HEAL_PATIENCE_S = 120
 FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
 LONG_CUT_S = 20  # Enough for a node to be marked absent, and for a deploy after that.
 LONE_CUT_S = 7
+INSIST_EVERY_S = 3
 DEPLOY_CUT_S = 16  # Enough for a deploy to start and end.
 CALM_S = 45  # Load moves leaders only when no node has gone or returned for half a minute.
 WAYS = ("both ways", "outbound", "inbound")
@@ -27,7 +28,10 @@ Fault = Callable[[Node, random.Random], None]
 
 
 class Nemesis:
-    def __init__(self, cluster: LocalCluster, client: Client, seed: int, retention_s: float) -> None:
+    def __init__(
+        self, cluster: LocalCluster, client: Client, seed: int, retention_s: float, insist: Callable[[list[str]], None]
+    ) -> None:
+        self._insist = insist
         self._retention_s = retention_s
         self._cluster = cluster
         self._client = client
@@ -68,6 +72,7 @@ class Nemesis:
         ]
         # A replay comes within half the retention. Held back for another half, it would rightly apply again.
         if self._retention_s / 2 > LONG_CUT_S:
+            mixes += [functools.partial(self._ambush, moved) for moved in ("folder", "machine")]
             mixes += [self._cut_one_link, self._depose_unnoticed, self._strike_while_leaders_move]
             mixes += [functools.partial(self._cut_off_coordinator, followers) for followers in (False, True)]
             mixes += [functools.partial(self._cut_coordinator_from_host, way) for way in WAYS]
@@ -237,8 +242,15 @@ class Nemesis:
         self._note("long cut of one link", [governor, other])
         cut = links([governor], [other])
         self._cluster.switchboard.cut(cut)
-        time.sleep(LONG_CUT_S)
+        self._hold_cut([governor, other], LONG_CUT_S)
         self._cluster.switchboard.heal(cut)
+
+    def _hold_cut(self, ends: list[Node], seconds: float) -> None:
+        """Meanwhile both ends of the link must serve."""
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            self._insist([node.url for node in ends])
+            time.sleep(max(0, min(INSIST_EVERY_S, end - time.monotonic())))
 
     def _a_leader(self, kind: str, *unless: Node) -> Node:
         """Of one of the `partitions` or `result_groups`."""
@@ -254,7 +266,7 @@ class Nemesis:
         self._note(f"cut of a coordinator's link, {way}", [coordinator, host])
         cut, since = links([coordinator], [host], way), self._client.record.now()
         self._cluster.switchboard.cut(cut)
-        time.sleep(LONE_CUT_S)
+        self._hold_cut([coordinator, host], LONE_CUT_S)
         self._client.record.event("lone_cut", since=since)
         self._cluster.switchboard.heal(cut)
 
@@ -309,16 +321,31 @@ class Nemesis:
             if moved := [node for pair in zip(before, leaders(), strict=False) if pair[0] != pair[1] for node in pair]:
                 return self._kill(self._cluster.nodes.get(draw.choice(moved)) or draw.choice(self._others()), draw)
 
-    def _ambush(self) -> None:
-        """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back."""
+    def _ambush(self, moved: str = "") -> None:
+        """A and B acknowledge writes without C. Then A is cut off, and B and C meet with B's disk rolled back.
+
+        If B has `moved` to a copy in another "folder" or on another "machine", it returns to the original, unrebooted.
+        """
         a, b, c = self._replicas_of_a_group()[:3]
+        if moved:
+            self._cluster.stop(b, signal.SIGTERM)
+            b.take_copy()
+            b.swap_folders(moved == "machine")
+            self._cluster.start(b)
+            self.await_health()
         self._note("ambush", [a, b, c])
         without_a, without_c = links([a], self._others(a)), links([c], self._others(c))
         self._cluster.switchboard.cut(without_c)
-        b.take_copy()
+        if not moved:
+            b.take_copy()
         time.sleep(3)
         self._cluster.switchboard.cut(without_a)
-        self._restore(b, "running", self._random)
+        if moved:
+            self._note(f"old disk, left behind for another {moved}", [b])
+            self._cluster.stop(b)
+            b.swap_folders(moved == "machine")
+        else:
+            self._restore(b, "running", self._random)
         self._cluster.stop(c)  # Or it would get the held writes after all.
         self._cluster.start(b)
         time.sleep(0.2)

@@ -18,7 +18,7 @@ IDS_A_SECOND = 2**30  # Ids order the rows, and grow with the time of the record
 class Request:
     """All attempts with one `op` are the same request, whether retries, races or late replays."""
 
-    kind: str  # write, misuse, call, lookup, receipt, rows, deploy or setup
+    kind: str  # write, misuse, call, lookup, receipt, rows, deploy, setup, or one of steward.py
     op: str
     method: str
     path: str

@@ -17,6 +17,7 @@ from .caller import SERVICE, Browser, Caller, census
 from .client import Client
 from .meter import Meter
 from .record import Request
+from .steward import GUEST, NOTES, RIGHTS, Steward, notes_schema
 from .writer import SCHEMA, TABLE, Writer
 
 WRITERS = 12
@@ -27,6 +28,7 @@ READERS = 24
 CALLS_AFTER_DEPLOY = 8
 METER_EVERY_S = 0.2
 DEPLOY_EVERY_S = 8
+STEWARD_EVERY_S = 2
 SETUP_ATTEMPTS = 100
 SETTLE_S = 90  # After the faults, for the last writes, and again for the last reads.
 
@@ -65,8 +67,9 @@ class Recorder:
         self._node_urls: dict[int, str] = {}
         self._accounts: list[int] = []
         self._writers: list[Writer] = []
+        self._steward = Steward(client, [])
         self._stopping = threading.Event()
-        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + BROWSERS + READERS + 2)
+        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + BROWSERS + READERS + 4)
         self._loops: list[Future[None]] = []
 
     def prepare(self) -> None:
@@ -90,6 +93,14 @@ class Recorder:
         ]
         if not self._deploy() or not all(self._pool.map(Writer.fill, self._writers)):
             raise SetupError("the first deploy or write was refused; the record has the answer")
+        self._steward = Steward(self._client, self._accounts)
+        for path, body in ((NOTES, notes_schema(0)), (GUEST, RIGHTS)):
+            self._set_up("DELETE", path, may_be_absent=True)
+            self._set_up("PUT", path, body)
+        self._set_up("POST", f"{NOTES}/rows", self._steward.notes)
+
+    def insist_at(self, urls: list[str]) -> None:
+        self._steward.insist_at(urls)
 
     def start(self) -> None:
         rate = self._workload.rate
@@ -115,6 +126,7 @@ class Recorder:
 
         loops: list[tuple[Callable[[], bool], float]] = [(deploy, DEPLOY_EVERY_S)]
         loops += [(Meter(self._client).step, METER_EVERY_S)]
+        loops += [(step, STEWARD_EVERY_S) for step in (self._steward.add_column, self._steward.rotate_token)]
         loops += [(writer.step, WRITERS / rate) for writer in self._writers]
         loops += [(caller.step, CALLERS / rate) for caller in callers]
         loops += [(browser.step, browser_gap_s) for browser in browsers]

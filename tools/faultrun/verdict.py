@@ -16,6 +16,9 @@ PROMISES = {
     "write once": "a write applies once and repeats its counts; an altered one is refused",
     "artifact": "a call runs one artifact, the one that it names",
     "deploy": "a call runs the last acknowledged deploy, or a later one",
+    "columns": "a read of a key or a schema has every acknowledged column",
+    "revoked": "a revoked token is refused wherever the answer says so, and changes nothing anywhere",
+    "detour": "both ends of one cut link serve calls, writes, reads and changes of the catalog",
     "errors": "refusals and headers are as documented",
     "progress": "no node crashes, and all serve again when the faults end",
 }

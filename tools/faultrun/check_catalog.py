@@ -1,0 +1,84 @@
+"""Columns, revoked tokens and detours: what the steward was told."""
+
+import json
+import math
+
+from .history import by_op
+from .record import Exchange, Record
+from .verdict import Verdict
+
+STALE_LIST_S = 0.5  # A node that has waited this long for the catalog's leader may show what it last heard.
+STOP_S = 1  # A fault is noted just before its node is stopped.
+
+
+def column_names(schema: str) -> set[str]:
+    return {column["name"] for column in json.loads(schema)["columns"]}
+
+
+def check_columns(record: Record, verdict: Verdict) -> None:
+    alters = [(each.done, column_names(each.request.body)) for each in record.of_kind("alter") if each.status == 200]
+    for read in record.of_kind("columns", "schema"):
+        if read.status == 200 and (read.request.kind == "columns" or read.done - read.sent < STALE_LIST_S):
+            due = max((names for done, names in alters if done < read.sent), key=len, default={"account"})
+            check_shown(read, due, verdict)
+
+
+def check_shown(read: Exchange, due: set[str], verdict: Verdict) -> None:
+    if read.request.kind == "schema":
+        missing = due - column_names(read.answer)
+    else:
+        missing = due - {name for row in json.loads(read.answer)["rows"] for name in row}
+    verdict.expect("columns", not missing, lambda: f"{read}: lacks {sorted(missing)}")
+
+
+class TokenChecker:
+    """Tokens are revoked one after another, so a node that has heard of one revocation has all earlier ones."""
+
+    def __init__(self, record: Record, verdict: Verdict) -> None:
+        self._record = record
+        self._verdict = verdict
+        self._ids = {url: node for event in record.named("nodes") for url, node in event["ids"].items()}
+        self._faults = record.named("fault")
+        self._revocations = by_op(record.of_kind("revoke"))
+        self._acknowledged = [each for each in record.of_kind("revoke") if each.status == 200]
+
+    def check(self) -> None:
+        for attempts in self._revocations.values():
+            self._check_revocation(attempts)
+        for use in self._record.of_kind("guest read", "guest change"):
+            if not use.inconclusive() and use.request.op in self._revocations:
+                self._check_use(use)
+
+    def _check_revocation(self, attempts: list[Exchange]) -> None:
+        known = attempts[0].status != 404
+        self._verdict.expect("revoked", known, lambda: f"{attempts[0]}: does not know a token that was issued")
+
+    def _check_use(self, use: Exchange) -> None:
+        last = self._revocations[use.request.op][-1]
+        since = math.inf if last.inconclusive() else last.sent
+        earlier = [each for each in self._acknowledged if since <= each.sent and each.done < use.sent]
+        if any(use.request.kind == "guest change" or self._binds(each, use) for each in earlier):
+            self._verdict.expect("revoked", use.status == 401, lambda: f"{use}: honoured after {last}")
+
+    def _binds(self, revocation: Exchange, use: Exchange) -> bool:
+        node = self._ids.get(use.url)
+        if node is None or node in json.loads(revocation.answer).get("unheard", []):
+            return False
+        if not self._faults:  # They were applied from outside, so the node may be on an old disk by now.
+            return use.sent < revocation.done + STOP_S
+        return not any(
+            fault["fault"].startswith("old disk") and node in fault["nodes"]
+            for fault in self._faults
+            if revocation.sent - STOP_S < fault["at"] < use.done
+        )
+
+
+def check_detours(record: Record, verdict: Verdict) -> None:
+    attempts = by_op(record.exchanges)
+    for event in record.named("insisted"):
+        for op in event["ops"]:
+            check_served(attempts[op][-1], verdict)
+
+
+def check_served(last: Exchange, verdict: Verdict) -> None:
+    verdict.expect("detour", last.status == 200, lambda: f"{last} {last.answer}")
