@@ -112,3 +112,37 @@ through relays, and the six long cuts. The runs on 12 nodes had `--load 100`. No
 | `progress` | 221 / 0 | 103 / 0 |
 
 On d9b01fe the simulator caught all seven planted bugs, and an upgrade from 0.1.0 with all nodes stopped kept each of 1,292 writes made across it.
+
+## Columns, tokens, detours and moved nodes
+
+Three promises had no check: new columns, revoked tokens and detours. No fault returned a node to an earlier folder or machine.
+With these added, the run was tried on scratch builds for one or two minutes each, with only the faults that are meant for the bug.
+
+| Planted | Reported |
+|---|---|
+| a table copy keeps most removed rows | `P2` 565 times, `P4` 1,938 |
+| no detour | `detour` 55 of 392 |
+| a schema comes from the node's own catalog | `columns` 8 |
+| a revocation names no unheard node | `revoked` 4 |
+| boot memory outlives a move to another folder | `P1` 18 |
+| no generations (677a23f, which listed that move as an assumption) | `P1` 15 |
+| a key read takes its columns from the entry node | **not shown** |
+| a change needs no fresh rights | **nothing** |
+
+The last two need a node that is behind yet reaches a leader, which these faults give only for moments.
+
+Each commit below ran on 12 nodes with `--load 100` for at least 6 minutes, directly and through relays. a6a14ba also ran on 6 nodes for 4.5 minutes
+with mostly faults of disks, nine moves between machines among them. No promise was broken.
+
+| Operations checked | 7b3b903 | 677a23f | a6a14ba |
+|---|---|---|---|
+| Faults | 97 | 127 | 157 |
+| `P1` | 137,150 | 156,977 | 189,208 |
+| `P2`, `P2 order`, `P4`, each | 85,978 | 100,202 | 123,431 |
+| `P3` | 101,230 | 117,524 | 145,254 |
+| `top-K`, `deploy`, each | 64,970 | 76,392 | 93,629 |
+| `write once` | 52,796 | 60,023 | 73,050 |
+| `columns` | | 14,559 | 15,687 |
+| `revoked` | | 16,827 | 26,531 |
+| `detour` | | 7,040 | 7,040 |
+| `errors` | 234,886 | 302,374 | 379,574 |
