@@ -1,0 +1,59 @@
+# Relay turns, swamped hosts and profile-guided builds
+
+300 one-core hosts, four gateways of eight cores, `day` and 20,000 rows/s of writes, unless a line says otherwise. One run a line, of 15-60 s. The two
+sets of machines here (Zen 5) were about twice as fast as those in [relays.md](relays.md), and **release 0.2.0 already held 10,000 calls/s on both**. So
+most of the step from "between 2,000 and 5,000" is the machines', and only lines from one set compare.
+
+## 1. A relay starved its own scans
+
+At 10,000 calls/s, 0.2.0 had a p99 above 120 ms in 27 of 60 seconds, although no host averaged more than 56% busy. A relay does 17 cells' share of
+its coordinator's work for 500 ms on end, at a higher priority than its scans, and now and then for two coordinators at once.
+
+| Set | Turns | Calls/s | On time | p50, ms | p99, ms | Waves a host and second |
+|---|---|---|---|---|---|---|
+| 1 | 500 ms (0.2.0) | 10,000 | 100% | 50 | 326 | 268 |
+| 1 | 10 ms, by the clock (0.2.0 with `relay_turn=10ms`) | 10,000 | 99.6% | 62 | 599; 103-112 without class D | 899 |
+| 2 | 500 ms (0.2.0) | 10,000 | 100% | 40 | 72 | 295 |
+| 2 | one wave, just after leaders had moved | 10,000 | 100% | 42 | 132 | 162 |
+| 2 | one wave | 14,000; 19,000 | 100%; 100% less one call | 51; 100 | 90; 418 | 169; 147 |
+| 2 | the same build with `relay_turn=500ms` | 14,000; 19,000 | 100%; 99.67% | 59; 147 | 284; 627 | 161; 144 |
+
+Turns by the clock tripled the messages, since a wave gathers for 28 ms and so had three relays in each cell. A turn now ends only as a wave leaves. Class D's
+misses in that line had another cause: one host had gained partitions and scanned them beside its copy for over a minute, which [balance.md](balance.md) cures.
+
+On set 2 the old turns were harmless at 10,000 calls/s, so the gain shows only nearer the limit. The last two lines are the fair comparison.
+
+Short turns would have made releases of top-K tallies a wave of their own, from each former relay to all its hosts. They now wait up to half a
+second for the relay's next turn, unless the host says that it is short of room. That also removed a third or more of the waves that hosts got before.
+
+## 2. One swamped host
+
+1,000 nodes on the 300 machines of set 2, 4,000 partitions, six hours of ledger, 2,000 calls/s.
+
+The mean machine was 43% busy, yet every few seconds calls ran into the deadline. Sampling every machine each 400 ms showed why. Now one and now
+another lost a fifth of its time to the hypervisor and paid about twice as much for a message. Messages run before scans, so the scans got a tenth of the core.
+Waves did not slow down, since they waited for nearly *all* orders to be slow.
+
+| Waves keep apart for | On time | p50, ms | p99, ms |
+|---|---|---|---|
+| nearly all orders being slow | 99.07%; 90.7% with the sampler running | 70; 78 | 741; 780 |
+| also one host with 24 or more orders queued | 99.997% | 54 | 543 |
+| the same, with turns of 500 ms | 99.993% | 66 | 539 |
+
+The later build also has cheaper wide orders, which saved 8% of the scans' time here. Any backlog at all would have been simpler, but then one slow route
+would space out everyone's waves. Counting orders tells the two apart.
+
+## 3. Profile-guided and link-time optimisation
+
+A host's profile is flat, with no function above 4% of its busy time, which is where these usually help. The profile came from a small local cluster. 30 one-core
+hosts at 2,000 calls/s, in this order:
+
+| Build | Cores, all nodes | A host's scans |
+|---|---|---|
+| `-O2` | 6.1 | 0.077 |
+| with a profile and ThinLTO | 6.1 | 0.073 |
+| with a profile | 6.5 | 0.073 |
+| `-O2` again, while leaders moved | 7.5 | 0.096 |
+
+The guess was 15-20%. The two plain runs differ by more than either differs from the others, and the likely gain is about 5%. That does not pay for a second
+build or a 2.5 MB profile that goes stale, so neither is used.
