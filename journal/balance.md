@@ -116,6 +116,30 @@ every row; and making the next copy during the notice, which is the next thing t
 So shrinking meets the target of 180, and growing did in one run of three. In the last two, every miss was a refusal during the burst, and no
 admitted call took over 773 ms.
 
+**Why growing is refused.** In one traced run, the new hosts had real queues for about 0.9 s, and the calls in them took 450 ms at the
+median and up to 820 ms. The refusals came late: of 1,060 for a backlog, none fell in the first half second. Three things added up:
+
+- The first orders on a new copy have no base and take up to 65 ms. They put the estimate at 4-12 ms an order when most took under 1 ms,
+  so hosts reported 500-900 ms of work just before their queues emptied.
+- Reports outlive the queue. 341 calls were refused after the last host had stopped reporting over 100 ms.
+- The burst's first calls took far longer than their reported wait, which lowered the limit from 75% of the deadline to 45%.
+
+A cure for the first was built and removed ("Keep the first orders on a new table copy out of the backlog's estimate"). For 2 s, it left
+runs without a base out of the estimate, and it guessed a tenth as much until there was a sample. These are all the runs, on the
+same kind of machine, with 52-55 s of load for growing. The target is still 180, since the misses fall in the burst.
+
+| | Missed while growing | Refused for: backlog, loop | Before that, 15,000 calls/s: on time, admitted and missed |
+|---|---|---|---|
+| Unchanged, traced | 1,192 | 1,060, 90 | |
+| Unchanged | 548 | 86, 42 | 7,695 a second, 1,073 |
+| With the cure | 1,307 | 634, 135 | 7,732 a second, 9,524 |
+| With the cure | 69 | 0, 67 | |
+| With the cure; shrinking then missed 26, with 20 groups still moving at its end | 214 | 0, 81 | |
+
+Two runs had no refusal for a backlog, but the one direct pair was worse both in the storm and in growing, and single runs cannot tell that
+from noise. Nor are refusals the only misses: up to 538 other calls missed, most at their deadline, so admission alone cannot meet the target.
+Growing still misses it in most runs. The burst itself must shrink, by making the copy during the notice.
+
 **Pacing.** A move of a small replica costs about 15 ms of CPU and takes over half a second, mostly waiting for sweeps. So one at
 a time for any host that was half busy spared it about 3%, and made a resize of one-core machines very slow. A move is now taken to
 need 5% of a node, and a node gets as many as its free time covers.

@@ -264,7 +264,7 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
         subject.orders_to_pay_off = kOrdersToPayOff * env_.limits.table_copy_price;
         if (made->end() != rows::TableCopy::End::none) return bury(subject, *made);
         subject.lowest.fill(made->from());
-        subject.copy = {std::move(made), ++last_serial_, env_.loop.now()};
+        subject.copy = {std::move(made), ++last_serial_};
       });
 }
 

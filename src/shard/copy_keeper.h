@@ -31,7 +31,6 @@ class CopyKeeper {
   struct Copy {
     std::shared_ptr<rows::TableCopy> rows;  // Null if there is none.
     std::uint64_t serial = 0;
-    Instant made;
     std::vector<std::size_t> lacks;      // Which of the order's shards it does not have, ascending.
     std::shared_ptr<const bool> coming;  // Set if one of all its shards is being made, and true until that is over.
   };

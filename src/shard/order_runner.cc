@@ -8,10 +8,8 @@ namespace th {
 namespace {
 
 constexpr std::size_t kRememberedCosts = 4096;
-// Until it is measured. A few keys, or the rows beside a partial of a copy, are far cheaper than a whole partition.
-constexpr Duration kGuessOfFewRows = 20us;
-// The first orders on a copy read all their rows, and leave the partials that make those behind them cheap.
-constexpr Duration kCopyWarmingTime = 2s;
+// Until it is measured. A few keys are far cheaper than a whole partition.
+constexpr Duration kGuessWithKeys = 20us;
 
 const abi::Stage& stage_of(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage]; }
 
@@ -66,16 +64,14 @@ void OrderRunner::release_waiting() {
 }
 
 Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
-  const CostEstimate& each = shard_costs_[{setup.job.flow, way}];
-  if (!each.measured() && (way == Way::keys || way == Way::on_copy)) return kGuessOfFewRows * std::ssize(setup.shards);
-  return std::chrono::ceil<Duration>(each.get() * setup.shards.size());
+  return std::chrono::ceil<Duration>(shard_costs_[{setup.job.flow, way}].get() * setup.shards.size());
 }
 
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (stage_of(setup).additive) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
   const Way way = setup.order.targets.keys ? Way::keys : setup.reuse.base ? Way::beside_partial : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
-  setup.expected = expected(setup, way);
+  setup.expected = setup.guessed && way == Way::keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   auto on_outcome = [this, flow = setup.job.flow, way, reuse = setup.reuse,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
@@ -110,10 +106,8 @@ void OrderRunner::start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(Or
       return run_on_partitions(std::move(attempt.setup), std::move(attempt.done));
     }
     on_copy_.Increment();
-    if (attempt.plan.base || env_.loop.now() - attempt.plan.copy.made >= kCopyWarmingTime) {
-      shard_costs_[{attempt.setup.job.flow, Way::on_copy}].add(CostEstimate::Cost(attempt.worked) /
-                                                               result->details.size());
-    }
+    shard_costs_[{attempt.setup.job.flow, Way::on_copy}].add(CostEstimate::Cost(attempt.worked) /
+                                                             result->details.size());
     copies_.learn(attempt.plan, std::move(result->made));
     attempt.done({.disclosure = std::move(result->disclosure),
                   .details = std::move(result->details),
