@@ -82,6 +82,9 @@ LoadMeter& Cluster::meter() { return parts_->meter; }
 bool Cluster::ready() const { return parts_->reporter.ready(); }
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
+void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
+  parts_->steward.on_leader_notice(std::move(prepare));
+}
 void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
 
 void Cluster::report(Fn<void(ClusterReport)> done) { parts_->reporter.report(std::move(done)); }

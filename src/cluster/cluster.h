@@ -49,6 +49,9 @@ class Cluster {
   bool cut_off() const;
   // Whether the live artifacts are loaded. A node avoids leading until they are. Starts as true.
   void set_warm(bool warm);
+  // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
+  // a while if it returns true.
+  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);
   // Hands over every leadership before a stop, and calls `done` within a few seconds.
   void step_aside(Task done);
 

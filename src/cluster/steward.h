@@ -22,9 +22,11 @@ class Steward {
   bool warm() { return warm_ && !heat_keeper_.rewarm(); }
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
+  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
   void step_aside(Task done);
 
  private:
+  bool prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead);
   void tick();
   void probe_log();
   void update_willing();
@@ -39,6 +41,7 @@ class Steward {
   Warmer warmer_;
   HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
+  Fn<bool(std::vector<PartitionId>)> prepare_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.

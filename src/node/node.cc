@@ -77,7 +77,9 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
   return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(new Parts{env, std::move(store), options.api})));
 }
 
-Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
+  parts_->cluster.on_leader_notice(std::bind_front(&ShardHost::prepare_to_lead, &parts_->shard_host));
+}
 Node::~Node() = default;
 
 HttpHandler& Node::http() { return parts_->api; }

@@ -52,7 +52,7 @@ std::optional<CopyPlan> CopyCache::plan(const Job& job, const Targets& targets, 
                              encode(selection->fixed));
   Family* const family = families_.admit(name);
   if (family == nullptr) return std::nullopt;
-  CopyKeeper::Copy copy = keeper_.find({*selection, targets, shards, pinned});
+  CopyKeeper::Copy copy = keeper_.find({{targets, shards, pinned}, *selection});
   if (!copy.rows && !copy.coming) return std::nullopt;
   auto base = find(*family, selection->box, copy.serial);
   return CopyPlan{*std::move(selection), std::move(copy), std::move(base), name, family->standing};

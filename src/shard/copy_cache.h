@@ -38,6 +38,7 @@ class CopyCache {
   // whose copy is only `coming` has no rows to run on.
   std::optional<CopyPlan> plan(const Job& job, const Targets& targets, std::span<const Feed::Shard> shards,
                                const std::shared_ptr<const void>& pinned);
+  CopyKeeper& keeper() { return keeper_; }
   // After a planned order that succeeded.
   void learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> made);
 

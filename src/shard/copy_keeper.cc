@@ -65,6 +65,13 @@ void include_all(std::vector<std::uint32_t>& positions, std::span<const std::uin
   }
 }
 
+// False if a partition lacks the table.
+bool watch_all(rows::TableCopy::Sources sources) {
+  if (std::ranges::any_of(sources, [](const auto& source) { return source.table == nullptr; })) return false;
+  for (const auto& [table, index] : sources) table->history.watch();
+  return true;
+}
+
 }  // namespace
 
 std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> shards, TableId table) {
@@ -82,7 +89,7 @@ CopyKeeper::CopyKeeper(Env& env)
       size_gauge_(env.metrics.gauge("table_copy_bytes", "Memory held by those copies")) {}
 
 CopyKeeper::Copy CopyKeeper::find(const Wish& wish) {
-  Subject* const subject = subject_of(wish);
+  Subject* const subject = subject_of(wish.selection.fixed.table, wish);
   if (subject == nullptr) return {};
   if (subject->copy.rows && subject->copy.rows->end() != rows::TableCopy::End::none) {
     bury(*subject, *std::exchange(subject->copy, {}).rows);
@@ -96,6 +103,31 @@ CopyKeeper::Copy CopyKeeper::find(const Wish& wish) {
   note_unmet(*subject, wish);
   part.coming = subject->building;
   return part;
+}
+
+bool CopyKeeper::in_use(const Subject& subject) const {
+  return subject.copy.rows && env_.loop.now() - subject.asked < kSweepInterval;
+}
+
+bool CopyKeeper::prepare(const Partitions& next) {
+  std::set<TableId> tables;
+  for (const Subject& subject : subjects_) {
+    if (in_use(subject)) tables.insert(subject.table);
+  }
+  bool working = false;
+  for (const TableId table : tables) {
+    Subject* const subject = subject_of(table, next);
+    if (subject == nullptr) continue;
+    std::vector<rows::TableCopy::Source> sources = sources_of(next.shards, table);
+    if (!subject->copy.rows && !subject->building && !std::exchange(subject->prepared, true) && watch_all(sources)) {
+      const rows::Shape& shape = *sources[0].table->layout->shape;
+      Demand demand = Demand::none(shape);
+      inherit(demand, *subject, shape, sources);
+      if (demand.window.min != Range::all().max) build(*subject, next, std::move(demand), std::move(sources));
+    }
+    working = working || subject->building;
+  }
+  return working;
 }
 
 // The copy with most of the order's partitions, at least half, and no others.
@@ -137,11 +169,10 @@ CopyKeeper::Copy CopyKeeper::Subject::serve(const rows::Selection& selection, In
   return copy;
 }
 
-CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
-  const auto partition_of = [&](const Feed::Shard& shard) { return wish.targets.partitions[shard.position]; };
-  const TableId table = wish.selection.fixed.table;
+CopyKeeper::Subject* CopyKeeper::subject_of(TableId table, const Partitions& of) {
+  const auto partition_of = [&](const Feed::Shard& shard) { return of.targets.partitions[shard.position]; };
   auto found = std::ranges::find_if(subjects_, [&](const Subject& subject) {
-    return subject.table == table && std::ranges::equal(subject.partitions, wish.shards, {}, {}, partition_of);
+    return subject.table == table && std::ranges::equal(subject.partitions, of.shards, {}, {}, partition_of);
   });
   if (found == subjects_.end()) {
     if (subjects_.empty()) sweeper_.start(kSweepInterval, [this] { sweep(); });
@@ -153,7 +184,7 @@ CopyKeeper::Subject* CopyKeeper::subject_of(const Wish& wish) {
       subjects_.erase(idlest);
     }
     found = subjects_.insert(subjects_.begin(), {.table = table});
-    std::ranges::transform(wish.shards, std::back_inserter(found->partitions), partition_of);
+    std::ranges::transform(of.shards, std::back_inserter(found->partitions), partition_of);
   }
   subjects_.splice(subjects_.begin(), subjects_, found);
   found->asked = env_.loop.now();
@@ -181,10 +212,8 @@ void CopyKeeper::note_unmet(Subject& subject, const Wish& wish) {
   if (subject.unmet++ % price != 0) return;
 
   std::vector<rows::TableCopy::Source> sources = sources_of(wish.shards, subject.table);
-  if (std::ranges::any_of(sources, [](const auto& source) { return source.table == nullptr; })) return;
   // The versions of the order that starts a copy must be watched already.
-  for (const auto& [table, index] : sources) table->history.watch();
-  if (subject.unmet == 1) return;
+  if (!watch_all(sources) || subject.unmet == 1) return;
   const rows::Shape& shape = *sources[0].table->layout->shape;
   if (auto demand = worth_copying(subject, shape, sources)) {
     inherit(*demand, subject, shape, sources);
@@ -198,7 +227,7 @@ std::optional<CopyKeeper::Demand> CopyKeeper::worth_copying(const Subject& subje
   std::vector<const Demand*> demands;
   for (const Demand& demand : subject.demands) demands.push_back(&demand);
   std::ranges::sort(demands, std::greater(), [](const Demand* demand) { return demand->window.min; });
-  Demand copy{Range{Range::all().max, Range::all().max}, {shape.order.value_or(0)}};
+  Demand copy = Demand::none(shape);
   if (const auto& old = subject.copy.rows; old && old->form().shape.get() == &shape) {
     copy = {{old->from(), Range::all().max}, old->form().positions};
   }
@@ -231,7 +260,7 @@ void CopyKeeper::inherit(Demand& demand, const Subject& heir, const rows::Shape&
                          rows::TableCopy::Sources sources) const {
   for (const Subject& other : subjects_) {
     const auto& old = other.copy.rows;
-    if (other.table != heir.table || !old || env_.loop.now() - other.asked >= kSweepInterval) continue;
+    if (other.table != heir.table || !in_use(other)) continue;
     if (old->form().shape.get() != &shape || !heir.unshared.empty()) continue;
     Demand wider = demand;
     wider.window.include(old->from());
@@ -240,7 +269,7 @@ void CopyKeeper::inherit(Demand& demand, const Subject& heir, const rows::Shape&
   }
 }
 
-void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
+void CopyKeeper::build(Subject& subject, const Partitions& of, Demand demand,
                        std::vector<rows::TableCopy::Source> sources) {
   for (Subject& other : subjects_) {
     const bool forsaken = other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter;
@@ -253,7 +282,7 @@ void CopyKeeper::build(Subject& subject, const Wish& wish, Demand demand,
                                                      std::clamp(env_.limits.memory_table_rows / 4, 1U, 512U), room_);
   offload(
       env_, Pool::scan,
-      [form = std::move(form), from = demand.window.min, sources = std::move(sources), pinned = wish.pinned] {
+      [form = std::move(form), from = demand.window.min, sources = std::move(sources), pinned = of.pinned] {
         return std::make_shared<rows::TableCopy>(form, from, sources);
       },
       [this, &subject](std::shared_ptr<rows::TableCopy> made) {

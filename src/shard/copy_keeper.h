@@ -22,11 +22,13 @@ std::vector<rows::TableCopy::Source> sources_of(std::span<const Feed::Shard> sha
 // and columns of the old from the start: each new copy costs all cached partials. Loop thread only.
 class CopyKeeper {
  public:
-  struct Wish {
-    const rows::Selection& selection;
+  struct Partitions {
     const Targets& targets;
     std::span<const Feed::Shard> shards;
     const std::shared_ptr<const void>& pinned;  // Keeps the shards' versions alive.
+  };
+  struct Wish : Partitions {
+    const rows::Selection& selection;
   };
   struct Copy {
     std::shared_ptr<rows::TableCopy> rows;  // Null if there is none.
@@ -39,11 +41,18 @@ class CopyKeeper {
 
   // A copy with the selection's columns and orders.
   Copy find(const Wish& wish);
+  // Makes the copies that are in use anew, of the partitions that this host is about to lead. Call it until it returns
+  // false, when none is being made any more.
+  bool prepare(const Partitions& next);
 
  private:
   struct Demand {
     rows::Range window;
     std::vector<std::uint32_t> positions;
+
+    static Demand none(const rows::Shape& shape) {
+      return {{rows::Range::all().max, rows::Range::all().max}, {shape.order.value_or(0)}};
+    }
   };
   // One table in one set of partitions.
   struct Subject {
@@ -53,6 +62,7 @@ class CopyKeeper {
     std::uint64_t scanned_beside = 0;  // Partitions, by orders that ran on the copy of another subject.
     Copy copy;
     std::shared_ptr<bool> building;  // Null unless a copy is being made.
+    bool prepared = false;           // A copy was begun ahead of its orders, which is tried once.
     std::uint64_t served = 0;
     std::uint64_t orders_to_pay_off = 0;
     // The lowest order that the copy was asked for since the last sweep, and between earlier ones.
@@ -70,7 +80,8 @@ class CopyKeeper {
   };
   using Subjects = std::list<Subject>;
 
-  Subject* subject_of(const Wish& wish);
+  Subject* subject_of(TableId table, const Partitions& of);
+  bool in_use(const Subject& subject) const;
   Copy find_part(const Wish& wish);
   static void bury(Subject& subject, const rows::TableCopy& ended);
   void note_unmet(Subject& subject, const Wish& wish);
@@ -78,7 +89,7 @@ class CopyKeeper {
                                       rows::TableCopy::Sources sources) const;
   void inherit(Demand& demand, const Subject& heir, const rows::Shape& shape, rows::TableCopy::Sources sources) const;
   bool fits(const Demand& demand, double rows) const;
-  void build(Subject& subject, const Wish& wish, Demand demand, std::vector<rows::TableCopy::Source> sources);
+  void build(Subject& subject, const Partitions& of, Demand demand, std::vector<rows::TableCopy::Source> sources);
   void sweep();
 
   Env& env_;

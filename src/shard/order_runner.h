@@ -19,6 +19,7 @@ class OrderRunner {
 
   // Fills in `expected` and `reuse`. Calls `done` on the loop, later.
   void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+  CopyKeeper& copy_keeper() { return copies_.keeper(); }
 
  private:
   enum class Way : std::uint8_t { all_rows, keys, beside_partial, on_copy };

@@ -283,6 +283,21 @@ TEST(OrderRunner, TheCopyOfOtherPartitionsHasTheRowsAndColumnsOfTheLast) {
   EXPECT_EQ(host.count("table_copies_total"), copies + 1);
 }
 
+TEST(OrderRunner, ACopyThatWasMadeAheadServesTheFirstOrderWithTheRowsWrittenSince) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  EXPECT_FALSE(host.prepare_for(host.versions(1))) << "no copy is in use";
+  ASSERT_TRUE(reaches_copy(host, job));
+  const double copies = host.count("table_copies_total");
+  EXPECT_TRUE(host.prepare_for(host.versions(1)));
+  EXPECT_TRUE(host.world().run_until([&] { return !host.prepare_for(host.versions(1)); }));
+  for (int row = 0; row < 20; ++row) host.insert(row % 4 == 0 ? 10 : 0);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
 TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;

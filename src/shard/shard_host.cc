@@ -14,6 +14,12 @@ namespace {
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
 
+// Null unless the node has a sound replica.
+std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
+  const auto machine = replicas.machine(group);
+  return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
+}
+
 }  // namespace
 
 struct ShardHost::FencedWave {
@@ -47,6 +53,17 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
 
 ReplyBox& ShardHost::box(NodeId coordinator) {
   return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
+}
+
+bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
+  const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();
+  std::vector<OrderRun::Shard> shards;
+  for (const PartitionId partition : partitions) {
+    auto version = version_of(replicas_, group_of(partition));
+    if (!version) return false;
+    shards.push_back({shards.size(), versions->emplace_back(std::move(version)).get()});
+  }
+  return !shards.empty() && runner_.copy_keeper().prepare({{std::move(partitions)}, shards, versions});
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
@@ -97,8 +114,7 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
     wave->entries.reserve(groups.size());
     for (std::size_t i = 0; i < groups.size(); ++i) {
       auto& entry = wave->entries.emplace_back(outcomes[i].hint);
-      const auto machine = outcomes[i].passed ? replicas_.machine(groups[i]) : nullptr;
-      if (machine) entry.version = static_cast<const Partition&>(*machine).version();
+      if (outcomes[i].passed) entry.version = version_of(replicas_, groups[i]);
       // A replica that is being repaired may have gone back since the fence.
       if (entry.version && entry.version->index() < outcomes[i].index) entry.version = nullptr;
     }

@@ -213,6 +213,10 @@ class Host {
     }
     return outcomes;
   }
+  bool prepare_for(const Versions& versions) {
+    const OrderRun::Setup setup = setup_for({}, versions);
+    return runner_.copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
+  }
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
