@@ -88,7 +88,12 @@ CopyCache::Entry* CopyCache::Family::largest_in(const rows::Box& box, std::uint6
 void CopyCache::Family::sort() {
   const auto middle = entries.end() - static_cast<std::ptrdiff_t>(std::exchange(unsorted, 0));
   std::ranges::sort(middle, entries.end(), {}, &Entry::place);
-  std::ranges::inplace_merge(entries, middle, {}, &Entry::place);
+  std::vector<Entry> merged;
+  merged.reserve(entries.capacity());
+  const auto moved = [](auto entry) { return std::make_move_iterator(entry); };
+  std::merge(moved(entries.begin()), moved(middle), moved(middle), moved(entries.end()), std::back_inserter(merged),
+             [](const Entry& a, const Entry& b) { return a.place() < b.place(); });
+  entries = std::move(merged);
 }
 
 std::shared_ptr<const CopyPartial> CopyCache::find(Family& family, const rows::Box& box, std::uint64_t copy) {
