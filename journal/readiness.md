@@ -12,3 +12,7 @@ Once a node had caught up, `/readyz` looked only at its own copy of the catalog.
 
 The three steps take 1.1, 0.2 and 0.6 s. Pings use the consensus lane, a late answer still counts, and a node whose own timer was late starts again, so load does not
 make it flap. A minority that holds most of the catalog's replicas, or a host in it that still has leaders for most of its partitions, takes itself for the cluster and stays ready.
+
+**The fault check found 2.1 s.** Three of 21 cuts of real hosts took over the promised two seconds. A host that looked at its partitions just after
+the cut still knew their leaders, and took that as good for a whole sweep. The test had cut at one moment only. It now cuts at 50, of which six failed, and
+known leaders vouch for 300 ms.

@@ -1,7 +1,7 @@
 """Every release opens the data folders and backups of the earlier ones, and answers as they did."""
 
 import json
-import subprocess
+import tarfile
 
 import pytest
 from format_fixtures import FIXTURES, ask
@@ -10,7 +10,8 @@ from traffic import activity_row
 
 @pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*.tar.xz")) or ["missing"])
 def fixture(request, tmp_path):
-    subprocess.run(["tar", "-xf", FIXTURES / request.param, "-C", tmp_path], check=True)
+    with tarfile.open(FIXTURES / request.param) as archive:
+        archive.extractall(tmp_path, filter="tar")
     return tmp_path
 
 

@@ -103,11 +103,13 @@ TEST_F(PathsTest, AWaveHasOneRelayACellHoweverLongItGathers) {
 }
 
 TEST_F(PathsTest, AHostThatHasLostItsPartitionsIsNoRelay) {
+  limits.relay_turn = 500ms;
+  paths.on_wave_sent(now);
   form(100);
   split();
   for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value + 3) / 4 * 4);
   for (int step = 0; step < 50; ++step) {
-    now += 100ms;
+    now += limits.relay_turn / 5;
     for (const NodeId relay : receivers(split())) EXPECT_EQ(relay.value % 4, 0);
   }
 }

@@ -8,6 +8,7 @@ namespace th::cluster {
 namespace {
 
 constexpr Duration kSweepGrace = 100ms;
+constexpr Duration kLeadersVouchFor = 300ms;  // Not long, as they are still known for a moment after a cut.
 constexpr Duration kCatalogPatience = 200ms;
 constexpr Duration kHostPatience = 600ms;
 constexpr Duration kPingTimeout = 2s;
@@ -41,9 +42,11 @@ Contact::Contact(Context context) : context_(context), timer_(context.env.loop) 
   confirm();
 }
 
-void Contact::confirm() {
+void Contact::confirm() { confirm_for(context_.env.limits.sweep_interval + kSweepGrace); }
+
+void Contact::confirm_for(Duration span) {
   if (std::exchange(cut_off_, false)) log::info("this node reaches the cluster again");
-  after(context_.env.limits.sweep_interval + kSweepGrace, &Contact::ping_catalog);
+  after(span, &Contact::ping_catalog);
 }
 
 // A node that was paused or starved may not have read its answers, so it starts again.
@@ -54,7 +57,8 @@ void Contact::after(Duration delay, void (Contact::*step)()) {
 }
 
 void Contact::ping_catalog() {
-  if (!context_.catalog.formed() || most_have_a_leader(context_.replicas)) return confirm();
+  if (!context_.catalog.formed()) return confirm();
+  if (most_have_a_leader(context_.replicas)) return confirm_for(kLeadersVouchFor);
   const std::vector<NodeId>& replicas = context_.catalog->placement[kCatalogGroup.value];
   ping(replicas, replicas.size() / 2 + 1);
   after(kCatalogPatience, &Contact::ping_hosts);

@@ -16,6 +16,7 @@ class Contact {
 
  private:
   void confirm();
+  void confirm_for(Duration span);
   void after(Duration delay, void (Contact::*step)());
   void ping_catalog();
   void ping_hosts();

@@ -48,6 +48,21 @@ TEST_F(Contacts, TheCatalogsLeaderNoticesACut) { expect_noticed({bed.leader_of(k
 
 TEST_F(Contacts, AZoneNoticesACut) { expect_noticed({1, 4, 7, kGateway}); }
 
+TEST(Contact, AHostNoticesACutWithinTwoSecondsWheneverItComes) {
+  for (Duration moment = 20s; moment < 21s; moment += 20ms) {
+    TestBed bed;
+    bed.zones = 3;
+    bed.gateways = {kGateway};
+    ASSERT_TRUE(bed.start(10, 36));
+    bed.world.run_for(moment);
+    const std::uint32_t host = bed.leader_of(kCatalogGroup) % 9 + 1;
+    for (const std::uint32_t other : bed.running()) {
+      if (other != host) bed.world.net().cut(NodeId(host), NodeId(other));
+    }
+    EXPECT_TRUE(bed.world.run_until([&] { return bed.cluster(host).cut_off(); }, 2s)) << moment.count();
+  }
+}
+
 TEST_F(Contacts, LosingAMinorityThatHoldsTheCatalogCutsNoOneOff) {
   const std::vector<NodeId> replicas = bed.catalog().placement[kCatalogGroup.value];
   for (const NodeId node : std::span(replicas).first(replicas.size() / 2 + 1)) bed.host(node.value).power_loss();
