@@ -146,3 +146,71 @@ with mostly faults of disks, nine moves between machines among them. No promise 
 | `revoked` | | 16,827 | 26,531 |
 | `detour` | | 7,040 | 7,040 |
 | `errors` | 234,886 | 302,374 | 379,574 |
+
+## Waves, copies made ahead, and readiness
+
+Each run had 12 nodes and `--load 100`, and those through relays `--set relay_from_hosts=3`. Each was made once, and none broke a promise.
+
+| | f4f4010 | f4f4010, relays | b86924b, relays |
+|---|---|---|---|
+| Minutes | 30 | 12 | 12 |
+| Seed | 75956 | 282606 | 85669 |
+| **Faults** | 264 | 100 | 99 |
+| kills and stops, of one node or all | 50 | 20 | 16 |
+| reboots, of one node or all | 11 | 2 | 5 |
+| pauses, also with a cut | 35 | 15 | 14 |
+| cuts and splits, ambushes included | 115 | 45 | 44 |
+| old disks | 29 | 10 | 10 |
+| empty disks | 6 | 2 | 3 |
+| flipped bits | 6 | 2 | 3 |
+| nodes added | 6 | 2 | 2 |
+| nodes drained | 6 | 2 | 2 |
+| Slowest recovery | 9.8 s | 10.4 s | 11.7 s |
+| **Operations checked** | | | |
+| `P1` | 333,129 | 135,561 | 137,333 |
+| `P2`, `P2 order`, `P4`, each | 214,404 | 87,446 | 86,359 |
+| `P3` | 237,971 | 99,700 | 98,180 |
+| `P3 reuse` | 15,396 | 6,562 | 6,493 |
+| `P3 expiry` | 33,526 | 10,933 | 10,492 |
+| `P4 receipt` | 126,324 | 51,478 | 51,214 |
+| `top-K`, `deploy`, each | 163,046 | 66,666 | 65,451 |
+| `write once` | 128,263 | 52,150 | 52,823 |
+| `artifact` | 200,529 | 82,015 | 80,604 |
+| `columns` | 32,313 | 12,480 | 13,018 |
+| `revoked` | 55,953 | 22,174 | 22,197 |
+| `detour` | 14,960 | 5,720 | 5,720 |
+| `errors` | 667,898 | 270,022 | 270,070 |
+| `progress` | 185 | 76 | 77 |
+
+Promises that the run does not judge were checked by scripts outside the repository, on three to seven real nodes. These were killed, stopped,
+paused, cut off, and restarted on old and empty disks. The checks of access and of copies ran twice on f4f4010, and once on b86924b.
+
+| Checked / broken | f4f4010 | b86924b |
+|---|---|---|
+| Faults | 297 | 243 |
+| calls are exact when a table with copies gains columns | 64,413 / 0 | 30,231 / 0 |
+| a deployed service runs, and a removed one does not | 25,455 / 0 | 12,353 / 0 |
+| replaced rights and removed principals are refused | 53,416 / 0 | 24,631 / 0 |
+| lists of services and principals show every change | 30,698 / 0 | 14,429 / 0 |
+| only the caller and admins read a result | 37,253 / 0 | 17,327 / 0 |
+| a backup goes on, and restores all that was acknowledged | 59,262 / 0 | 60,995 / 0 |
+| `drain` returns once the node is removed | 4 / 0 | 8 / 0 |
+| rows stay for `retention_s`, and then go | 200 / 0 | 400 / 0 |
+| a call counts the write before it | 5,921 / 0 | 15,415 / 0 |
+| `/readyz` gives `503` from 2 s into a cut | 21 / 3 | 84 / 0 |
+| the other nodes stay ready | 126 / 0 | 504 / 0 |
+| all nodes serve again | 348 / 0 | 287 / 0 |
+
+**`/readyz` broke its two seconds on f4f4010**, with 2.04, 2.10 and 2.14 s. On simulated time 6 of 50 moments of a cut were late, by up to 105 ms.
+[Readiness](readiness.md) has the cause and b86924b the fix. With it, the same 21 cuts and 63 more took 1.07 to 1.91 s, and the worst simulated
+moment takes 1.885 s for a host, the catalog's leader or a gateway.
+
+Six further backups on each commit ended while the failed node was still down. The slowest took 16 s, with its entry node paused.
+
+The tests that b86924b changed were tried against the bugs that they are meant for.
+
+| Test | Tried | Result |
+|---|---|---|
+| `AHostNoticesACutWithinTwoSecondsWheneverItComes` | the code before the fix | fails at 6 of its 50 moments; the other tests of cuts pass |
+| `AHostThatHasLostItsPartitionsIsNoRelay` | a relay keeps its turn after losing its partitions | fails; its form in f4f4010 passed |
+| `test_formats.py` | both fixtures unpacked the old way and the new | the same files and modes, and no assertion changed |
