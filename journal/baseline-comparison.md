@@ -58,3 +58,26 @@ On another machine, in turn: `bench/run product --goodput --seconds 5 --step 1.2
 
 That is a factor of 3.1, and only a lower bound. Starting at 3,000 was a mistake: the jump from the warm-up's rate failed each time, so the search never looked
 higher, and the holds left ten cores idle. It does show that a sudden jump in load on cool caches costs calls well below the goodput.
+
+## Against f4f4010
+
+In turn on one idle Zen 3 machine (family 25, model 1), on the default seed, with f4f4010's driver and the same gradual search for both:
+
+```sh
+bench/run product --goodput --seconds 8 --start 400 --step 1.5 --probe 2 --precision 0.1 \
+  --unchecked-probes --check 1000 --exact 100 --threads 4 --build BUILD --dir DIR
+```
+
+Runs 1 and 2 followed the bulk load; the others a restart. No checked answer was wrong.
+
+| Run | Commit | Goodput, calls/s | p50, ms | p99, ms | p99.9, ms | Cores | Memory, MiB | Write p99, ms | Probes that failed | Holds that failed | Missed of about 1,000 in the warm-up | Waiting for the host, CPU s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | baseline | 739 | 37 | 160 | 193 | 24.3 | 17,946 | 52 | 900, 855 | 813 | 393 | 33 |
+| 2 | f4f4010 | 8,372 | 124 | 243 | 267 | 23.5 | 11,906 | 101 | 10,254, 9,265, 8,807 | | 65 | 15 |
+| 3 | baseline | 735 | 48 | 180 | 227 | 24.4 | 8,811 | 69 | 900, 813, 773 | | 11 | 20 |
+| 4 | f4f4010 | 7,565 | 90 | 218 | 274 | 23.1 | 11,996 | 100 | 10,254, 8,372, 7,958 | | 0 | 5 |
+| 5 | baseline | 735 | 54 | 339 | 383 | 24.2 | 9,800 | 68 | 900, 813, 773 | | 1 | 16 |
+| 6 | f4f4010 | 8,422 | 88 | 177 | 213 | 23.4 | 12,435 | 78 | 10,254, 9,747 | 9,265 | 0 | 1 |
+
+The medians are 735 and 8,372, a **factor of 11.4**. The lowest run of f4f4010 is 10.2 times the baseline's best here, and 8.3 times its best on any machine (909).
+The driver took at most 1.14 of its four cores and sent within 1.4 ms at p99, so it was not the limit.

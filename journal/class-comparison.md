@@ -1,7 +1,64 @@
 # Each class against the peers: every trial
 
-These are the trials behind [the published tables](../docs/performance.md#each-class-and-the-peers). They ran once, at d9b01fe, on one
+These are the trials behind [the published tables](../docs/performance.md#each-class-and-the-peers). They ran once, at f4f4010, on one idle
 32-core AMD EPYC (Zen 3: family 25, model 1) virtual machine, in this order:
+
+```sh
+ledger='--ledger=--ledger-seed 52361'
+search='--goodput --step 1.5 --precision 0.1 --unchecked-probes --check 1000 --exact 100 --threads 4 --dir D'
+bench/run product $search "$ledger" --seconds 8 --probe 2 --start 1000 --idle --classes mix A B C D whales
+bench/run peers --quick "$ledger" --classes mix A B C D whales
+bench/run product $search "$ledger" --seconds 60 --probe 3 --start 2000
+bench/run product $search "$ledger" --seconds 8 --probe 2 --start 400 --caches off --classes mix B C D A whales
+```
+
+Rates are calls/s, and a failed trial is in parentheses, a hold with its share on time. Probes rose by half from the start and passed, up to the
+first one shown. No checked answer was wrong, and the driver took at most 1.4 cores.
+
+| Run | Last probes | Holds | p99.9, ms | Cores | Write p99, ms | Rows a call, M |
+|---|---|---|---|---|---|---|
+| Mix | 7595 (11393) (9302) 8405 (8842) | (8405: 98.5%) 7640 | 257 | 23.0 | 95 | 1.28 |
+| A | 7595 (11393) 9302 10295 10830 | 10830 | 258 | 22.8 | 60 | 0.10 |
+| B | 11393 (17090) (13954) 12609 13264 | (13264: 98.1%) 12058 | 328 | 22.7 | 136 | 2.91 |
+| C | 5063 (7595) 6201 6863 (7220) | 6863 | 347 | 23.8 | 130 | 2.95 |
+| D | 5063 (7595) (6201) (5603) 5326 | (5326: 99.7%) 4841 | 276 | 23.0 | 83 | 2.97 |
+| Whales | 3375 (5063) (4134) 3735 (3929) | (3735: 95.9%) 3395 | 164 | 23.7 | 30 | 1.35 |
+| Mix, holds of 60 s | 6750 (10125) 8267 9149 (9625) | (9149: 98.2%) (8317: 99.8%) 6930 | 188 | 23.3 | 56 | 1.29 |
+| Mix, caches off | 1350 (2025) 1653 1830 1925 | (1925: 97.4%) 1749 | 506 | 25.6 | 36 | 1.28 |
+| B, caches off | 1350 (2025) 1653 1830 1925 | 1925 | 250 | 26.6 | 33 | 3.01 |
+| C, caches off | 600 (900) 735 813 (855) | (813: 96.4%) (739: 93.3%) 615 | 174 | 24.9 | 27 | 2.91 |
+| D, caches off | 400 (600) 490 542 (570) | (542: 91.7%) (492: 92.2%) 410 | 155 | 22.4 | 25 | 3.12 |
+| A, caches off | 6836 (10254) 8372 9265 9747 | (9747: 99.2%) 8860 | 159 | 23.0 | 55 | 0.13 |
+| Whales, caches off | 3038 (4557) 3721 4118 (4332) | (4118: 97.8%) 3743 | 166 | 23.8 | 26 | 1.25 |
+
+Two figures are worse than at d9b01fe, below: D with the caches off (410 against 590), and the idle `summary` of 50 accounts (3.06 ms against 2.2). The machine and
+the seed differ too, and neither was looked into.
+
+## On a shared machine
+
+The scenarios ran at f4f4010 on a 32-core Zen 5 machine with the same ledger. It was meant to be quiet, but a test suite ran on it for most of the time.
+The other work's cores were sampled every 15 s. These are all the runs, and no checked answer was wrong.
+
+| Run | Other work, cores | Result |
+|---|---|---|
+| 5 s each at 200, 1,000 and 2,000 calls/s, straight after the load | 3 | 9 calls refused |
+| `network`, `deploys`, `pause` | 1 to 3 | as published |
+| `kills` | 1 to 6 during the kills, then up to 24 | 9,516 of 484,454 missed. The last kill came at 140 s and the first miss at 159 s, as the other work rose |
+| `cold_start` | 11 to 26 | 13,317 of 20,175 missed |
+| 2,000 calls/s for 60 s | 24 to 26 | 586 of 119,823 missed; p99 587 ms, with 5.3 cores for the nodes |
+| Goodput over 60 s | 9 to 26 | 951: the first probe, at 1,000, failed and capped the search |
+| `overload`, sized from that 951 | 10 to 13 | no overload came about: 2,846 of 2,855 attempts/s were on time |
+| `resize` at 666 calls/s: 12 to 24 nodes | 6 to 12 | 49 s; none of 86,583 missed, p99 46 ms |
+| And back to 12 | 7 to 25 | 74 s; 29 of 86,934 refused, p99 242 ms |
+| A warm-up at 2,000 calls/s, straight after a new load | 4 or more | 1,103 of about 10,200 refused |
+| `kills` again, begun when the machine looked quiet | 19 to 21 for the first 40 s, then 1 to 3 | 1,582 of 482,997 missed, all in the first 32 s, which had four kills. The other 16 cost no call |
+| `cold_start` again | 1 to 2 | none of 19,860 missed; p99 23 ms |
+
+Neither run of `kills` is clean. That the other work caused the misses is inferred from their times.
+
+## At d9b01fe
+
+On another Zen 3 machine:
 
 ```sh
 ledger='--ledger=--ledger-seed 90417'
