@@ -151,36 +151,36 @@ with mostly faults of disks, nine moves between machines among them. No promise 
 
 Each run had 12 nodes and `--load 100`, and those through relays `--set relay_from_hosts=3`. Each was made once, and none broke a promise.
 
-| | f4f4010 | f4f4010, relays | b86924b, relays |
-|---|---|---|---|
-| Minutes | 30 | 12 | 12 |
-| Seed | 75956 | 282606 | 85669 |
-| **Faults** | 264 | 100 | 99 |
-| kills and stops, of one node or all | 50 | 20 | 16 |
-| reboots, of one node or all | 11 | 2 | 5 |
-| pauses, also with a cut | 35 | 15 | 14 |
-| cuts and splits, ambushes included | 115 | 45 | 44 |
-| old disks | 29 | 10 | 10 |
-| empty disks | 6 | 2 | 3 |
-| flipped bits | 6 | 2 | 3 |
-| nodes added | 6 | 2 | 2 |
-| nodes drained | 6 | 2 | 2 |
-| Slowest recovery | 9.8 s | 10.4 s | 11.7 s |
-| **Operations checked** | | | |
-| `P1` | 333,129 | 135,561 | 137,333 |
-| `P2`, `P2 order`, `P4`, each | 214,404 | 87,446 | 86,359 |
-| `P3` | 237,971 | 99,700 | 98,180 |
-| `P3 reuse` | 15,396 | 6,562 | 6,493 |
-| `P3 expiry` | 33,526 | 10,933 | 10,492 |
-| `P4 receipt` | 126,324 | 51,478 | 51,214 |
-| `top-K`, `deploy`, each | 163,046 | 66,666 | 65,451 |
-| `write once` | 128,263 | 52,150 | 52,823 |
-| `artifact` | 200,529 | 82,015 | 80,604 |
-| `columns` | 32,313 | 12,480 | 13,018 |
-| `revoked` | 55,953 | 22,174 | 22,197 |
-| `detour` | 14,960 | 5,720 | 5,720 |
-| `errors` | 667,898 | 270,022 | 270,070 |
-| `progress` | 185 | 76 | 77 |
+| | f4f4010 | f4f4010, relays | b86924b | b86924b, relays |
+|---|---|---|---|---|
+| Minutes | 30 | 12 | 20 | 12 |
+| Seed | 75956 | 282606 | 400550 | 85669 |
+| **Faults** | 264 | 100 | 164 | 99 |
+| kills and stops, of one node or all | 50 | 20 | 36 | 16 |
+| reboots, of one node or all | 11 | 2 | 7 | 5 |
+| pauses, also with a cut | 35 | 15 | 14 | 14 |
+| cuts and splits, ambushes included | 115 | 45 | 72 | 44 |
+| old disks | 29 | 10 | 19 | 10 |
+| empty disks | 6 | 2 | 4 | 3 |
+| flipped bits | 6 | 2 | 4 | 3 |
+| nodes added | 6 | 2 | 4 | 2 |
+| nodes drained | 6 | 2 | 4 | 2 |
+| Slowest recovery | 9.8 s | 10.4 s | 9.7 s | 11.7 s |
+| **Operations checked** | | | | |
+| `P1` | 333,129 | 135,561 | 223,018 | 137,333 |
+| `P2`, `P2 order`, `P4`, each | 214,404 | 87,446 | 142,300 | 86,359 |
+| `P3` | 237,971 | 99,700 | 159,473 | 98,180 |
+| `P3 reuse` | 15,396 | 6,562 | 10,548 | 6,493 |
+| `P3 expiry` | 33,526 | 10,933 | 20,378 | 10,492 |
+| `P4 receipt` | 126,324 | 51,478 | 84,037 | 51,214 |
+| `top-K`, `deploy`, each | 163,046 | 66,666 | 108,245 | 65,451 |
+| `write once` | 128,263 | 52,150 | 85,771 | 52,823 |
+| `artifact` | 200,529 | 82,015 | 133,236 | 80,604 |
+| `columns` | 32,313 | 12,480 | 21,178 | 13,018 |
+| `revoked` | 55,953 | 22,174 | 37,571 | 22,197 |
+| `detour` | 14,960 | 5,720 | 10,120 | 5,720 |
+| `errors` | 667,898 | 270,022 | 445,139 | 270,070 |
+| `progress` | 185 | 76 | 126 | 77 |
 
 Promises that the run does not judge were checked by scripts outside the repository, on three to seven real nodes. These were killed, stopped,
 paused, cut off, and restarted on old and empty disks. The checks of access and of copies ran twice on f4f4010, and once on b86924b.
