@@ -140,6 +140,18 @@ Two runs had no refusal for a backlog, but the one direct pair was worse both in
 from noise. Nor are refusals the only misses: up to 538 other calls missed, most at their deadline, so admission alone cannot meet the target.
 Growing still misses it in most runs. The burst itself must shrink, by making the copy during the notice.
 
+**The copy made during the notice.** A host works out all that it will lead, and copies that with the columns and range of the copies in use. The change waits
+for it as for warming. A new node has no copy to go by. On 12 and 24 one-core machines with three gateways, `day` at 2,000 calls/s, for 85-150 s:
+
+| | Missed growing | Missed shrinking |
+|---|---|---|
+| Without it (a6a14ba) | 0 of 299,785 | 1,630 of 200,717 |
+| The copy made once the rows are warm | | 285 of 181,064 |
+| The copy made at once, and the cure above that was removed | 0 of 170,300 | 973 of 189,736 |
+
+The machines grew noisier from run to run, so the gain is likely and not proven. It was kept, in the second form, as warming can outlast the notice. It is not enough:
+the hand-overs still take about a second, in which a host has neither its old set of partitions nor its new one. A copy that serves a subset would cure that.
+
 **Pacing.** A move of a small replica costs about 15 ms of CPU and takes over half a second, mostly waiting for sweeps. So one at
 a time for any host that was half busy spared it about 3%, and made a resize of one-core machines very slow. A move is now taken to
 need 5% of a node, and a node gets as many as its free time covers.

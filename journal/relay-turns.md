@@ -57,3 +57,24 @@ hosts at 2,000 calls/s, in this order:
 
 The guess was 15-20%. The two plain runs differ by more than either differs from the others, and the likely gain is about 5%. That does not pay for a second
 build or a 2.5 MB profile that goes stale, so neither is used.
+
+## 4. The last runs, on noisier machines
+
+[Scaling](../docs/scaling.md) has these runs. On their sets, unlike sets 1 and 2, relays kept giving up on hosts that had been silent for 280 ms: 5-14 orders a
+second at 2,000 calls/s, and 700 at 16,000. That is their p99.
+
+| Guess | Test, on 100 hosts at 12,000 calls/s | Verdict |
+|---|---|---|
+| A change in the code stalls the loops | their lag | none of 150,843 samples over 50 ms |
+| The network holds packets back | TCP's counters on ten hosts | 16-47 timeouts each in ten minutes, and most retransmissions were duplicates |
+
+So the network is the likely cause. **Not tested:** whether turns of one wave suffer more from that than long ones, since each connection then carries less and
+a real loss is noticed later. No set ran both release 0.2.0 and the last code.
+
+| Other runs | On time |
+|---|---|
+| 300 hosts, 19,000 calls/s for 12 s (f4f4010) | 99.47%, refused by full gateway loops |
+| 100 hosts, 17,000 for 10 s | 99.42%, the same |
+| 100 hosts, rising to 12,000 in the 25 s after a bulk load; to 11,000 in 30 s | 99.82%; 100% |
+| 30 hosts, 11,000, 13,000 and 15,000 for 10 s each (a6a14ba) | 100%, 100%, 99.66% |
+| Set 2 at 2,000 calls/s: a zone cut off; a zone killed | 764 and 2 calls missed |
