@@ -149,7 +149,8 @@ for it as for warming. A new node has no copy to go by. On 12 and 24 one-core ma
 | The copy made once the rows are warm | | 285 of 181,064 |
 | The copy made at once, and the cure above that was removed | 0 of 170,300 | 973 of 189,736 |
 
-The machines grew noisier from run to run, so the gain is likely and not proven. It was kept, in the second form, as warming can outlast the notice. It is not enough:
+The machines grew noisier from run to run, so the gain is likely and not proven. On one quiet Zen 5 machine, one run with it [missed no call](class-comparison.md#on-a-shared-machine)
+either way, though no run without it was made there. It was kept, in the second form, as warming can outlast the notice. It is not enough:
 the hand-overs still take about a second, in which a host has neither its old set of partitions nor its new one. A copy that serves a subset would cure that.
 
 **Pacing.** A move of a small replica costs about 15 ms of CPU and takes over half a second, mostly waiting for sweeps. So one at

@@ -56,6 +56,9 @@ The other work's cores were sampled every 15 s. These are all the runs, and no c
 
 Neither run of `kills` is clean. That the other work caused the misses is inferred from their times.
 
+Once the machine was quiet, `kills` and `resize` ran once more, at b86924b, 2,000 calls/s and the default seed. Twenty kills missed none of 483,882 calls.
+Growing took 45 s and missed none of 359,620, and shrinking took 57 s and missed none of 359,526.
+
 ## At d9b01fe
 
 On another Zen 3 machine:
