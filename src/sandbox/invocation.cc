@@ -66,7 +66,7 @@ Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_vi
                 budget_.memory_bytes);
   }
   const auto size = static_cast<std::uint32_t>(input.size());
-  const std::uint32_t address = TH_TRY(call(TH_ALLOC, size));
+  const std::uint32_t address = TH_TRY(allocate(size));
   std::ranges::copy(std::as_bytes(std::span(input)), TH_TRY(writable_bytes(address, size)).begin());
   std::ignore = TH_TRY(call(entry, index, address, size));
   return std::move(output_);

@@ -20,6 +20,8 @@ class Invocation {
   // Runs an export to its end and returns its output. After an error, the instance must be reset.
   Result<Bytes> run(ThEntry entry);
   Result<Bytes> run(ThEntry entry, std::uint32_t index, std::string_view input);
+  // Calls th_alloc.
+  Result<std::uint32_t> allocate(std::uint32_t size_bytes) { return call(TH_ALLOC, size_bytes); }
 
  private:
   Result<std::uint32_t> call(ThEntry entry, std::uint32_t a = 0, std::uint32_t b = 0, std::uint32_t c = 0);

@@ -53,13 +53,29 @@ struct Program::Parts {
   Result<> start() {
     TH_TRY(Watch::prepare_thread());
     const auto instance = TH_TRY(Instance::create());
-    Invocation invocation(*code, *instance, kLoadAllowance);
-    if (const auto started = invocation.run(TH_INITIALIZE); !started) return failed_to_start(started.error());
+    const auto run = [&](ThEntry entry) { return Invocation(*code, *instance, kLoadAllowance).run(entry); };
+    if (const auto started = run(TH_INITIALIZE); !started) return failed_to_start(started.error());
     image = instance->capture(code->module().globals_bytes);
-    const auto output = invocation.run(TH_MANIFEST);
+    const auto output = run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
     stages.resize(manifest.stages.size());
+    return start_heap(*instance);
+  }
+
+  // Services that were built with an earlier SDK grow their memory for dense sums. If malloc() is first called
+  // after that, it takes those pages for its heap too, and the sums become garbage. So malloc() is made to start before
+  // the image is taken. A guest whose th_alloc does not grow the memory has no such heap, and keeps its image.
+  Result<> start_heap(Instance& instance) {
+    // More than that SDK serves without malloc(). Two of these are more than the rest of a page.
+    constexpr std::uint32_t kBeyondFirstBlockBytes = 56_KiB;
+    TH_TRY(instance.reset(image));
+    Invocation invocation(*code, instance, kLoadAllowance);
+    for (int tries = 0; tries < 2 && instance.size_bytes() == image.memory_bytes; ++tries) {
+      const auto address = invocation.allocate(kBeyondFirstBlockBytes);
+      if (!address) return address.error().retryable() ? std::unexpected(address.error()) : Result<>();
+    }
+    if (instance.size_bytes() > image.memory_bytes) image = instance.capture(code->module().globals_bytes);
     return {};
   }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstdlib>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,9 @@ template <class T>
 T* fresh_zeros(std::size_t count) {
 #ifdef __wasm__
   constexpr std::size_t kPageBytes = 65536;
+  // At its first call, wasi-libc's malloc() takes all memory up to the current end as its heap. That must come first.
+  void* volatile first_use = std::malloc(1);
+  std::free(first_use);
   const std::size_t first = __builtin_wasm_memory_grow(0, (count * sizeof(T) + kPageBytes - 1) / kPageBytes);
   if (first == SIZE_MAX) fail("out of memory", abi::Failure::memory);
   return reinterpret_cast<T*>(first * kPageBytes);
