@@ -39,6 +39,11 @@ void History::add(const std::shared_ptr<const Shape>& shape, std::span<const Val
   ++newer_.rows;
 }
 
+void History::add_unseen(Range orders) {
+  orders_ = orders_ | orders;
+  start_epoch();
+}
+
 void History::start_epoch() {
   ++epoch_;
   older_ = {};

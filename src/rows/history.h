@@ -63,6 +63,8 @@ class History {
            std::uint64_t hash, std::uint32_t most_late_rows);
   // The ranges contain the order of each row that goes.
   void remove(std::span<const Range> orders) { removals_.add(orders); }
+  // Rows in this range have joined the table other than one by one, as from a backup.
+  void add_unseen(Range orders);
   void start_epoch();
   // No row is older than this any more.
   void expire(std::int64_t before);

@@ -243,6 +243,7 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
+  version_.history.add_unseen(image.summary.order);
   std::vector<Segment> segments = version_.layout->segments;
   segments.push_back({std::make_shared<const Block>(home_, version_.layout->shape, std::move(image)), std::move(dead)});
   set_segments(std::move(segments));
