@@ -63,6 +63,28 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
       *keys);
 }
 
+// The table may have been dropped and made again since the deploy checked it. A plan's filters and keys are bare
+// numbers, so their columns must still be as the service declared them. bind_scan() checks the columns that are read.
+Result<> check_selection(const abi::Manifest& manifest, const std::string& table, const Schema& schema,
+                         std::span<const abi::Filter> filters, bool has_keys) {
+  const std::string& key = schema.find(schema.partition_by)->name;
+  for (const abi::TableUse& declared : manifest.tables) {
+    if (declared.name != table) continue;
+    for (const abi::ColumnUse& use : declared.columns) {
+      const bool filtered = std::ranges::find(filters, use.name, &abi::Filter::column) != filters.end();
+      if (filtered || (has_keys && use.name == key)) TH_TRY(check_column(schema, use));
+    }
+  }
+  if (!has_keys) return {};
+  // The keys are of the column that any stage takes for the partition column, whether or not this one reads it.
+  for (const abi::Stage& stage : manifest.stages) {
+    for (const abi::Input& input : stage.inputs) {
+      if (input.table == table) TH_TRY(check_partition_columns(schema, input));
+    }
+  }
+  return {};
+}
+
 Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const abi::Plan& plan,
                             std::size_t number) {
   if (std::ranges::find(scope.version->tables, input.table) == scope.version->tables.end()) {
@@ -77,12 +99,12 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
   if (plan.keys && std::holds_alternative<std::vector<std::string>>(*plan.keys) != (key.type == ColumnType::string)) {
     return fail(Code::failed, "bad_plan", "the plan's keys are not of the type of {}.{}", input.table, key.name);
   }
-  // The table may have been dropped and made again since the deploy checked this.
-  for (const std::string& assumed : input.assumed_partition_columns) {
-    if (assumed != key.name) return fail(Code::failed, "bad_plan", "{} is not partitioned by {}", input.table, assumed);
-  }
-  auto spec = bind_scan(table->second.id, schema, input, plan.filters[number]);
-  if (!spec) return fail(Code::failed, "bad_plan", "{}", spec.error().detail);
+  const std::vector<abi::Filter>& filters = plan.filters[number];
+  auto spec = [&]() -> Result<ScanSpec> {
+    TH_TRY(check_selection(scope.program->manifest(), input.table, schema, filters, plan.keys.has_value()));
+    return bind_scan(table->second.id, schema, input, filters);
+  }();
+  if (!spec) return fail(Code::failed, "bad_plan", "table {}: {}", input.table, spec.error().detail);
   return spec;
 }
 

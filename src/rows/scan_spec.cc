@@ -37,6 +37,15 @@ Result<> check_column(const Schema& schema, const abi::ColumnUse& use) {
   return {};
 }
 
+Result<> check_partition_columns(const Schema& schema, const abi::Input& input) {
+  for (const std::string& name : input.assumed_partition_columns) {
+    if (TH_TRY(column_named(schema, name))->id == schema.partition_by) continue;
+    return mismatch("the service takes '{}' to be the partition column, and the table is partitioned by '{}'", name,
+                    schema.find(schema.partition_by)->name);
+  }
+  return {};
+}
+
 Result<> check_values(const Column& column, const abi::Values& values) {
   const bool fits = column.type == ColumnType::string    ? std::holds_alternative<std::vector<std::string>>(values)
                     : column.type == ColumnType::float64 ? std::holds_alternative<std::vector<double>>(values)
@@ -64,11 +73,7 @@ Result<ScanSpec> bind_scan(TableId table, const Schema& schema, const abi::Input
     TH_TRY(check_column(schema, use));
     spec.columns.push_back(schema.find(use.name)->id);
   }
-  for (const std::string& name : input.assumed_partition_columns) {
-    if (TH_TRY(column_named(schema, name))->id == schema.partition_by) continue;
-    return mismatch("the service takes '{}' to be the partition column, and the table is partitioned by '{}'", name,
-                    schema.find(schema.partition_by)->name);
-  }
+  TH_TRY(check_partition_columns(schema, input));
   for (const abi::Filter& filter : filters) {
     const Column* column = TH_TRY(column_named(schema, filter.column));
     TH_TRY(check_filter(*column, filter.compare, filter.values));

@@ -24,6 +24,8 @@ struct ScanSpec {
 
 // Whether the table has this column in a form that the guest can read. The error names both sides.
 Result<> check_column(const Schema& schema, const abi::ColumnUse& use);
+// Whether the table is partitioned by each column that the input takes for its partition column.
+Result<> check_partition_columns(const Schema& schema, const abi::Input& input);
 
 // Whether the values, such as the keys of a plan, are of the column's kind.
 Result<> check_values(const Column& column, const abi::Values& values);
