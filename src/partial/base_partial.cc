@@ -33,17 +33,18 @@ Result<bool> write_leaders(TallyWriter& out, const abi::TallyView& base, const a
   TH_TRY(add_matches(merged, further, shared));
   merged.write(out);
 
-  const Int128 cut = base.columns[0].values.wide(base.size() - 1).value();
-  const Int128 head_start = base.columns[0].header.merge == abi::Merge::sum ? std::max<Int128>(cut, 0) : 0;
+  const abi::Merge merge = base.columns[0].header.merge;
+  const Int128 cut = rank_of(merge, base.columns[0].values.wide(base.size() - 1).value());
+  const Int128 head_start = merge == abi::Merge::sum ? std::max<Int128>(cut, 0) : 0;
   Int128 ceiling = cut;
   further.columns[0].values.visit([&](auto score) {
     for (std::uint32_t row = 0; row < further.size(); ++row) {
-      const Int128 most = head_start + score(row);
+      const Int128 most = head_start + rank_of(merge, score(row));
       if (most > ceiling && !std::ranges::binary_search(shared.rows, row)) ceiling = most;
     }
   });
-  return std::cmp_greater_equal(std::ranges::count_if(merged.scores(), [&](Int128 score) { return score > ceiling; }),
-                                base.header.keep);
+  const auto is_safe = [&](Int128 score) { return rank_of(merge, score) > ceiling; };
+  return std::cmp_greater_equal(std::ranges::count_if(merged.scores(), is_safe), base.header.keep);
 }
 
 }  // namespace

@@ -191,6 +191,10 @@ std::uint64_t bytes_per_key(const abi::TallyView& tally) {
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
   if (count == 0 || tally.size() == 0) return {};
   const abi::Ints& scores = tally.columns[0].values;
+  if (const abi::Merge merge = tally.columns[0].header.merge; scores.width() == sizeof(abi::Wide)) {
+    return select_best<Int128>(tally, count,
+                               [&](std::size_t row) { return abi::rank_of(merge, scores.wide(row)).value(); });
+  }
   return scores.visit([&](auto score) {
     using Value = decltype(score(0));
     return scores.width() <= 4 ? select_best<std::int32_t>(tally, count, score)

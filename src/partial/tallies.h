@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/abi/rank.h"
 
 // Reading, ranking and rewriting the tallies of an encoded partial, in place.
 namespace th {
@@ -26,6 +27,7 @@ inline Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
   if (merge == abi::Merge::sum) return a + b;
   return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
 }
+inline Int128 rank_of(abi::Merge merge, Int128 cell) { return abi::rank_of(merge, abi::Wide::of(cell)).value(); }
 inline bool in_range(Int128 value) { return value >= -kLargestValue && value <= kLargestValue; }
 inline auto out_of_range() { return fail(Code::budget, "overflow", "a sum is beyond 2^109"); }
 
@@ -71,7 +73,7 @@ struct Footprint {
 // The encoded size of an average key with its values.
 std::uint64_t bytes_per_key(const abi::TallyView& tally);
 
-// The rows with the `count` highest values in the first column, best first. Ties go to the smaller key.
+// The `count` rows that rank highest by the first column, best first. Ties go to the smaller key.
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count);
 TallyRows all_rows(const abi::TallyView& tally);
 TallyRows first_rows(std::size_t count);

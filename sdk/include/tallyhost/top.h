@@ -1,10 +1,12 @@
 #pragma once
 
-// Exact top K. Keys rank by their first measure, highest first, and ties go to the smaller key.
+// Exact top K. Keys rank by their first measure, highest first, and ties go to the smaller key. A key
+// whose first measure is a Min or a Max of no values ranks last.
 
 #include <algorithm>
 #include <vector>
 
+#include "tallyhost/abi/rank.h"
 #include "tallyhost/detail/int_list.h"
 #include "tallyhost/detail/partition_sums.h"
 #include "tallyhost/float_sum.h"
@@ -17,7 +19,7 @@ template <class Value>
 abi::Wide score(const Value& value) {
   const auto& measure = first_measure(value);
   if constexpr (requires { measure.cell(); }) {
-    return measure.cell();
+    return abi::rank_of(measure.kColumn.merge, measure.cell());
   } else {
     return {to_ordered(measure.value())};
   }
