@@ -9,7 +9,7 @@ closing_lines=build/closing-lines.txt
 noting_closing_lines() {
   local status=0
   "$@" 2>&1 | tee "$closing_lines.all" || status=1
-  grep -E '^[0-9]+% tests passed|^\s+[0-9]+ - \S+ \(|^(FAILED|ERROR) |^[0-9]+ [a-z]+.* in [0-9.]+s' \
+  grep -E '^[0-9]+% tests passed|^\s+[0-9]+ - \S+ \(|^(FAILED|ERROR) |^[0-9]+ [a-z]+.* in [0-9.]+s|^seeds [0-9]' \
     "$closing_lines.all" >>"$closing_lines" || true
   return "$status"
 }
@@ -54,6 +54,13 @@ stage_system() {
   return "$status"
 }
 
+# differential BUILD_FOLDER SEEDS TABLES: from seed 1, so that a failure belongs to the change under test.
+differential() {
+  noting_closing_lines python_tool tests.differential --build "$1" --seeds "$2" --tables "$3" --jobs "$jobs"
+}
+
+stage_differential() { differential build $((jobs < many_jobs ? jobs : many_jobs)) 16; }
+
 stage_bundle() {
   assemble_bundle
   pack build/tallyhost.tar.gz
@@ -71,11 +78,13 @@ sanitized() {
     build "$1" all
     run_ctest "$1" -R "$3"
   else
-    echo "With fewer than $many_jobs jobs, only the real-process smoke tests run under $2."
+    echo "With fewer than $many_jobs jobs, only tests of real processes run under $2."
     build "$1" product
   fi
-  ASAN_OPTIONS=log_path=$reports/asan UBSAN_OPTIONS+=:log_path=$reports/ubsan TSAN_OPTIONS+=:log_path=$reports/tsan \
-    TALLYHOST_SANITIZED=1 run_pytest "$1" -m smoke || status=1
+  export ASAN_OPTIONS=log_path=$reports/asan TALLYHOST_SANITIZED=1
+  UBSAN_OPTIONS+=:log_path=$reports/ubsan TSAN_OPTIONS+=:log_path=$reports/tsan
+  run_pytest "$1" -m smoke || status=1
+  if [[ $2 == address* ]]; then differential "$1" $((jobs < many_jobs ? 1 : many_jobs / 2)) 4 || status=1; fi
   find "$reports" -type f -exec cat {} +
   [[ -z $(ls "$reports") && $status == 0 ]]
 }
@@ -114,7 +123,7 @@ run_fuzzers() {
 run_tests() {
   local stages=("$@") stage began status summary=() failed=0
   if (($# == 0)); then
-    stages=(lint unit system bundle asan)
+    stages=(lint unit system differential bundle asan)
     if ((jobs >= many_jobs)); then
       stages+=(tsan fuzz)
     else
@@ -148,4 +157,9 @@ run_tests() {
 run_faults() {
   build_product tallybench
   python_tool tools.faultrun local "$@"
+}
+
+run_differential() {
+  build_product
+  python_tool tests.differential "$@"
 }

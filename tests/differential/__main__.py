@@ -1,0 +1,85 @@
+"""Runs seeds of the differential test. It exits with 1 if any fails."""
+
+from __future__ import annotations
+
+import argparse
+import os
+import shutil
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from pathlib import Path
+
+from tests import harness
+
+from .run import Outcome, Run
+
+
+def run_seed(seed: int, options: argparse.Namespace) -> Outcome:
+    harness.TALLYHOST = options.build.resolve() / "bin" / "tallyhost"
+    folder = Path(tempfile.mkdtemp(prefix=f"differential-{seed}-"))
+    try:
+        run = Run(seed, folder, options.verbose)
+        run.run(options.tables)
+        outcome = run.outcome
+    except Exception:
+        outcome = Outcome(seed, failures=[f"seed {seed} failed: {traceback.format_exc()}"])
+    if outcome.failures:
+        for data in folder.glob("cluster-*/node-*/"):
+            shutil.rmtree(data)
+        outcome.failures.append(f"The service and logs of seed {seed} are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return outcome
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.differential", description=__doc__)
+    parser.add_argument("--build", type=Path, default=harness.BUILD, help="a build folder or a bundle")
+    parser.add_argument("--seed", type=int, default=1, help="the first seed")
+    length = parser.add_mutually_exclusive_group()
+    length.add_argument("--seeds", type=int, default=1, help="how many seeds to run")
+    length.add_argument("--seconds", type=float, help="start seeds for this long, and then finish those that run")
+    parser.add_argument("--tables", type=int, default=24, help="for each seed; with fewer it only ends sooner")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="seeds at once; one a core")
+    parser.add_argument("--verbose", action="store_true", help="print every step and call")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options, began = parse_options(), time.monotonic()
+    seed = options.seed
+    counts: Counter[str] = Counter()
+    failed: list[int] = []
+    running: set[Future[Outcome]] = set()
+
+    def wants_more() -> bool:
+        return bool(
+            time.monotonic() - began < options.seconds if options.seconds else seed < options.seed + options.seeds
+        )
+
+    with ProcessPoolExecutor(options.jobs) as pool:
+        while running or wants_more():
+            while len(running) < options.jobs and wants_more():
+                running.add(pool.submit(run_seed, seed, options))
+                seed += 1
+            done, running = wait(running, return_when=FIRST_COMPLETED)
+            for outcome in (each.result() for each in done):
+                counts.update(outcome.counts)
+                if outcome.failures:
+                    failed.append(outcome.seed)
+                    print(*outcome.failures, sep="\n", flush=True)
+    answers, wrong = counts.pop("answers", 0), counts.pop("wrong", 0)
+    print(", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
+    print(
+        f"seeds {options.seed}..{seed - 1}: {answers} answers checked, {wrong} wrong, {len(failed)} seeds failed"
+        f"{f' {sorted(failed)}' if failed else ''}, in {time.monotonic() - began:.0f} s with {options.jobs} jobs"
+    )
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,115 @@
+// What every drawn service starts with. Cells travel as plain numbers both ways: a time as its microseconds, and a
+// decimal as its units.
+
+#include <tallyhost/service.h>
+
+using namespace tallyhost;
+
+template <class T>
+concept IsOptional = requires(T value) { value.has_value(); };
+
+// The conditions of a plan. Each has three numbers in `conditions`: its column, its comparison and how many operands it
+// takes from the list of its type.
+template <class Key>
+struct Question {
+  std::optional<std::vector<std::int64_t>> conditions, integers;
+  std::optional<std::vector<double>> floats;
+  std::optional<std::vector<std::string>> strings;
+  Keys<Key> keys;
+  std::int64_t k, skip;
+  TH_FIELDS(conditions, integers, floats, strings, keys, k, skip)
+};
+
+struct Tuning {
+  std::int64_t k, skip;
+  TH_FIELDS(k, skip)
+};
+
+template <class Args>
+class Operands {
+ public:
+  explicit Operands(const Args& args) : args_(args) {}
+
+  template <class T>
+  T take() {
+    if constexpr (std::is_same_v<T, double>) {
+      return args_.floats->at(floats_++);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      return args_.strings->at(strings_++);
+    } else if constexpr (std::is_same_v<T, Time>) {
+      return Time(std::chrono::microseconds(take<std::int64_t>()));
+    } else {
+      return T(args_.integers->at(integers_++));
+    }
+  }
+
+ private:
+  const Args& args_;
+  std::size_t integers_ = 0, floats_ = 0, strings_ = 0;
+};
+
+// `comparison` is the value of a Compare in model.py.
+template <class T, class Column, class Source>
+Filter condition(Column column, std::int64_t comparison, std::int64_t count, Source& source) {
+  std::vector<T> operands;
+  while (count-- > 0) operands.push_back(source.template take<T>());
+  if (comparison == 6) return column.in(operands);
+  if (comparison > 6) return comparison == 7 ? column.is_null() : column.not_null();
+  const T operand = operands.at(0);
+  if (comparison < 2) return comparison == 0 ? column == operand : column != operand;
+  if (comparison < 4) return comparison == 2 ? column < operand : column <= operand;
+  return comparison == 4 ? column > operand : column >= operand;
+}
+
+// A cell that outlives its chunk.
+template <class T, class Cell>
+T kept(const Cell& cell) {
+  if constexpr (IsOptional<T>) {
+    return cell ? T(kept<typename T::value_type>(*cell)) : T();
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    return T(std::string_view(cell));
+  } else {
+    return cell;
+  }
+}
+
+inline Json list(const std::vector<Json>& items) { return items; }
+
+template <class T>
+Json printed(const T& value) {
+  if constexpr (IsOptional<T>) {
+    return value ? printed(*value) : Json(nullptr);
+  } else if constexpr (std::is_same_v<T, Time>) {
+    return value.time_since_epoch().count();
+  } else if constexpr (requires { value.units; }) {
+    return value.units;
+  } else if constexpr (requires { std::tuple_size<T>::value; }) {
+    return std::apply([](const auto&... parts) { return list({printed(parts)...}); }, value);
+  } else if constexpr (requires { value.bracket(0.5); }) {
+    std::vector<Json> quantiles;
+    for (const double fraction : {0.0, 0.5, 0.875, 1.0}) {  // As QUANTILES in model.py.
+      if (const auto range = value.bracket(fraction)) {
+        quantiles.push_back(printed(std::tuple(value.quantile(fraction), range->lowest, range->highest, range->rank)));
+      }
+    }
+    return quantiles;
+  } else if constexpr (requires { value.value().front().count; }) {
+    std::vector<std::int64_t> counts;
+    for (const auto& bucket : value.value()) counts.push_back(bucket.count);
+    return counts;
+  } else if constexpr (requires { value.value().front(); }) {
+    std::vector<Json> items;
+    for (const auto& item : value.value()) items.push_back(printed(item));
+    return items;
+  } else if constexpr (requires { value.value(); }) {
+    return printed(value.value());
+  } else if constexpr (requires { value.measures(); }) {
+    return printed(value.measures());
+  } else if constexpr (requires { value.keys(); }) {
+    std::vector<Json> entries;
+    for (const auto& [key, measures] : value) entries.push_back(list({printed(key), printed(measures)}));
+    return entries;
+  } else {
+    return value;
+  }
+}

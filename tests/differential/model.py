@@ -1,0 +1,176 @@
+"""The right answer to a question, from a plain list of rows and the rules in docs/sdk.md. Nothing is kept or reused."""
+
+from __future__ import annotations
+
+import bisect
+import functools
+import math
+import operator
+import struct
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any
+
+from .schema import KEY, SERIAL, Cell, Row
+from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Stage
+
+QUANTILES = (0.0, 0.5, 0.875, 1.0)
+WORD = 2**64 - 1
+
+
+class Compare(IntEnum):
+    EQ, NE, LT, LE, GT, GE, IN, IS_NULL, NOT_NULL = range(9)
+
+
+OPERATORS = (operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge)
+
+
+@dataclass(frozen=True)
+class Condition:
+    column: int
+    compare: Compare
+    operands: tuple[Cell, ...] = ()
+
+
+@dataclass(frozen=True)
+class Question:
+    stage: int
+    conditions: tuple[Condition, ...] = ()
+    keys: tuple[Cell, ...] | None = None
+    k: int = 1
+    skip: int = 0
+
+
+def passing(rows: Iterable[Row], condition: Condition) -> list[Row]:
+    at = condition.column
+    if condition.compare is Compare.IS_NULL:
+        return [row for row in rows if row[at] is None]
+    if condition.compare is Compare.NOT_NULL:
+        return [row for row in rows if row[at] is not None]
+    if condition.compare is Compare.IN:
+        wanted = set(condition.operands)
+        return [row for row in rows if row[at] in wanted]
+    holds, operand = OPERATORS[condition.compare], condition.operands[0]
+    return [row for row in rows if row[at] is not None and holds(row[at], operand)]
+
+
+@dataclass(eq=False)
+class Quantile:
+    """Equals [estimate, lowest, highest, rank] if the bracket holds the true quantile and the estimate is near it."""
+
+    ascending: list[Cell]
+    place: int
+
+    def __eq__(self, given: Any) -> bool:
+        estimate, lowest, highest, rank = given
+        true = self.ascending[self.place - 1]
+        near = abs(estimate - true) <= max(0.008 * abs(true), 1e-307)  # Subnormal doubles have no such precision.
+        return bool(
+            near and lowest <= true <= highest and rank == self.place - bisect.bisect_left(self.ascending, lowest)
+        )
+
+    def __repr__(self) -> str:
+        return f"<about {self.ascending[self.place - 1]}, number {self.place} of {len(self.ascending)}>"
+
+
+def split_mix(word: int) -> int:
+    word = (word + 0x9E3779B97F4A7C15) & WORD
+    word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9 & WORD
+    word = (word ^ word >> 27) * 0x94D049BB133111EB & WORD
+    return word ^ word >> 31
+
+
+@functools.lru_cache(maxsize=1 << 17, typed=True)
+def register_of(cell: Cell) -> tuple[int, int]:
+    hashed = 0
+    if isinstance(cell, str):
+        data = cell.encode()
+        for start in range(0, len(data), 8):
+            hashed = split_mix(hashed ^ int.from_bytes(data[start : start + 8], "little"))
+        cell = hashed ^ len(data)
+    elif isinstance(cell, float):
+        (bits,) = struct.unpack("q", struct.pack("d", cell + 0.0))
+        cell = bits if bits >= 0 else bits ^ (2**63 - 1)
+    hashed = split_mix(cell & WORD)
+    return hashed >> 52, 65 - (hashed << 12 & WORD | 1).bit_length()
+
+
+def about_distinct(cells: list[Cell]) -> int:
+    """The very estimate of HyperLogLog with Ertl's estimator. A tolerance would hide a stale row."""
+    registers = dict(sorted(map(register_of, set(cells))))
+    if not registers:
+        return 0
+    power = sigma = 1 - len(registers) / 4096
+    for step in range(64):
+        power *= power
+        sigma += power * 2**step
+        if not power:
+            break
+    return int(4096**2 / (2 * math.log(2)) / (sum(2.0**-rank for rank in registers.values()) + 4096 * sigma) + 0.5)
+
+
+def measured(measure: Measure, rows: list[Row]) -> Any:
+    at = measure.column
+    cells = [row[at] for row in rows if row[at] is not None]
+    match measure.kind:
+        case Kind.COUNT:
+            return len(cells)
+        case Kind.SUM:
+            return math.fsum(cells) if cells and isinstance(cells[0], float) else sum(cells)
+        case Kind.MIN:
+            return min(cells, default=None)
+        case Kind.MAX:
+            return max(cells, default=None)
+        case Kind.HISTOGRAM:
+            buckets = [bisect.bisect_right(HISTOGRAM_EDGES, cell) for cell in cells]
+            return [buckets.count(bucket) for bucket in range(len(HISTOGRAM_EDGES) + 1)]
+        case Kind.DISTINCT:
+            return about_distinct(cells)
+        case Kind.QUANTILES:
+            cells.sort()
+            return [Quantile(cells, max(1, math.ceil(fraction * len(cells)))) for fraction in QUANTILES if cells]
+        case Kind.RISES:
+            return len(set(cells)) - 1
+
+
+def value_of(member: Member, rows: list[Row]) -> Any:
+    values = [measured(measure, rows) for measure in member.measures]
+    return values[0] if len(values) == 1 else values
+
+
+def nulls_first(key: Any) -> Any:
+    return [(part is not None, part) for part in key] if isinstance(key, tuple) else (key is not None, key)
+
+
+def member_answer(member: Member, rows: list[Row], k: int) -> Any:
+    if member.holder is Holder.ALONE:
+        return value_of(member, rows)
+    key_of = operator.itemgetter(*member.keys)
+    if member.holder is Holder.LIST:
+        return [list(item) for item in sorted(map(key_of, rows), key=nulls_first)]
+    groups = defaultdict(list)
+    for row in rows:
+        groups[key_of(row)].append(row)
+    keys = sorted(groups, key=nulls_first)
+    if member.holder is not Holder.TALLY:
+        # The sort is stable, so ties stay with the smaller key first. Keys without a value come last.
+        keys = sorted(keys, key=lambda key: nulls_first(measured(member.measures[0], groups[key])), reverse=True)[:k]
+    return [[list(key) if isinstance(key, tuple) else key, value_of(member, groups[key])] for key in keys]
+
+
+def answer(stages: list[Stage], table: Iterable[Row], question: Question) -> Any:
+    stage, selected = stages[question.stage], table
+    for condition in question.conditions:
+        selected = passing(selected, condition)
+    if question.keys is not None:
+        selected = passing(selected, Condition(KEY, Compare.IN, question.keys))
+    rows = list(selected)
+    if stage.skips and question.skip:
+        rows = [row for row in rows if row[SERIAL] % question.skip]
+    members = [member_answer(member, rows, question.k) for member in stage.members]
+    if stage.then is None:
+        return members
+    winners = tuple(key for key, _ in members[0])
+    return answer(stages, table, Question(stage.then, question.conditions, winners, question.k, question.skip))

@@ -1,0 +1,364 @@
+"""One seed: a service on a cluster, and a few tables in turn, each changed and asked at random.
+
+The seed decides every request and fault and their order. It does not decide what the nodes do by their timers.
+"""
+
+from __future__ import annotations
+
+import json
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from itertools import pairwise
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from tests import harness
+
+from . import calls, model
+from .model import Compare, Condition, Question
+from .questions import SECOND, StandingQuestion
+from .schema import AXIS, EXACT_NUMBERS, Type, draw_schema, weighted
+from .shapes import YEAR_2024_US, any_size
+from .source import service_source
+from .stages import Stage, draw_stages
+from .table import Table
+from .target import Broken, Target
+
+STAGES = 8
+STEPS = 60
+# Calls that are sent at once, so that they share waves and find one another's work half done.
+AT_ONCE = 6
+# A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
+MOST_ROWS_MODELLED = 12_000_000
+# Retention's horizon moves on with the clock. It is put at the start of a gap between rows that it will not cross.
+EXPIRY_GAP_US = 900 * SECOND
+# Horizons lie between 1970 and the middle of 2024, which is in the past on any machine.
+LATEST_HORIZON_US = YEAR_2024_US + 2 * 10**13
+
+
+@dataclass
+class Outcome:
+    seed: int
+    counts: Counter[str] = field(default_factory=Counter)
+    failures: list[str] = field(default_factory=list)
+    seconds: float = 0
+
+
+class Run:
+    def __init__(self, seed: int, folder: Path, verbose: bool) -> None:
+        self.outcome = Outcome(seed)
+        self._folder, self._verbose, self._began = folder, verbose, time.monotonic()
+        self._random = random = Random(seed)
+        self._schema = draw_schema(random)
+        self._services = [draw_stages(random, self._schema, STAGES) for _ in range(weighted(random, {1: 5, 2: 1}))]
+        self._live = 0
+        self._versions: dict[int, int] = {}  # For each service that was deployed, its latest version.
+        self._target = Target(folder, random.choice([1, 2, 3, 6, 6, 6, 12, 12, 40]))
+        self._pool = ThreadPoolExecutor(AT_ONCE)
+        self._events: list[str] = []
+        self._table: Table
+        self._questions: list[StandingQuestion] = []
+        self._query_chance = 0.0
+        self._failed_stages: set[int] = set()
+        self._bring_back: Callable[[], None] | None = None
+
+    def run(self, tables: int) -> None:
+        try:
+            self._target.form(self._random)
+            self._note(f"formed {self._target.shape} with {self._target.limits}")
+            for number in range(tables):
+                self._try_table(number)
+            self._target.inspect()
+        except (Broken, AssertionError) as error:
+            self._fail(str(error)[:3000])
+        finally:
+            self._pool.shutdown(cancel_futures=True)
+            self._target.close()
+        self.outcome.counts.update(self._target.paths)
+        self.outcome.seconds = time.monotonic() - self._began
+
+    # ---- One table
+
+    def _try_table(self, number: int) -> None:
+        random = self._random
+        # Each table has its own mix, without most kinds of change: together they would keep all caches cold.
+        writes = {self._append: 6, self._backfill: 2, self._replace: 2, self._delete: 2, self._delete_key: 0.5}
+        rare = {self._expire: 0.3, self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
+        rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05}
+        steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
+        steps |= {step: weight for step, weight in writes.items() if random.random() < 0.5}
+        steps |= {step: weight for step, weight in rare.items() if random.random() < 0.3}
+        if random.random() < 0.3:
+            steps[self._ask_during_write] = 3
+        self._create_table(number)
+        if number > 0 and random.random() < 0.15:
+            random.choice([self._restart, self._restore])()
+        enough = self.outcome.counts["rows_modelled"] + MOST_ROWS_MODELLED
+        for step in range(STEPS):
+            if self.outcome.counts["rows_modelled"] > enough:
+                break
+            weighted(random, steps)()
+            if step >= STEPS // 3 and len(self._table.schema.columns) < len(self._schema.columns):
+                self._add_column()
+            if random.random() < 0.1:
+                self._heal()
+        self._heal()
+        self._table.drop()
+
+    def _create_table(self, number: int) -> None:
+        random, schema = self._random, self._schema
+        size = any_size(random, 50) - 1 if random.random() < 0.1 else 200 * any_size(random, 40)
+        size = 20_000 * any_size(random, 5) if random.random() < 0.04 else size
+        # The live service then disagrees with the table, which lacks a column or has one of another type.
+        if number > 0 and random.random() < 0.12:
+            schema = replace(schema, columns=schema.columns[:-1])
+        elif number > 0 and random.random() < 0.08:
+            at = random.choice([at for at in range(4, len(schema.columns)) if schema.columns[at].type in EXACT_NUMBERS])
+            scale = random.choice([each for each in (0, 1, 2, 4) if each != schema.columns[at].scale])
+            schema = schema.with_column(at, replace(schema.columns[at], type=Type.DECIMAL, scale=scale))
+        self._note(f"table {number}: about {size} rows in {schema}")
+        self._table = Table(random, self._target, schema, len(self._schema.columns), size)
+        if number == 0:
+            self._deploy(0)
+        pieces = random.choice([1, 1, 3, 10])
+        for _ in range(pieces):
+            self._table.append(-(-size // pieces))
+        self._query_chance = random.choice([0, 0, 0, 0.5])
+        self._failed_stages.clear()
+        self._questions = [self._draw_question() for _ in range(random.choice([2, 4, 8]))]
+
+    def _changed_column(self) -> int | None:
+        """The column that the service declares otherwise than the table has it."""
+        have = self._table.schema.columns
+        return next((at for at, column in enumerate(self._schema.columns) if column not in have), None)
+
+    # ---- Questions
+
+    def _draw_question(self) -> StandingQuestion:
+        stage = self._random.choice([1, *range(1, STAGES)] * 3 + [0])
+        timeline, sample = self._table.source.timeline, self._table.sample
+        return StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
+
+    def _new_question(self) -> None:
+        self._questions[self._random.randrange(len(self._questions))] = self._draw_question()
+
+    def _ask_often(self) -> None:
+        standing = self._random.choice(self._questions)
+        for _ in range(self._random.choice([1, 3, 8, 25])):
+            self._ask([standing.next()])
+
+    def _ask_at_once(self) -> None:
+        self._ask(self._several_questions())
+
+    def _ask_during_write(self) -> None:
+        """The write changes one partition, so a call with one round must see all of it or none."""
+        table = self._table
+        write = self._random.choice([table.append, table.backfill, table.replace, table.delete])
+        questions = [each for each in self._several_questions() if self._stages[each.stage].then is None]
+        self._note(f"{write.__name__} 1 during calls")
+        self._ask(questions, meanwhile=lambda: write(1))
+
+    def _several_questions(self) -> list[Question]:
+        standing = self._random.choices(self._questions, k=2)
+        return [self._random.choice(standing).next() for _ in range(2 * AT_ONCE)]
+
+    @property
+    def _stages(self) -> list[Stage]:
+        return self._services[self._live]
+
+    def _ask(self, drawn: list[Question], meanwhile: Callable[[], None] | None = None) -> None:
+        pairs = [calls.in_both_scales(question, self._schema, self._table.schema) for question in drawn]
+        sent = [calls.to_call(self._schema, asked, self._random.random() < self._query_chance) for asked, _ in pairs]
+        states = [list(self._table.rows.values())]
+        pending = [self._pool.submit(self._target.call, call.method, call.path, call.body) for call in sent]
+        if meanwhile:
+            meanwhile()
+            if (after := list(self._table.rows.values())) != states[0]:
+                states.append(after)
+        for (_, question), call, response in zip(pairs, sent, pending, strict=True):
+            right = [model.answer(self._stages, rows, question) for rows in states]
+            self.outcome.counts["rows_modelled"] += len(states[0])
+            self._judge(question, call, response.result(), right)
+
+    def _judge(self, question: Question, call: calls.Call, response: harness.Response, right: list[Any]) -> None:
+        stage, changed = self._stages[question.stage], self._changed_column()
+        if self._verbose:
+            print(f"    {call.method} {call.path} {calls.shortened(call.body)}: {response.status}")
+        if changed is not None and calls.names_column(response, self._schema.columns[changed]):
+            self.outcome.counts["refused_for_column"] += 1
+            return
+        cramped = "default_budget.call_bytes" in self._target.limits and not stage.asks_for_room
+        if cramped and calls.is_over_budget(response):
+            self.outcome.counts["refused_for_budget"] += 1
+            return
+        self.outcome.counts["answers"] += 1
+        if response.status != 200:
+            difference = f"status {response.status}"
+        elif changed in stage.columns:
+            difference = "the stage read a column that the table does not have as declared"
+        elif response.json() in right:
+            return
+        else:
+            difference = calls.first_difference(response.json(), right[-1])
+        self.outcome.counts["wrong"] += 1
+        if question.stage not in self._failed_stages:
+            self._failed_stages.add(question.stage)
+            self._fail(
+                f"wrong answer: {difference}",
+                f"stage     {stage}",
+                f"question  {calls.shortened(question)}",
+                f"request   {calls.shortened(f'{call.method} {call.path} {call.body}')}",
+                f"cluster   {calls.shortened(response.body.decode())}",
+                *(f"model     {calls.shortened(each)}" for each in right),
+            )
+
+    # ---- Writes
+
+    def _write(self, write: Callable[[int], None]) -> None:
+        most = self._random.choice([3, 3, 3, 30, 30, 600])
+        count = any_size(self._random, most)
+        self._note(f"{write.__name__} {count}")
+        write(count)
+
+    def _append(self) -> None:
+        self._write(self._table.append)
+
+    def _backfill(self) -> None:
+        self._write(self._table.backfill)
+
+    def _replace(self) -> None:
+        self._write(self._table.replace)
+
+    def _delete(self) -> None:
+        self._write(self._table.delete)
+
+    def _delete_key(self) -> None:
+        self._note("delete_key")
+        self._table.delete_key()
+
+    def _reshape(self) -> None:
+        self._table.source.reshape(self._table.schema, self._random.randrange(len(self._table.schema.columns)))
+
+    def _add_column(self) -> None:
+        self._note("add_column")
+        self._table.schema = self._schema
+        self._table.put()
+        self._table.source.reshape(self._schema, len(self._schema.columns) - 1)
+        self._table.replace(any_size(self._random, 300))
+
+    def _expire(self) -> None:
+        table = self._table
+        if table.schema.order_by != AXIS or table.schema.columns[AXIS].type is not Type.TIME:
+            return
+        times = sorted({row[AXIS] for row in table.rows.values()})
+        gaps = [last for last, first in pairwise([*times, 2**63]) if first - last > EXPIRY_GAP_US]
+        gaps = [last for last in gaps if 0 <= last < LATEST_HORIZON_US]
+        if not gaps or self._changed_column() is not None:
+            return
+        last = gaps[int(self._random.random() ** 2 * len(gaps))]
+        self._note(f"expire up to {last}")
+        self._heal()
+        table.put(retention_s=int(time.time()) - last // SECOND - 2)
+        table.rows = {key: row for key, row in table.rows.items() if row[AXIS] > last}
+        # Calls go on while the rows expire, to keep the caches warm. Only those on later rows have one right answer.
+        later = Condition(AXIS, Compare.GT, (last,))
+        questions = [replace(each, conditions=(*each.conditions, later)) for each in self._several_questions()]
+        self._ask(questions)
+        census = calls.to_call(self._schema, Question(0, (Condition(AXIS, Compare.LE, (last,)),)), False)
+        harness.eventually(lambda: self._target.call("POST", census.path, census.body).ok() == [0], "rows to expire")
+        table.put()
+
+    # ---- Deploys
+
+    def _deploy(self, service: int) -> None:
+        folder = self._folder / f"service-{service}"
+        if not folder.exists():
+            folder.mkdir()
+            (folder / "service.cc").write_text(service_source(self._schema, self._services[service]))
+            harness.tallyhost("build", folder, "--output", folder / "service.wasm")
+        path = f"/v1/services/{calls.SERVICE}"
+        if service in self._versions and self._random.random() < 0.7:
+            self._note(f"rollback to service {service}")
+            reply = self._target.change("POST", f"{path}/rollback", json.dumps({"version": self._versions[service]}))
+        else:
+            self._note(f"deploy service {service}")
+            reply = self._target.change("PUT", path, (folder / "service.wasm").read_bytes(), "application/wasm")
+        self._versions[service], self._live = reply["version"], service
+
+    def _deploy_next(self) -> None:
+        if self._changed_column() is None:
+            self._deploy((self._live + 1) % len(self._services))
+
+    # ---- Nodes
+
+    def _take_node_away(self) -> None:
+        """Stops, kills, freezes or wipes one node, with calls under way. It stays away for some steps."""
+        target, cluster = self._target, self._target.cluster
+        self._heal()
+        node = self._random.choice(cluster.ids)
+        fault = self._random.choice(["stop", "kill", "pause", "wipe"] if target.shape["replicas"] > 1 else ["kill"])
+        self._note(f"{fault} node {node}")
+        cluster.await_healthy()
+        target.inspect(node)
+
+        def strike() -> None:
+            {"stop": cluster.stop, "pause": cluster.pause}.get(fault, cluster.kill)(node)
+            if fault == "wipe":
+                cluster.wipe(node)
+            if target.shape["replicas"] == 1:
+                cluster.start(node)
+
+        def bring_back() -> None:
+            (cluster.resume if fault == "pause" else cluster.start)(node)
+            target.away.discard(node)
+
+        if target.shape["replicas"] > 1:
+            target.away.add(node)
+            self._bring_back = bring_back
+        self._ask(self._several_questions(), meanwhile=strike)
+
+    def _heal(self) -> None:
+        if self._bring_back:
+            self._note("bring the node back")
+            self._bring_back()
+            self._bring_back = None
+
+    def _settle(self) -> None:
+        self._heal()
+        self._target.cluster.await_healthy()
+
+    def _restart(self) -> None:
+        self._settle()
+        self._target.restart(self._random)
+        self._note(f"restart with {self._target.limits}")
+
+    def _restore(self) -> None:
+        self._settle()
+        self._target.restore(self._random)
+        self._note(f"restore into {self._target.shape} with {self._target.limits}")
+
+    def _grow(self) -> None:
+        self._settle()
+        self._note("grow")
+        self._target.grow()
+
+    # ---- Reports
+
+    def _note(self, event: str) -> None:
+        self._events.append(event)
+        if self._verbose:
+            print(f"{time.monotonic() - self._began:7.2f} {event}", flush=True)
+
+    def _fail(self, what: str, *details: str) -> None:
+        since = max([0, *(at for at, event in enumerate(self._events) if event.startswith("table "))])
+        lines = [
+            f"seed {self.outcome.seed} failed after {time.monotonic() - self._began:.1f} s: {what}",
+            *details,
+            f"nodes     {self._target.shape} with {self._target.limits}",
+            f"history   {'; '.join(self._events[since:])}",
+        ]
+        self.outcome.failures.append("\n  ".join(lines))

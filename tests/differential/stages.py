@@ -1,0 +1,146 @@
+"""Draws what a service computes. source.py writes it as C++, and model.py computes it in Python."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from enum import Enum
+from random import Random
+
+from .schema import AXIS, EXACT_NUMBERS, KEY, SERIAL, Schema, Type, weighted
+
+
+class Kind(Enum):
+    COUNT = "Count"
+    SUM = "Sum"
+    MIN = "Min"
+    MAX = "Max"
+    HISTOGRAM = "Histogram"
+    DISTINCT = "ApproxDistinct"
+    QUANTILES = "ApproxQuantiles"
+    RISES = "rises"  # A Sum of how often the order column rises from one row of a group to the next.
+
+
+class Holder(Enum):
+    ALONE = "alone"
+    TALLY = "Tally"
+    TOP = "Top"
+    LOCAL_TOP = "LocalTop"
+    LIST = "List"
+
+
+class Mode(Enum):
+    PLAIN = "plain"
+    COMBINE = "combine"
+    ADDITIVE = "additive"
+
+
+NUMBERS = (*EXACT_NUMBERS, Type.FLOAT)
+TAKES = {
+    Kind.COUNT: tuple(Type),
+    Kind.SUM: NUMBERS,
+    Kind.MIN: (*NUMBERS, Type.TIME),
+    Kind.MAX: (*NUMBERS, Type.TIME),
+    Kind.HISTOGRAM: NUMBERS,
+    Kind.DISTINCT: tuple(Type),
+    Kind.QUANTILES: NUMBERS,
+}
+RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 6, Kind.COUNT: 2, Kind.MIN: 2, Kind.MAX: 2, Kind.DISTINCT: 1}
+ALL_KINDS = {**RANKING_KINDS, Kind.SUM: 3, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
+HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
+
+
+@dataclass(frozen=True)
+class Measure:
+    kind: Kind
+    column: int
+
+
+@dataclass(frozen=True)
+class Member:
+    """One member of a Partial. A List has its item's columns as `keys`."""
+
+    holder: Holder
+    keys: tuple[int, ...]
+    measures: tuple[Measure, ...]
+    by_slices: bool = False
+
+
+@dataclass(frozen=True)
+class Stage:
+    mode: Mode
+    members: tuple[Member, ...]
+    skips: bool = False  # It leaves out the rows whose serial number is a multiple of an argument.
+    then: int | None = None  # Its reducer runs this earlier stage on the partition keys that won.
+
+    @property
+    def grouped(self) -> bool:
+        return any(measure.kind is Kind.RISES for measure in self.members[0].measures)
+
+    @property
+    def columns(self) -> list[int]:
+        read = {at for member in self.members for at in (*member.keys, *(each.column for each in member.measures))}
+        return sorted(read | {SERIAL} if self.skips else read)
+
+    @property
+    def asks_for_room(self) -> bool:
+        """A lone Top keeps the default budget, which a seed may shrink to force rounds and the shuffle."""
+        return [member.holder for member in self.members] != [Holder.TOP] or self.then is not None
+
+
+def draw_column_of(random: Random, schema: Schema, types: tuple[Type, ...]) -> int:
+    weights = {at: 3 if at > AXIS else 1 for at, column in enumerate(schema.columns) if column.type in types}
+    return int(weighted(random, dict(weights)))
+
+
+def draw_member(random: Random, schema: Schema, holder: Holder, may_slice: bool) -> Member:
+    parts = {Holder.ALONE: 0, Holder.LOCAL_TOP: 0, Holder.LIST: 2}.get(holder, weighted(random, {1: 8, 2: 2, 3: 1}))
+    keys = tuple(draw_column_of(random, schema, tuple(Type)) for _ in range(parts))
+    if holder is Holder.LIST:
+        return Member(holder, keys, ())
+    if holder is Holder.LOCAL_TOP:
+        keys = (KEY,)
+    first = weighted(random, RANKING_KINDS if holder in (Holder.TOP, Holder.LOCAL_TOP) else ALL_KINDS)
+    measures = [Measure(first, draw_column_of(random, schema, TAKES[first]))]
+    by_slices = may_slice and len(keys) < 2 and random.random() < 0.7
+    for _ in range(weighted(random, {0: 6, 1: 2, 3: 1})):
+        kind = weighted(random, ALL_KINDS)
+        column = measures[0].column if by_slices else draw_column_of(random, schema, TAKES[kind])
+        if schema.columns[column].type in TAKES[kind]:
+            measures.append(Measure(kind, column))
+    return Member(holder, keys, tuple(measures), by_slices)
+
+
+def draw_lone_sum(random: Random, schema: Schema, holder: Holder) -> Stage:
+    """The top by one exact sum, for which the SDK and the hosts have the most short cuts."""
+    key = KEY if holder is Holder.LOCAL_TOP else random.choice([3, 3, 4, 6])
+    measure = Measure(
+        weighted(random, {Kind.SUM: 5, Kind.COUNT: 1}), random.choice([at for at in (3, 4, 5) if at != key])
+    )
+    return Stage(Mode.ADDITIVE, (Member(holder, (key,), (measure,), random.random() < 0.8),))
+
+
+def draw_stage(random: Random, schema: Schema, earlier: list[Stage]) -> Stage:
+    mode = weighted(random, {Mode.ADDITIVE: 6, Mode.COMBINE: 1, Mode.PLAIN: 1})
+    if mode is not Mode.ADDITIVE and schema.order_by is not None and random.random() < 0.4:
+        holder = random.choice([Holder.TALLY, Holder.TOP, Holder.LOCAL_TOP])
+        return Stage(mode, (Member(holder, (KEY,), (Measure(Kind.RISES, schema.order_by),)),))
+    if random.random() < 0.1:
+        then = random.choice([at for at, stage in enumerate(earlier) if stage.then is None])
+        return Stage(mode, (draw_member(random, schema, Holder.LOCAL_TOP, True),), then=then)
+    skips = random.random() < 0.15
+    holders = {Holder.ALONE: 4, Holder.TALLY: 3, Holder.TOP: 4, Holder.LOCAL_TOP: 2, Holder.LIST: 0.5}
+    count = weighted(random, {1: 5, 2: 2, 3: 1})
+    members = tuple(draw_member(random, schema, weighted(random, holders), not skips) for _ in range(count))
+    return Stage(mode, members, skips)
+
+
+# The first stage of every service. It tells when rows have expired.
+CENSUS = Stage(Mode.PLAIN, (Member(Holder.ALONE, (), (Measure(Kind.COUNT, SERIAL),), True),))
+
+
+def draw_stages(random: Random, schema: Schema, count: int) -> list[Stage]:
+    stages = [CENSUS, draw_lone_sum(random, schema, Holder.TOP)]
+    stages.append(draw_lone_sum(random, schema, random.choice([Holder.TOP, Holder.LOCAL_TOP])))
+    while len(stages) < count:
+        stages.append(draw_stage(random, schema, stages))
+    return stages

@@ -1,0 +1,108 @@
+"""The table under test beside the model's copy of its rows. Every change is made to both."""
+
+from __future__ import annotations
+
+import json
+from collections import Counter
+from operator import itemgetter
+from random import Random
+from urllib.parse import quote
+
+from .schema import AXIS, KEY, SERIAL, TABLE, Cell, Row, Schema
+from .shapes import Rows, any_size
+from .target import Broken, Target
+
+PATH = f"/v1/tables/{TABLE}"
+NDJSON = "application/x-ndjson"
+
+
+class Table:
+    """Creates the table. Its rows have `width` cells, of which those beyond the schema's columns are null."""
+
+    def __init__(self, random: Random, target: Target, schema: Schema, width: int, expected_rows: int) -> None:
+        self._random, self._target = random, target
+        self.schema = schema
+        self.source = Rows(random, schema, width, expected_rows)
+        self.rows: dict[object, Row] = {}
+        self._key_of = itemgetter(*schema.primary_key)
+        self._written: list[Row] = []  # In order, and also those that have gone since.
+        self.put()
+
+    def put(self, retention_s: int = 0) -> None:
+        self._target.change("PUT", PATH, json.dumps(self.schema.definition(retention_s)))
+
+    def drop(self) -> None:
+        self._target.change("DELETE", PATH)
+
+    def sample(self, at: int) -> Cell:
+        known = self._written and self._random.random() < 0.97
+        return self._random.choice(self._written)[at] if known else self.source.cell(at)
+
+    def append(self, count: int) -> None:
+        rows = [self.source.row() for _ in range(count)]
+        if self._random.random() < 0.2:
+            self._random.shuffle(rows)
+        self._write(rows, self._random.choice(["skip", "replace"]))
+
+    def backfill(self, count: int) -> None:
+        """Inserts rows of any age, or far from all others."""
+        place = self._random.choice([self.source.timeline.earlier] * 7 + [self.source.timeline.wild])
+        rows = [self.source.row() for _ in range(count)]
+        self._write([(*row[:AXIS], place(), *row[AXIS + 1 :]) for row in rows], "skip")
+
+    def replace(self, count: int) -> None:
+        """Gives rows other cells, or another place on the axis, or the same again. Deleted ones come back."""
+        free = [at for at in range(SERIAL, len(self.schema.columns)) if at not in self.schema.primary_key]
+        changing = self._random.sample(free, self._random.choice([0, 1, 1, 3, len(free), len(free)]))
+        rows = [
+            tuple(self.source.cell(at) if at in changing else cell for at, cell in enumerate(row))
+            for row in self._victims(count)
+        ]
+        self._write(rows, self._random.choice(["replace"] * 7 + ["skip"]))
+
+    def delete(self, count: int) -> None:
+        victims = {self._key_of(row): row for row in self._victims(count)}
+        if victims:
+            body = self.schema.body(list(victims.values()))
+            given = self._target.change("POST", f"{PATH}/deletions?decimal_mark=point", body, NDJSON)
+            self._check(given, Counter(deleted=sum(self.rows.pop(key, None) is not None for key in victims)))
+
+    def delete_key(self) -> None:
+        key = self.sample(KEY)
+        given = self._target.change("DELETE", f"{PATH}/rows?key={quote(self.schema.columns[KEY].text(key), safe='')}")
+        before, self.rows = len(self.rows), {name: row for name, row in self.rows.items() if row[KEY] != key}
+        self._check(given, Counter(deleted=before - len(self.rows)))
+
+    def _victims(self, count: int) -> list[Row]:
+        """Rows of any age, the latest, a run of neighbours, or those that hold the extreme of a column."""
+        random, written = self._random, self._written
+        if not written:
+            return []
+        way = random.randrange(4)
+        if way == 0:
+            return random.choices(written, k=count)
+        if way == 1:
+            return [written[-any_size(random, len(written) - 1)] for _ in range(count)]
+        if way == 2:
+            first = random.randrange(len(written))
+            return written[first : first + count]
+        at = random.randrange(len(self.schema.columns))
+        filled = [row for row in self.rows.values() if row[at] is not None]
+        return sorted(filled, key=itemgetter(at), reverse=random.random() < 0.5)[:count]
+
+    def _write(self, given_rows: list[Row], on_conflict: str) -> None:
+        rows = {self._key_of(row): row for row in given_rows}
+        if not rows:
+            return
+        path = f"{PATH}/rows?decimal_mark=point&on_conflict={on_conflict}"
+        given = self._target.change("POST", path, self.schema.body(list(rows.values())), NDJSON)
+        self._check(given, Counter(inserted=sum(key not in self.rows for key in rows)))
+        for key, row in rows.items():
+            if on_conflict == "replace" or key not in self.rows:
+                self.rows[key] = row
+                self._written.append(row)
+
+    @staticmethod
+    def _check(given: dict[str, int], counts: Counter[str]) -> None:
+        if any(given.get(name) != count for name, count in counts.items()):
+            raise Broken(f"a write was answered with {given}, but the model counts {dict(counts)}")

@@ -1,0 +1,167 @@
+"""The cluster under test, reached only through HTTP and the command line."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import itertools
+import re
+import shutil
+import threading
+import time
+import tomllib
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from tests import harness
+
+from .limits import draw_limits
+from .schema import weighted
+
+# A frozen node is given up after this long.
+CALL_DEADLINE_MS = 5000
+# Counters that are printed with the total, to show which paths the seeds reached.
+PATH_COUNTERS = re.compile(
+    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|reuse|relay|hand_over|election)\w*)_total\S* (\d+)", re.M
+)
+
+
+class Broken(Exception):
+    """The seed cannot go on."""
+
+
+def draw_shape(random: Random, partitions: int) -> dict[str, int]:
+    nodes = weighted(random, {1: 2, 3: 8, 4: 3, 5: 1, 7: 1})
+    return {
+        "nodes": nodes,
+        "partitions": partitions,
+        "replicas": weighted(random, {3: 8, 1: 1, 5 if nodes >= 5 else 3: 2}) if nodes > 1 else 1,
+        "gateways": 3 if nodes == 3 and random.random() < 0.1 else 0,
+        "cores": random.choice([1, 1, 2, 4]),
+    }
+
+
+class Target:
+    """Requests may come from any thread. All else belongs to the thread that runs the seed."""
+
+    def __init__(self, folder: Path, partitions: int) -> None:
+        self.paths: Counter[str] = Counter()
+        self.shape: dict[str, int] = {}
+        self.limits: dict[str, object] = {}
+        self.cluster: harness.Cluster
+        self._folder, self._partitions = folder, partitions
+        self._defaults = {}
+        for name, value in tomllib.loads(harness.tallyhost("node", "--show-config").stdout)["limits"].items():
+            parts = value if isinstance(value, dict) else {"": value}
+            self._defaults.update({f"{name}.{part}".rstrip("."): each for part, each in parts.items()})
+        self._serials = itertools.count()
+        self._connections: dict[tuple[int, str], http.client.HTTPConnection] = {}
+        self._urls: dict[int, str] = {}
+        self._token = ""
+        self.away: set[int] = set()
+
+    def form(self, random: Random) -> None:
+        """Starts a new, empty cluster."""
+        self.cluster = harness.Cluster(self._folder / f"cluster-{next(self._serials)}")
+        self.shape = draw_shape(random, self._partitions)
+        self.away, self.limits = set(), {}
+        self._up(random, **self.shape)
+
+    def restart(self, random: Random) -> None:
+        """Stops every node, and starts them all with other limits."""
+        self.inspect()
+        if random.random() < 0.5:
+            self.cluster.kill(*self.cluster.ids)
+        self.cluster.down()
+        self._up(random)
+
+    def restore(self, random: Random) -> None:
+        """Moves everything to a new cluster of another shape, through a backup."""
+        backup = self._folder / "backup"
+        self.cluster.cli("backup", backup)
+        self.inspect()
+        self.close()
+        shutil.rmtree(self.cluster.dir)
+        self.form(random)
+        self.cluster.cli("restore", backup)
+        shutil.rmtree(backup)
+
+    def grow(self) -> None:
+        self.shape["nodes"] += 1
+        self.cluster.up(nodes=self.shape["nodes"])
+        self._find_nodes()
+
+    def inspect(self, *nodes: int) -> None:
+        """Reads the counters of nodes that are about to stop, by default of all."""
+        for node in nodes or set(self._urls) - self.away:
+            if not self.cluster.running(node):
+                raise Broken(f"node {node} has crashed: {self.cluster.log(node)[-1500:]}")
+            metrics = self.cluster.request("GET", "/metrics", node=node).body.decode()
+            for name, count in PATH_COUNTERS.findall(metrics):
+                self.paths[name] += int(count)
+
+    def close(self) -> None:
+        if not hasattr(self, "cluster"):
+            return
+        self._disconnect()
+        with contextlib.suppress(FileNotFoundError):
+            self.cluster.kill(*filter(self.cluster.running, self.cluster.ids))
+        self.cluster.close()
+
+    def request(self, method: str, path: str, body: str | bytes = "", **headers: str) -> harness.Response:
+        """Tries the nodes in turn, as docs/http.md tells a client to, until an answer is final."""
+        sent = {"Authorization": f"Bearer {self._token}", **{k.replace("_", "-"): v for k, v in headers.items()}}
+        deadline = time.monotonic() + harness.PATIENCE_S
+        while True:
+            urls = [url for node, url in self._urls.items() if node not in self.away]
+            outcome = self._send(urls[next(self._serials) % len(urls)], method, path, body, sent)
+            if isinstance(outcome, harness.Response) and not outcome.retryable:
+                return outcome
+            if time.monotonic() > deadline:
+                raise Broken(f"no final answer to {method} {path}: {outcome}")
+            time.sleep(0.03)
+
+    def call(self, method: str, path: str, body: str) -> harness.Response:
+        return self.request(method, path, body, Tallyhost_Deadline_Ms=str(CALL_DEADLINE_MS))
+
+    def change(self, method: str, path: str, body: str | bytes = "", content_type: str = "application/json") -> Any:
+        """A request that must succeed, and applies once however often it is sent."""
+        key = f"change-{next(self._serials)}"
+        response = self.request(method, path, body, Content_Type=content_type, Idempotency_Key=key)
+        if response.status >= 300:
+            raise Broken(f"{method} {path} was refused: {response.body[:600]!r}")
+        return response.json() if response.body else None
+
+    def _send(
+        self, url: str, method: str, path: str, body: str | bytes, headers: Mapping[str, str]
+    ) -> harness.Response | Exception:
+        slot = (threading.get_ident(), url)
+        if slot not in self._connections:
+            self._connections[slot] = harness.connect(url)
+        connection = self._connections[slot]
+        try:
+            connection.request(method, path, body.encode() if isinstance(body, str) else body, headers)
+            return harness.receive(connection)
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            return error
+
+    def _up(self, random: Random, **shape: int) -> None:
+        # `cluster up` remembers limits, so those that are no longer drawn go back to their defaults.
+        earlier = {name: self._defaults[name] for name in self.limits}
+        drawn = draw_limits(str(random.random()))
+        self.limits = {name: value for name, value in drawn.items() if name in self._defaults}
+        self.cluster.up({**earlier, **self.limits}, **shape)
+        self._find_nodes()
+
+    def _find_nodes(self) -> None:
+        self._disconnect()
+        self._token = self.cluster.token
+        self._urls = {node: self.cluster.url(node) for node in self.cluster.ids}
+
+    def _disconnect(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
