@@ -1,7 +1,8 @@
 """Makes the fixtures of today's disk formats: `python tests/format_fixtures.py NAME` writes tests/fixtures/NAME.tar.xz.
 
 One holds a killed node's data folder, an earlier backup of it, and what the cluster answered at both moments. A
-fixture of a released format is never made again: add one for each release that changes a format.
+fixture of a released format is never made again: add one for each release that changes a format. The name
+`logs/wide-write` gives a data folder whose log has one very wide write instead.
 """
 
 from __future__ import annotations
@@ -13,12 +14,13 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from harness import ROOT, Cluster
+from harness import ROOT, Cluster, Response
 from traffic import ALL_TIME, Ledger, activity_row
 
 FIXTURES = ROOT / "tests" / "fixtures"
 TYPES = ["int32", "int64", "float64", "bool", "string", "timestamp", "decimal(18,2)"]
 SAMPLE = [-7, 2**62, 0.25, True, "Zoë", "1999-12-31T23:59:59.000001Z", "-12.34"]
+WIDE_ROWS = 800_000
 
 Question = dict[str, Any]
 
@@ -105,6 +107,31 @@ def make(cluster: Cluster, out: Path) -> None:
     cluster.data_dir(1).rename(out / "data")
 
 
+def wide_schema(kind: str) -> dict[str, Any]:
+    columns: list[dict[str, Any]] = [{"name": name, "type": "int64"} for name in ("k", "n")]
+    columns += [{"name": f"c{at}", "type": kind, "nullable": True} for at in range(250)]
+    return {"columns": columns, "partition_by": "k", "primary_key": ["k", "n"]}
+
+
+def rows_of_one_key(rows: int) -> str:
+    return "k,n\n" + "".join(f"1,{n}\n" for n in range(rows))
+
+
+def post_rows(cluster: Cluster, body: str, key: str | None = None) -> Response:
+    headers = {"Content-Type": "application/x-ndjson" if body.startswith("{") else "text/csv"}
+    if key is not None:
+        headers["Idempotency-Key"] = key
+    return cluster.retrying("POST", "/v1/tables/wide/rows", body, headers=headers)
+
+
+def make_wide_write(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=4, cores=1).create_table("wide", wide_schema("int64"))
+    post_rows(cluster, rows_of_one_key(WIDE_ROWS)).ok()
+    cluster.kill(1)
+    (out / "token").write_text(cluster.token)
+    cluster.data_dir(1).rename(out / "data")
+
+
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
@@ -118,10 +145,10 @@ def main(name: str) -> None:
         out.mkdir()
         cluster = Cluster(Path(scratch) / "cluster")
         try:
-            make(cluster, out)
+            (make_wide_write if name == "logs/wide-write" else make)(cluster, out)
         finally:
             cluster.close()
-        FIXTURES.mkdir(exist_ok=True)
+        (FIXTURES / name).parent.mkdir(exist_ok=True)
         with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
             archive.add(out, ".", filter=without_owner)
 

@@ -48,27 +48,35 @@ Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone)
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
   const Instant deadline = now + std::min(request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
-  const std::size_t size_bytes = request.body.size() + kJobOverheadBytes;
-  // Large bodies leave a quarter of the room to small ones.
-  const std::uint64_t room = env_.limits.write_bodies_bytes / 4 * (request.body.size() > kSmallBodyBytes ? 3 : 4);
   WriteId id;
   const std::array random{env_.loop.random(), env_.loop.random()};
   std::memcpy(id.id.data(), random.data(), id.id.size());
   Result<Write> write = Write::open(std::move(request), id, find_zone_);
-  if (write && held_bytes_ > 0 && held_bytes_ + size_bytes > room) {
-    write = fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", held_bytes_);
-  }
   if (!write) {
     count(env_.metrics, std::unexpected(write.error()), {});
     return done(std::unexpected(std::move(write).error()));
   }
-  held_bytes_ += size_bytes;
-  const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), now, deadline, size_bytes});
+  const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), now, deadline});
+  if (const Result<> held = hold(*job, job->write.request().body.size()); !held)
+    return finish(job, std::unexpected(held.error()));
   if (!job->write.ignores_unknown_columns()) return look_up(job);
   // An old schema would leave out a new column without a word.
   job->refreshed = true;
   cluster_.refresh(deadline - now,
                    [this, job](Result<> fresh) { fresh ? look_up(job) : finish(job, std::unexpected(fresh.error())); });
+}
+
+Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
+  const std::size_t wanted = size_bytes + kJobOverheadBytes;
+  if (wanted <= job.held_bytes) return {};
+  const std::size_t others = held_bytes_ - job.held_bytes;
+  // Large bodies leave a quarter of the room to small ones.
+  const std::uint64_t room = env_.limits.write_bodies_bytes / 4 * (size_bytes > kSmallBodyBytes ? 3 : 4);
+  if (others > 0 && others + wanted > room)
+    return fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", others);
+  job.held_bytes = wanted;
+  held_bytes_ = others + wanted;
+  return {};
 }
 
 void Ingest::look_up(const JobPtr& job) {
@@ -78,17 +86,15 @@ void Ingest::look_up(const JobPtr& job) {
 }
 
 void Ingest::parse(const JobPtr& job) {
-  const auto split = [job] {
-    job->proposals = job->write.split(job->catalog->tables.at(job->write.request().table), job->catalog->partitions);
+  const auto split = [job, &limits = env_.limits] {
+    job->proposals =
+        job->write.split(job->catalog->tables.at(job->write.request().table), job->catalog->partitions, limits);
   };
   work_on(job, split, [this, job] {
     if (!job->proposals) return doubt_catalog(job, job->proposals.error());
-    const auto too_large = [this](const Proposal& one) { return one.command.size() > env_.limits.body_bytes; };
-    if (std::ranges::any_of(*job->proposals, too_large)) {
-      return finish(job, fail(Code::too_large, "partition_bytes",
-                              "the rows for one partition take more than {} bytes when stored; send fewer at a time",
-                              env_.limits.body_bytes));
-    }
+    std::size_t stored_bytes = 0;
+    for (const Proposal& one : *job->proposals) stored_bytes += one.command.size();
+    if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
     job->write.request().idempotency_key ? claim(job) : commit(job);
   });
 }

@@ -27,6 +27,8 @@ class Ingest {
   using JobPtr = std::shared_ptr<Job>;
 
   // The steps, in order.
+  // Counts the job at this size, which is that of its body or of its rows when stored, unless it holds more already.
+  Result<> hold(Job& job, std::size_t size_bytes);
   void look_up(const JobPtr& job);
   void parse(const JobPtr& job);
   void claim(const JobPtr& job);

@@ -31,6 +31,11 @@ PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
                            : partition_for(std::get<std::string_view>(key), partitions);
 }
 
+std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
+  return fail(Code::too_large, reason, "{} take more than {} bytes when stored; send fewer at a time", what,
+              limit_bytes);
+}
+
 abi::Values no_keys(const Schema& schema) {
   if (schema.find(schema.partition_by)->type == ColumnType::string) return std::vector<std::string>();
   return std::vector<std::int64_t>();
@@ -76,12 +81,12 @@ void Write::derive_id() {
   id_.fingerprint = checksum(request_.body, checksum(encode(request_.options), std::to_underlying(request_.kind)));
 }
 
-Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions) {
+Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
   table_ = &table;
   partitions_ = partitions;
   targets_.clear();
   derive_id();
-  return request_.kind == WriteKind::delete_key ? split_key() : split_rows();
+  return request_.kind == WriteKind::delete_key ? split_key() : split_rows(limits);
 }
 
 Result<> Write::read(RowSink sink) const {
@@ -97,12 +102,17 @@ Result<> Write::read(RowSink sink) const {
   return read_rows(keys_only, format_, options_, request_.body, keep_key);
 }
 
-Result<std::vector<Proposal>> Write::split_rows() {
+Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const Schema& schema = table_->schema;
   const std::size_t key = position_of(schema, schema.partition_by);
   std::vector<RowBatchBuilder> batches;
   std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
+  // Even on a small node, a full body of ordinary rows must fit.
+  const std::uint64_t most_bytes = std::max(limits.write_bodies_bytes, 2 * limits.body_bytes);
+  std::uint64_t total_bytes = 0;
+  Result<> fits;
   TH_TRY(read([&](std::span<const Value> row, std::uint64_t /*line*/) {
+    if (!fits) return;
     const PartitionId partition = partition_of_key(row[key], partitions_);
     std::uint32_t& number = batch_numbers[partition.value];
     if (number == 0) {
@@ -110,8 +120,17 @@ Result<std::vector<Proposal>> Write::split_rows() {
       batches.emplace_back(schema);
       number = static_cast<std::uint32_t>(batches.size());
     }
-    batches[number - 1].append(row);
+    RowBatchBuilder& batch = batches[number - 1];
+    const std::size_t bytes_before = batch.size_bytes();
+    batch.append(row);
+    total_bytes += batch.size_bytes() - bytes_before;
+    if (batch.size_bytes() > limits.body_bytes) {
+      fits = too_large("partition_bytes", "the rows for one partition", limits.body_bytes);
+    } else if (total_bytes > most_bytes) {
+      fits = too_large("stored_bytes", "the rows", most_bytes);
+    }
   }));
+  TH_TRY(fits);
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
   for (std::size_t at = 0; at < batches.size(); ++at) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/limits.h"
 #include "catalog/catalog.h"
 #include "cluster/proposer.h"
 #include "ingest/read_rows.h"
@@ -36,8 +37,9 @@ class Write {
   const WriteRequest& request() const { return request_; }
   bool ignores_unknown_columns() const { return options_.ignore_unknown_columns; }
 
-  // Reads the body: one command for each partition that it touches. The table outlives the later calls.
-  Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions);
+  // Reads the body: one command for each partition that it touches. The table outlives the later calls. A row can be
+  // 16 times larger than its text, so rows that outgrow the limits are Code::too_large, and are not kept meanwhile.
+  Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions, const Limits& limits = {});
   // A keyed write commits this first, in a partition that depends on the key alone. So another request with the same
   // key is refused whole, whichever partitions it touches.
   Proposal claim() const;
@@ -51,7 +53,7 @@ class Write {
   Write() = default;
   void derive_id();
   Result<> read(RowSink sink) const;
-  Result<std::vector<Proposal>> split_rows();
+  Result<std::vector<Proposal>> split_rows(const Limits& limits);
   Result<std::vector<Proposal>> split_key();
 
   WriteRequest request_;

@@ -16,22 +16,18 @@ Outcome unknown_table(TableId table) {
 
 // `required` says which columns must have a value.
 template <class Required>
-Result<RowBatch> decode_complete(const Schema& schema, std::string_view bytes, Required required) {
-  RowBatch batch = TH_TRY(decode_rows(schema, bytes));
-  for (std::size_t position = 0; position < batch.columns; ++position) {
-    const Column& column = schema.columns[position];
-    if (!required(column)) continue;
-    for (std::size_t cell = position; cell < batch.cells.size(); cell += batch.columns) {
-      if (batch.cells[cell].index() == 0)
-        return fail(Code::bad_request, "bad_batch", "column '{}' needs a value", column.name);
-    }
+Result<EncodedRows> open_complete(const rows::Table& table, std::string_view bytes, Required required) {
+  EncodedRows rows = TH_TRY(table.open_rows(bytes));
+  for (std::uint32_t position = 0; position < table.shape().columns(); ++position) {
+    const Column& column = table.shape().schema.columns[position];
+    if (required(column) && rows.has_null(position))
+      return fail(Code::bad_request, "bad_batch", "column '{}' needs a value", column.name);
   }
-  return batch;
+  return rows;
 }
 
 Result<Outcome> change(rows::Table& table, const WriteRows& write) {
-  const auto batch =
-      decode_complete(table.shape().schema, write.rows, [](const Column& column) { return !column.nullable; });
+  const auto batch = open_complete(table, write.rows, [](const Column& column) { return !column.nullable; });
   if (!batch) return Outcome(std::unexpected(batch.error()));
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
 }
@@ -40,7 +36,7 @@ Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
   const Schema& schema = table.shape().schema;
   const auto keys = check_values(*schema.find(schema.partition_by), erase.partition_keys);
   if (!keys) return Outcome(std::unexpected(keys.error()));
-  const auto batch = decode_complete(schema, erase.primary_keys, [&](const Column& column) {
+  const auto batch = open_complete(table, erase.primary_keys, [&](const Column& column) {
     return std::ranges::count(schema.primary_key, column.id) > 0;
   });
   if (!batch) return Outcome(std::unexpected(batch.error()));

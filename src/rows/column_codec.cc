@@ -120,12 +120,17 @@ Bytes as_dictionary(const Numbers& values) {
   return out;
 }
 
-void put_numbers(const Numbers& values, Bytes& out) {
+// One value widens the whole frame of nulls around it, so for a sparse column a dictionary is tried at any length.
+void put_numbers(const ColumnValues& column, Bytes& out) {
+  const Numbers& values = column.numbers;
   const std::size_t start = out.size();
   abi::Writer(out).put(Encoding::frames);
   put_frames(values, out);
   const std::size_t framed_bytes = out.size() - start;
-  if (values.size() < kLeastRowsForDictionary || framed_bytes < values.size() * 4) return;
+  const bool wide = values.size() >= kLeastRowsForDictionary && framed_bytes >= values.size() * 4;
+  const std::size_t present = values.size() - std::ranges::count(column.nulls, 1);
+  const bool sparse = present > 0 && framed_bytes > present * 2 * sizeof(std::int64_t);
+  if (!wide && !sparse) return;
   const Bytes dictionary = as_dictionary(values);
   if (!dictionary.empty() && dictionary.size() < framed_bytes) out.replace(start, framed_bytes, dictionary);
 }
@@ -226,7 +231,7 @@ void encode_column(const ColumnValues& column, ColumnType type, Bytes& out) {
   if (type == ColumnType::string) {
     put_strings(column, out);
   } else {
-    put_numbers(column.numbers, out);
+    put_numbers(column, out);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/types.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -32,12 +33,15 @@ bool read_cell(abi::Reader& reader, ColumnType type, Value& cell) {
   }
 }
 
+// Leaves the cells of nulls as they are.
 bool read_row(abi::Reader& reader, std::span<const Column> columns, Value* cells) {
   const std::string_view nulls = reader.bytes(bitmap_bytes(columns.size()));
   if (!reader.ok()) return false;
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    const bool null = ((static_cast<std::uint8_t>(nulls[at / 8]) >> (at % 8)) & 1) != 0;
-    if (!null && !read_cell(reader, columns[at].type, cells[at])) return false;
+  for (std::size_t byte = 0; byte < nulls.size(); ++byte) {
+    for (unsigned present = static_cast<std::uint8_t>(~nulls[byte]); present != 0; present &= present - 1) {
+      const std::size_t at = byte * 8 + std::countr_zero(present);
+      if (at < columns.size() && !read_cell(reader, columns[at].type, cells[at])) return false;
+    }
   }
   return reader.ok();
 }
@@ -63,22 +67,54 @@ void RowBatchBuilder::append(std::span<const Value> row) {
   }
 }
 
-Result<RowBatch> decode_rows(const Schema& schema, std::string_view bytes) {
-  RowBatch batch{.columns = schema.columns.size()};
-  if (bytes.empty()) return batch;
-  if (bytes.size() < kHeaderBytes || bytes[0] != kFormat) return malformed();
-  const std::size_t present = std::size_t{static_cast<std::uint8_t>(bytes[1])} + 1;
-  if (present > batch.columns) {
+Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view bytes, std::size_t slice_cells) {
+  EncodedRows rows;
+  const std::size_t columns = rows.head_.columns = schema.columns.size();
+  if (bytes.empty()) return rows;
+  if (bytes.size() < kHeaderBytes || bytes.size() > 2_GiB || bytes[0] != kFormat) return malformed();
+  const std::size_t stored = std::size_t{static_cast<std::uint8_t>(bytes[1])} + 1;
+  if (stored > columns) {
     return fail(Code::unavailable, "schema_behind", "a new column has not reached this partition yet");
   }
-  abi::Reader reader(bytes.substr(kHeaderBytes));
-  while (!reader.rest().empty()) {
-    const std::size_t start = batch.cells.size();
-    batch.cells.resize(start + batch.columns);
-    if (!read_row(reader, std::span(schema.columns).first(present), &batch.cells[start])) return malformed();
-    if (start == 0) batch.cells.reserve(batch.columns * (bytes.size() / (bytes.size() - reader.rest().size())));
+  rows.stored_ = std::span(schema.columns).first(stored);
+  rows.bytes_ = bytes;
+  const std::size_t slice_rows = std::max<std::size_t>(slice_cells / columns, 1);
+  std::vector<Value>& head = rows.head_.cells;
+  std::vector<Value> unkept;
+  for (abi::Reader reader(bytes.substr(kHeaderBytes)); !reader.rest().empty();) {
+    const std::size_t start = bytes.size() - reader.rest().size();
+    const bool in_head = rows.head_rows_ < slice_rows;
+    if (in_head) {
+      head.resize(++rows.head_rows_ * columns);
+    } else {
+      unkept.resize(columns);
+      rows.starts_.push_back(static_cast<std::uint32_t>(start));
+    }
+    if (!read_row(reader, rows.stored_, in_head ? &head[head.size() - columns] : unkept.data())) return malformed();
+    for (std::size_t byte = 0; byte < bitmap_bytes(stored); ++byte) {
+      rows.nulls_[byte] |= static_cast<std::uint8_t>(bytes[start + byte]);
+    }
+    if (start == kHeaderBytes) {
+      head.reserve(columns * std::min(slice_rows, bytes.size() / (bytes.size() - reader.rest().size())));
+    }
   }
-  return batch;
+  return rows;
+}
+
+bool EncodedRows::has_null(std::size_t position) const {
+  return rows() > 0 && (position >= stored_.size() || ((nulls_[position / 8] >> (position % 8)) & 1) != 0);
+}
+
+std::span<const Value> EncodedRows::row(std::uint32_t index, std::vector<Value>& scratch) const {
+  if (index < head_rows_) return head_.row(index);
+  decode(index, 1, scratch);
+  return scratch;
+}
+
+void EncodedRows::decode(std::uint32_t first, std::uint32_t count, std::vector<Value>& cells) const {
+  cells.assign(count * head_.columns, Value());
+  abi::Reader reader(bytes_.substr(starts_[first - head_rows_]));
+  for (std::size_t row = 0; row < count; ++row) TH_CHECK(read_row(reader, stored_, &cells[row * head_.columns]));
 }
 
 }  // namespace th

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -34,8 +35,42 @@ struct RowBatch {
   std::span<const Value> row(std::size_t index) const { return {cells.data() + index * columns, columns}; }
 };
 
-// Columns that were added after the batch was built are null. Values are checked against their types, but any may be
-// null. A batch of a later version of the schema is Code::unavailable, and a malformed one Code::bad_request.
-Result<RowBatch> decode_rows(const Schema& schema, std::string_view bytes);
+// The rows of one write, checked and left encoded. A decoded cell takes 24 bytes where an encoded null takes one bit,
+// so rows are decoded a slice at a time. Only the first slice, which is all of most writes, stays decoded.
+class EncodedRows {
+ public:
+  // Columns that were added after the rows were encoded are null. Values are checked against their types, but any may
+  // be null. Rows of a later version of the schema are Code::unavailable, and malformed ones Code::bad_request. A slice
+  // has at most `slice_cells` cells, or one row. The schema and the bytes outlive the result.
+  static Result<EncodedRows> open(const Schema& schema, std::string_view bytes, std::size_t slice_cells);
+
+  std::uint32_t rows() const { return head_rows_ + static_cast<std::uint32_t>(starts_.size()); }
+  bool has_null(std::size_t position) const;
+
+  // It may lie in `scratch`.
+  std::span<const Value> row(std::uint32_t index, std::vector<Value>& scratch) const;
+
+  // Calls `visit(slice, index of its first row)` for each slice, until that returns an error.
+  template <class Visit>
+  Result<> for_each_slice(Visit visit) const {
+    if (head_rows_ > 0) TH_TRY(visit(head_, 0U));
+    RowBatch slice{.columns = head_.columns};
+    for (std::uint32_t first = head_rows_; first < rows(); first += head_rows_) {
+      decode(first, std::min(head_rows_, rows() - first), slice.cells);
+      TH_TRY(visit(slice, first));
+    }
+    return {};
+  }
+
+ private:
+  void decode(std::uint32_t first, std::uint32_t count, std::vector<Value>& cells) const;
+
+  std::span<const Column> stored_;  // The columns that the bytes have.
+  std::string_view bytes_;
+  std::array<std::uint8_t, kMaxColumns / 8> nulls_{};  // The union of the rows' bitmaps.
+  RowBatch head_;
+  std::uint32_t head_rows_ = 0;
+  std::vector<std::uint32_t> starts_;  // In `bytes_`, of each row after the head.
+};
 
 }  // namespace th

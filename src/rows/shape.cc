@@ -17,6 +17,8 @@ std::shared_ptr<const Shape> make_shape(const Schema& schema, const Shape* relat
   for (std::uint32_t position = 0; position < shape->columns(); ++position) {
     const Column& column = schema.columns[position];
     if (std::ranges::count(schema.primary_key, column.id) > 0) shape->primary_key.push_back(position);
+    // A string has a code, a bound and 8 bytes of room for its text.
+    shape->memory_row_bytes += (column.type == ColumnType::string ? 16 : 8) + (column.nullable ? 1 : 0);
     auto& dictionary = shape->dictionaries[position];
     if (column.type == ColumnType::string && !dictionary) dictionary = std::make_shared<SharedDictionary>();
   }

@@ -18,6 +18,7 @@ struct Shape {
   std::optional<std::uint32_t> order;
   std::vector<std::uint32_t> primary_key;                       // Ascending.
   std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
+  std::uint32_t memory_row_bytes = 0;                           // At most, in a MemoryTable, without its text.
 
   std::uint32_t columns() const { return static_cast<std::uint32_t>(schema.columns.size()); }
   ColumnType type(std::uint32_t position) const { return schema.columns[position].type; }

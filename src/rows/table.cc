@@ -5,49 +5,19 @@
 #include "rows/cached_block.h"
 #include "rows/kernels.h"
 #include "rows/predicate.h"
+#include "rows/write_plan.h"
 
 namespace th::rows {
 namespace {
 
-constexpr std::size_t kConflictsListed = 10;
 constexpr std::uint32_t kLeastMemoryRows = 32;
 constexpr std::size_t kMemoryTextBytes = 1_MiB;
-constexpr std::uint32_t kNoRow = ~0U;
+// What a memory table may hold between writes. A ledger of 14 numbers fits memory_table_rows into it, and a node with
+// 1,200 partitions of any table stays near new_rows_bytes.
+constexpr std::size_t kRestingBytes = 256_KiB;
 
-// The effect of a batch, worked out before anything changes.
-struct Effect {
-  WriteOutcome outcome;
-  std::vector<std::uint32_t> winners;  // For the first row of each key: the row of the batch to store, or kNoRow.
-  std::vector<Place> replaced;
-};
-
-Result<Effect> plan_write(const TableVersion& version, const RowBatch& batch, const std::vector<Match>& matches,
-                          OnConflict on_conflict) {
-  Effect effect{.winners = std::vector(matches.size(), kNoRow)};
-  WriteOutcome& outcome = effect.outcome;
-  RowReader reader(version);
-  for (std::uint32_t row = 0; row < matches.size(); ++row) {
-    const std::optional<Place>& stored = matches[matches[row].first].stored;
-    std::uint32_t& winner = effect.winners[matches[row].first];
-    const bool against_stored = winner == kNoRow && stored;
-    if (winner == kNoRow && !stored) {
-      ++outcome.inserted;
-      winner = row;
-    } else if (against_stored ? TH_TRY(reader.equals(*stored, batch.row(row)))
-                              : std::ranges::equal(batch.row(winner), batch.row(row), same_value)) {
-      ++outcome.duplicates;
-    } else if (on_conflict == OnConflict::replace) {
-      ++outcome.replaced;
-      if (against_stored) effect.replaced.push_back(*stored);
-      winner = row;
-    } else if (on_conflict == OnConflict::skip) {
-      ++outcome.skipped;
-    } else if (++outcome.conflicts <= kConflictsListed) {
-      outcome.conflicting_rows.push_back(row);
-    }
-  }
-  if (outcome.conflicts == 0) return effect;
-  return Effect{.outcome = {.conflicts = outcome.conflicts, .conflicting_rows = std::move(outcome.conflicting_rows)}};
+std::uint32_t resting_rows(const Shape& shape) {
+  return std::max(kLeastMemoryRows, static_cast<std::uint32_t>(kRestingBytes / shape.memory_row_bytes));
 }
 
 // Adds the live rows that pass.
@@ -137,23 +107,28 @@ Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape>
   version_.history = History(orders);
 }
 
-Result<WriteOutcome> Table::write(const RowBatch& batch, OnConflict on_conflict) {
-  const std::vector<Match> matches = TH_TRY(find_rows(version_, batch));
-  Effect effect = TH_TRY(plan_write(version_, batch, matches, on_conflict));
-  kill(std::move(effect.replaced));
-  for (std::uint32_t row = 0; row < effect.winners.size(); ++row) {
-    const std::uint32_t winner = effect.winners[row];
-    if (winner != kNoRow)
-      append(batch.row(winner), matches[row].hash, static_cast<std::uint32_t>(matches.size()) - row);
+Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
+  return EncodedRows::open(shape().schema, bytes, std::size_t{2} * home_->env.limits.block_rows);
+}
+
+Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict) {
+  WritePlan plan = TH_TRY(plan_write(version_, rows, on_conflict, home_->env.limits));
+  kill(std::move(plan.replaced));
+  std::vector<Value> scratch;
+  auto rows_to_come = static_cast<std::uint32_t>(plan.winners.size());
+  for (const std::uint32_t winner : plan.winners) {
+    const std::span<const Value> row = rows.row(winner, scratch);
+    append(row, hash_key(shape(), row), rows_to_come--);
   }
-  return std::move(effect.outcome);
+  return std::move(plan.outcome);
 }
 
 void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come) {
   const std::uint32_t most_rows = std::clamp(home_->env.limits.memory_table_rows, 1U, kMaxBlockRows);
   while (!memory_ || !memory_->append(row, hash)) {
-    const std::uint32_t expected = std::max({kLeastMemoryRows, sealed_rows_, version_.memory_rows + rows_to_come});
-    const std::uint32_t capacity = std::min(most_rows, expected * 2);
+    const std::uint32_t needed = version_.memory_rows + rows_to_come;
+    const std::uint32_t capacity = std::min(
+        {most_rows, 2 * std::max({kLeastMemoryRows, sealed_rows_, needed}), std::max(needed, resting_rows(shape()))});
     memory_ = memory_ ? memory_->grown(row, capacity) : std::make_shared<MemoryTable>(version_.layout->shape, capacity);
     version_.memory = memory_;
   }
@@ -161,22 +136,27 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
   if (const auto order = shape().order) {
     const std::int64_t value = std::get<std::int64_t>(row[*order]);
     version_.memory_order.include(value);
-    version_.history.add(version_.layout->shape, row, value, hash, std::max(most_rows / 2, kLeastMemoryRows));
+    const std::uint32_t most_late_rows = std::max(std::min(most_rows, resting_rows(shape())) / 2, kLeastMemoryRows);
+    version_.history.add(version_.layout->shape, row, value, hash, most_late_rows);
   } else {
     version_.memory_order = Range::all();
   }
-  if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes) seal();
+  const bool too_large_to_rest = rows_to_come == 1 && memory_->capacity_rows() > resting_rows(shape());
+  if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes || too_large_to_rest) seal();
 }
 
-Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const RowBatch& primary_keys) {
+Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const EncodedRows& primary_keys) {
   std::vector<Place> places;
   if (std::visit([](const auto& keys) { return !keys.empty(); }, partition_keys)) {
     const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
     places = TH_TRY(select_all(version_, shape().partition, listed, [](const Segment&) { return true; }));
   }
-  for (const Match& match : TH_TRY(find_rows(version_, primary_keys))) {
-    if (match.stored) places.push_back(*match.stored);
-  }
+  TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
+    for (const Match& match : TH_TRY(find_rows(version_, slice))) {
+      if (match.stored) places.push_back(*match.stored);
+    }
+    return {};
+  }));
   return kill(std::move(places));
 }
 

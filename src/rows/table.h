@@ -17,13 +17,15 @@ class Table {
   const TableVersion& version() const { return version_; }
   const Shape& shape() const { return *version_.layout->shape; }
 
+  // Opens the rows of a write or a delete. A slice has twice Limits::block_rows cells, which is 6 MiB by default.
+  Result<EncodedRows> open_rows(std::string_view bytes) const;
   // Nulls are in nullable columns only.
-  Result<WriteOutcome> write(const RowBatch& batch, OnConflict on_conflict);
+  Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict);
   // Adds a row whose primary key is known to be new.
   void add_new(std::span<const Value> row) { append(row, hash_key(shape(), row), 1); }
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and
   // `primary_keys` has no null in a column of the key.
-  Result<std::uint64_t> erase(const abi::Values& partition_keys, const RowBatch& primary_keys);
+  Result<std::uint64_t> erase(const abi::Values& partition_keys, const EncodedRows& primary_keys);
   Result<std::uint64_t> expire(std::int64_t before);
   // The new schema extends() the old.
   void reshape(std::shared_ptr<const Shape> shape);

@@ -40,7 +40,7 @@ class TableTest : public testing::Test {
     return written;
   }
 
-  std::uint64_t erase(std::vector<std::int64_t> keys) { return table.erase(std::move(keys), {.columns = 2}).value(); }
+  std::uint64_t erase(std::vector<std::int64_t> keys) { return table.erase(std::move(keys), {}).value(); }
   const Layout& layout() const { return *table.version().layout; }
 
   static constexpr std::uint32_t kBlockRows = 1024;

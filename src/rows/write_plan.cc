@@ -1,0 +1,157 @@
+#include "rows/write_plan.h"
+
+#include "base/check.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::size_t kConflictsListed = 10;
+
+// A write decodes whole blocks only if a full one takes at most this, which is about 60 numbers a row, and a sixteenth
+// of the cache. Otherwise sending a file again would push everything else out.
+constexpr std::uint64_t kMostBlockBytes = 64_MiB;
+
+// A row of a slice, and the stored row with its primary key.
+struct Rival {
+  Place stored;
+  std::uint32_t row = 0;
+  auto operator<=>(const Rival&) const = default;
+};
+
+// Keeps the rivals that equal their stored rows, which ascend in this block. It decodes only those, past the cache.
+Result<> keep_equal(const Shape& shape, const Block& block, const RowBatch& slice, std::vector<Rival>& rivals) {
+  std::vector<std::uint32_t> stored;
+  for (std::uint32_t position = 0; position < shape.columns() && !rivals.empty(); ++position) {
+    stored.clear();
+    for (const Rival& rival : rivals) stored.push_back(rival.stored.row);
+    const ColumnType type = shape.type(position);
+    const OwnedColumn column(TH_TRY(block.read_column(position, type, stored)), shape.dictionaries[position].get());
+    std::size_t kept = 0;
+    for (std::size_t at = 0; at < rivals.size(); ++at) {
+      if (same_value(column.view().value_at(at, type), slice.row(rivals[at].row)[position]))
+        rivals[kept++] = rivals[at];
+    }
+    rivals.resize(kept);
+  }
+  return {};
+}
+
+// For each row of the slice, whether it equals the stored row with its primary key.
+Result<std::vector<bool>> compare_with_stored(const TableVersion& version, const RowBatch& slice,
+                                              std::span<const Match> matches, const Limits& limits) {
+  std::vector<Rival> all;
+  for (std::uint32_t row = 0; row < matches.size(); ++row) {
+    if (const auto& stored = matches[matches[row].first].stored) all.push_back({*stored, row});
+  }
+  std::ranges::sort(all);
+  const Shape& shape = *version.layout->shape;
+  const bool wide = std::uint64_t{limits.block_rows} * shape.memory_row_bytes >
+                    std::min(kMostBlockBytes, limits.row_cache_bytes / 16);
+  RowReader reader(version);
+  std::vector<bool> equal(all.empty() ? 0 : matches.size());
+  for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
+    const std::uint32_t at = begin->stored.segment;
+    end = std::find_if(begin, all.end(), [at](const Rival& rival) { return rival.stored.segment != at; });
+    if (wide && at != Place::kMemory) {
+      std::vector<Rival> rivals(begin, end);
+      TH_TRY(keep_equal(shape, *version.layout->segments[at].block, slice, rivals));
+      for (const Rival& rival : rivals) equal[rival.row] = true;
+    } else {
+      for (const auto& [stored, row] : std::span(begin, end))
+        equal[row] = TH_TRY(reader.equals(stored, slice.row(row)));
+    }
+  }
+  return equal;
+}
+
+class Planner {
+ public:
+  Planner(const TableVersion& version, const EncodedRows& rows, OnConflict on_conflict, const Limits& limits)
+      : version_(version), rows_(rows), on_conflict_(on_conflict), limits_(limits) {}
+
+  Result<WritePlan> run() && {
+    TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::add_slice, this)));
+    WriteOutcome& outcome = plan_.outcome;
+    if (outcome.conflicts == 0) return std::move(plan_);
+    return WritePlan{{.conflicts = outcome.conflicts, .conflicting_rows = std::move(outcome.conflicting_rows)}};
+  }
+
+ private:
+  // A place in WritePlan::winners, or nothing while no row of the write has changed the key.
+  using Winner = std::optional<std::uint32_t>;
+
+  Result<> add_slice(const RowBatch& slice, std::uint32_t first) {
+    if (first == 0 && slice.rows() < rows_.rows()) {
+      TH_PROBE("rows_write_in_slices");
+      winners_by_key_.emplace(rows_.rows());
+    }
+    const std::vector<Match> matches = TH_TRY(find_rows(version_, slice));
+    const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches, limits_));
+    std::vector<Winner> winners(matches.size());  // For the slice's first row of each key.
+    for (std::uint32_t row = 0; row < matches.size(); ++row) {
+      const Match& key = matches[matches[row].first];
+      Winner& winner = winners[key.first];
+      if (key.first == row && first > 0) winner = find_winner(slice.row(row), key.hash);
+      const bool same =
+          winner ? std::ranges::equal(row_of(*winner), slice.row(row), same_value) : key.stored && as_stored[row];
+      add_row(first + row, key, same, winner);
+    }
+    return {};
+  }
+
+  Winner find_winner(std::span<const Value> row, std::uint64_t hash) {
+    return winners_by_key_.and_then([&](const HashIndex& index) {
+      return index.find(hash, [&](std::uint32_t winner) {
+        const auto other = row_of(winner);
+        return std::ranges::all_of(version_.layout->shape->primary_key,
+                                   [&](std::uint32_t position) { return other[position] == row[position]; });
+      });
+    });
+  }
+
+  std::span<const Value> row_of(std::uint32_t winner) { return rows_.row(plan_.winners[winner], scratch_); }
+
+  // `same` says whether the row equals the one that has its key so far.
+  void add_row(std::uint32_t index, const Match& key, bool same, Winner& winner) {
+    WriteOutcome& outcome = plan_.outcome;
+    if (!winner && !key.stored) {
+      ++outcome.inserted;
+      crown(index, key, winner);
+    } else if (same) {
+      ++outcome.duplicates;
+    } else if (on_conflict_ == OnConflict::replace) {
+      ++outcome.replaced;
+      crown(index, key, winner);
+    } else if (on_conflict_ == OnConflict::skip) {
+      ++outcome.skipped;
+    } else if (++outcome.conflicts <= kConflictsListed) {
+      outcome.conflicting_rows.push_back(index);
+    }
+  }
+
+  // Makes this row the one to store for its key.
+  void crown(std::uint32_t index, const Match& key, Winner& winner) {
+    if (winner) return void(plan_.winners[*winner] = index);
+    if (key.stored) plan_.replaced.push_back(*key.stored);
+    winner = static_cast<std::uint32_t>(plan_.winners.size());
+    plan_.winners.push_back(index);
+    if (winners_by_key_) winners_by_key_->add(key.hash, *winner);
+  }
+
+  const TableVersion& version_;
+  const EncodedRows& rows_;
+  const OnConflict on_conflict_;
+  const Limits& limits_;
+  WritePlan plan_;
+  std::optional<HashIndex> winners_by_key_;  // Only if there are several slices: find_rows() links the rows of one.
+  std::vector<Value> scratch_;
+};
+
+}  // namespace
+
+Result<WritePlan> plan_write(const TableVersion& version, const EncodedRows& rows, OnConflict on_conflict,
+                             const Limits& limits) {
+  return Planner(version, rows, on_conflict, limits).run();
+}
+
+}  // namespace th::rows
