@@ -12,12 +12,12 @@ from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from confinement import confined, forget_pages, memory_group
 from local_cluster import BENCH, PATIENCE_S, Cluster, build_driver
 
 PARTITIONS = 12
 SLICE = 100
 MIB = 1 << 20
-WRITES = ["--write-rate", 20_000 // SLICE, "--write-rows", 1]
 ORIGIN = datetime(2026, 1, 1, tzinfo=UTC)
 ROWS_A_DAY = 24 * 4_560_000 // SLICE
 
@@ -37,24 +37,6 @@ def parse_arguments() -> argparse.Namespace:
     return args
 
 
-@contextlib.contextmanager
-def memory_group(cap_bytes: int) -> Iterator[Path | None]:
-    """A capped control group inside this process's own, where the kernel and our rights allow one."""
-    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-    controller, cap_file = ("memory", "memory.limit_in_bytes") if "memory" in paths else ("", "memory.max")
-    group = Path("/sys/fs/cgroup", controller, paths[controller].lstrip("/"), f"tallybench-{os.getpid()}")
-    with contextlib.ExitStack() as cleanup:
-        try:
-            group.mkdir()
-            cleanup.callback(group.rmdir)
-            (group / cap_file).write_text(str(cap_bytes))
-            capped = True
-        except OSError as error:
-            print(f"Memory is NOT capped: {error}")
-            capped = False
-        yield group if capped else None
-
-
 class Node(Cluster):
     group: Path | None = None
 
@@ -63,13 +45,7 @@ class Node(Cluster):
         command += ["--nodes", 1, "--replicas", 1, "--partitions", PARTITIONS]
         if not self.group:
             command += ["--set", f"row_cache_bytes={self.args.memory_mib // 4}MiB"]
-
-        def confine() -> None:
-            os.sched_setaffinity(0, self.args.server_cores)
-            if self.group:
-                (self.group / "cgroup.procs").write_text(str(os.getpid()))
-
-        subprocess.run(list(map(str, command)), preexec_fn=confine, check=True)
+        subprocess.run(list(map(str, command)), preexec_fn=confined(self.args.server_cores, self.group), check=True)
 
     def peak_mib(self) -> int:
         status = Path(f"/proc/{self._read('cluster.json')['nodes'][0]['pid']}/status").read_text()
@@ -88,17 +64,10 @@ class Node(Cluster):
             return int(json.load(response)["count"])
 
 
-def forget_pages(files: list[Path]) -> None:
-    for path in files:
-        with path.open("rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def restart_cold(node: Node) -> str:
     node.send_signal(1, signal.SIGKILL)
     node.cli("cluster", "down")
-    forget_pages(node.files())
+    forget_pages(node.folder / "node-1")
     began = time.monotonic()
     node.start()
     while time.monotonic() < began + PATIENCE_S:
@@ -110,7 +79,7 @@ def restart_cold(node: Node) -> str:
 
 
 def offer(node: Node, rate: int) -> str:
-    report = node.drive("run", "--rate", rate, "--seconds", node.args.seconds, "--warmup", 0, *WRITES)
+    report = node.drive("run", "--rate", rate, "--seconds", node.args.seconds, "--warmup", 0)
     overall = report["overall"]
     return (
         f"{overall['on_time_s'] * PARTITIONS:,.0f} invocations/s, {overall['on_time_share']:.3%} on time, "

@@ -19,15 +19,23 @@ BENCH = Path(__file__).resolve().parent
 DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
 PATIENCE_S = 120
 WARM_UP_S = 5
+IDLE_CORES = 0.1
 
 
-def add_cluster_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--size", choices=["hour", "day", "full"], default="day")
+def core_list(text: str) -> list[int]:
+    """Reads a list such as 0-3,8."""
+    ranges = [[int(end) for end in part.split("-")] for part in text.split(",")]
+    return [core for ends in ranges for core in range(ends[0], ends[-1] + 1)]
+
+
+def add_cluster_options(parser: argparse.ArgumentParser, more_sizes: Sequence[str] = ()) -> None:
+    parser.add_argument("--size", choices=["hour", "day", "full", "month", *more_sizes], default="day")
     parser.add_argument("--ledger", default="", help="more ledger options, as in --ledger='--account-skew 0'")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--partitions", type=int, default=1200)
     parser.add_argument("--up", default="", help="more options for `cluster up`, as in --up='--tls'")
     parser.add_argument("--cores", type=int, help="cores for the servers (default: 7 in 8; the driver gets the rest)")
+    parser.add_argument("--cpus", type=core_list, help="use only these cores, as in 8-15")
     parser.add_argument("--base-port", type=int, default=8100)
     parser.add_argument("--build", type=Path, default=BENCH.parent / "build", help="the build folder to measure")
     parser.add_argument("--scratch", type=Path, help="where the data goes; it is removed afterwards")
@@ -36,8 +44,10 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 def resolve_cluster_options(args: argparse.Namespace) -> None:
     args.ledger, args.up = shlex.split(args.ledger), shlex.split(args.up)
-    if not any(option.startswith(("--hours", "--rows")) for option in args.ledger):
+    if not any(option.startswith("--hours") for option in args.ledger):
         args.ledger += ["--size", args.size]
+    if args.cpus:
+        os.sched_setaffinity(0, args.cpus)
     allowed = sorted(os.sched_getaffinity(0))
     count = args.cores or len(allowed) - len(allowed) // DRIVER_CORE_SHARE
     args.server_cores, args.driver_cores = allowed[:count], allowed[count:] or allowed
@@ -173,6 +183,17 @@ class Cluster:
                 lines += response.read().decode().splitlines()
         name = f"tallyhost_{metric}"
         return sum(float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{")))
+
+    def await_idle(self) -> None:
+        """Waits for the compaction that follows a load, which would otherwise go on during the first run."""
+        files = [Path(f"/proc/{node['pid']}/stat") for node in self._read("cluster.json")["nodes"]]
+        before, deadline = 0, time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            ticks = sum(int(field) for file in files for field in file.read_text().rsplit(")")[-1].split()[11:13])
+            if ticks - before < IDLE_CORES * os.sysconf("SC_CLK_TCK"):
+                return
+            before = ticks
+            time.sleep(1)
 
     def await_settled(self) -> None:
         """Waits until every node is ready, and every group has all its replicas and its preferred leader."""

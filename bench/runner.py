@@ -3,21 +3,33 @@
 import argparse
 import contextlib
 import json
+import os
 import shlex
 import signal
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import install
-from local_cluster import BENCH, add_cluster_options, build_driver, execute, ledger_cluster, resolve_cluster_options
+import share_cluster
+from local_cluster import (
+    BENCH,
+    Cluster,
+    add_cluster_options,
+    build_driver,
+    execute,
+    ledger_cluster,
+    resolve_cluster_options,
+)
 
-TRAFFIC = {name: ["--class", name] for name in ("mix", "A", "B", "C", "D")} | {
+TRAFFIC = {name: ["--class", name] for name in ("mix", *"ABCDEFGHI")} | {
     "whales": ["--class", "A", "--whales"],
     "mix-whales": ["--class", "mix", "--whales"],
 }
 WARM_UP_RATE = 200
+HISTORY_WARM_UP_S = 60
 FIRST_RATE = 2000
 QUICK_HOLD_S, QUICK_PEER_S = 8, 3
 QUICK_SEARCH = ["--probe", 2, "--precision", 0.1, "--unchecked-probes", "--check", 1000, "--exact", 100]
@@ -38,7 +50,9 @@ class Line(NamedTuple):
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run", description=__doc__, allow_abbrev=False)
-    parser.add_argument("what", choices=["product", "peers", "all"])
+    parser.add_argument("what", choices=["product", "peers", "all", "curve"])
+    parser.add_argument("--mix", choices=["recent", "history"], default="recent")
+    parser.add_argument("--warmup", type=float, help="untimed seconds first (default: 1, and 60 for history)")
     parser.add_argument("--classes", nargs="+", choices=TRAFFIC, default=["mix"])
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--rate", default="2000", help="calls a second, or a schedule (default: 2000)")
@@ -49,10 +63,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--idle", action="store_true", help="first time single calls on the idle cluster")
     parser.add_argument("--peers", nargs="+", choices=PEERS, default=PEERS)
     parser.add_argument("--out", type=Path, help="a folder in which to keep the JSON results")
-    add_cluster_options(parser)
+    add_cluster_options(parser, list(share_cluster.PARTITIONS))
     args, driver_options = parser.parse_known_args()
     args.driver_options = driver_options
     resolve_cluster_options(args)
+    if args.size in share_cluster.PARTITIONS:
+        share_cluster.split_cores(args)
     return args
 
 
@@ -63,6 +79,8 @@ def product_line(system: str, traffic: str, report: dict[str, Any]) -> Line:
         f"{overall['on_time_share']:.3%} on time, p99.9 {latency['p999_ms']:.1f} ms, "
         f"{overall['rows_matched']:,} rows a call, write p99 {report['writes']['latency']['p99_ms']:.1f} ms"
     )
+    for name, role in report["roles"].items():
+        note += f", {name} {role.get('cpu_us_a_call', 0):,.0f} us a call"
     rate, cores = report.get("goodput", overall["on_time_s"]), report["cluster_cores"]
     return Line(system, traffic, rate, latency["p50_ms"], latency["p99_ms"], cores, checked, note)
 
@@ -75,22 +93,46 @@ def load_options(args: argparse.Namespace, start_rate: float) -> list[object]:
     return ["run", "--rate", args.rate, "--seconds", args.seconds or 10]
 
 
+@contextlib.contextmanager
+def open_cluster(args: argparse.Namespace, driver: Path, scratch: Path, *limits: str) -> Iterator[Cluster]:
+    folder = args.dir or scratch / "cluster"
+    if args.size in share_cluster.PARTITIONS:
+        with share_cluster.share_cluster(args, driver, folder, *limits) as cluster:
+            yield cluster
+    else:
+        with (
+            ledger_cluster(args, driver, folder, args.ledger) as cluster,
+            cluster.restarted_with(*limits) if limits else contextlib.nullcontext(),
+        ):
+            yield cluster
+
+
+def keep(file: Path, report: dict[str, Any]) -> None:
+    file.write_text(json.dumps(report | {"load_average": round(os.getloadavg()[0], 1)}))
+
+
+def run_curve(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) -> list[Line]:
+    with open_cluster(args, driver, scratch) as cluster:
+        keep(out / "curve.json", cluster.drive("curve", "--seconds", args.seconds or 1, *args.driver_options))
+    return []
+
+
 def run_product(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) -> list[Line]:
     lines: list[Line] = []
+    usual_warm_up_s = HISTORY_WARM_UP_S if args.mix == "history" else 1
+    options = ["--mix", args.mix, "--warmup", usual_warm_up_s if args.warmup is None else args.warmup]
+    options += args.driver_options
     for caches in args.caches:
         system = "tallyhost" if caches == "on" else "tallyhost-uncached"
-        folder = args.dir or scratch / "cluster"
-        with ledger_cluster(args, driver, folder, args.ledger) as cluster, contextlib.ExitStack() as stack:
-            if caches == "off":
-                stack.enter_context(cluster.restarted_with(*CACHES_OFF))
-            if args.goodput or args.quick:
+        with open_cluster(args, driver, scratch, *(CACHES_OFF if caches == "off" else [])) as cluster:
+            if (args.goodput or args.quick) and args.mix == "recent":
                 cluster.warm_up(WARM_UP_RATE)
             if args.idle:
                 (out / f"{system}-idle.json").write_text(json.dumps(cluster.drive("idle")))
             start_rate = float(FIRST_RATE)
             for name in args.classes:
-                report = cluster.drive(*load_options(args, start_rate), *TRAFFIC[name], *args.driver_options)
-                (out / f"{system}-{name}.json").write_text(json.dumps(report))
+                report = cluster.drive(*load_options(args, start_rate), *TRAFFIC[name], *options)
+                keep(out / f"{system}-{name}.json", report)
                 lines.append(product_line(system, name, report))
                 if name == "mix":
                     start_rate = max(lines[-1].calls_s, WARM_UP_RATE)
@@ -128,14 +170,15 @@ def main() -> None:
         raise SystemExit(f"the peers do not take {shlex.join(args.driver_options)}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     driver, lines = build_driver(), []
-    for name, measure in (("product", run_product), ("peers", run_peers)):
-        if args.what in (name, "all"):
+    for name, measure in (("product", run_product), ("peers", run_peers), ("curve", run_curve)):
+        if args.what == name or (args.what == "all" and name != "curve"):
             with tempfile.TemporaryDirectory(prefix="tallybench-", dir=args.scratch) as folder:
                 scratch = Path(folder).resolve()
                 out = (args.out or scratch).resolve()
                 out.mkdir(parents=True, exist_ok=True)
                 lines += measure(args, driver, scratch, out)
-    print_table(lines)
+    if lines:
+        print_table(lines)
 
 
 if __name__ == "__main__":

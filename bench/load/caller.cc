@@ -15,6 +15,11 @@ constexpr int64_t kReconnectPauseUs = 20 * kMillisecondUs;
 Caller::Caller(const Target& target, const Traffic& traffic, const Progress& progress, const CallPolicy& policy)
     : client_(target), traffic_(&traffic), progress_(&progress), policy_(policy) {}
 
+int64_t Caller::present_us() const {
+  const int64_t foreign_rows = std::llround(policy_.foreign_rows_s * seconds(now_us() - created_us_));
+  return traffic_->ledger().clock(progress_->sent + foreign_rows);
+}
+
 void Caller::run(Arrivals arrivals, Random random, std::string_view types, int64_t start_us) {
   start_us_ = start_us;
   std::optional<int64_t> due_us = arrivals.next();
@@ -106,8 +111,12 @@ void Caller::end(Flight& flight, bool answered, std::string text) {
   record.text = std::move(text);
   record.question.possible_rows = progress_->sent;
   if (policy_.foreign_writes) {
-    const int64_t last_row = traffic_->ledger().first_row_at(record.question.call.to_us + kMaxLatenessUs) + 1;
-    record.question.possible_rows = std::max(record.question.possible_rows, static_cast<uint32_t>(last_row + 1));
+    // Later rows are too new for the window. A replacement can come with any row, so there this assumes that the
+    // writer is at most an hour of the ledger's clock ahead, which is 228 s.
+    const Call& call = record.question.call;
+    const int64_t until_us = traffic_->ledger().shape().replacing.empty() ? call.to_us : present_us();
+    const int64_t last_row = traffic_->ledger().first_row_at(until_us + kMaxLatenessUs) + 1;
+    record.question.possible_rows = std::max(record.question.possible_rows, last_row + 1);
   }
 }
 

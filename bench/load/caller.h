@@ -10,6 +10,7 @@ struct CallPolicy {
   int64_t hedge_ms = 0;  // 0: never
   bool retry_refusals = false;
   bool foreign_writes = false;  // another process writes the ledger's later rows
+  double foreign_rows_s = 0;    // the rate at which the present is taken to move meanwhile
 };
 
 // Makes calls and records what comes back. It belongs to one thread.
@@ -23,7 +24,7 @@ class Caller {
   // Makes one call and waits for it. With `again`, it reuses the last call's key.
   Record& call(const Call& call, bool again = false);
 
-  int64_t present_us() const { return traffic_->ledger().clock(progress_->sent); }
+  int64_t present_us() const;
   Records& records() { return records_; }
 
  private:
@@ -50,7 +51,8 @@ class Caller {
   CallPolicy policy_;
   uint64_t key_prefix_ = fresh_seed();  // not from the run's seed, which may be repeated
   uint64_t keys_ = 0;
-  int64_t start_us_ = now_us();
+  int64_t created_us_ = now_us();
+  int64_t start_us_ = created_us_;
   bool replayed_ = false;  // the latest answer
   Records records_;
 };

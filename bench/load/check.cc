@@ -15,6 +15,7 @@ struct Item {
   bool representative;
   CountBounds bounds;
   bool exact = false;
+  std::string expected;  // the whole answer, if `exact`
   std::string fault;
 };
 
@@ -47,17 +48,31 @@ std::vector<Item> choose(const Records& records, size_t sample) {
 }
 
 void mark_exact(std::vector<Item>& items, size_t wanted) {
-  std::map<char, std::vector<Item*>> classes;
+  std::map<std::pair<char, bool>, std::vector<Item*>> groups;
   for (Item& item : items) {
     if (item.bounds.raced()) continue;
+    const Call& call = item.record->question.call;
     item.exact = item.bounds.low == 0;
-    if (!item.exact) classes[item.record->question.call.type].push_back(&item);
+    if (!item.exact) groups[{call.type, call.is_summary() && call.type != 'B'}].push_back(&item);
   }
-  for (const auto& [type, members] : classes) {
+  for (const auto& [group, members] : groups) {
+    const bool cheap = group.second;
     for (size_t i = 0; i < members.size(); ++i) {
-      members[i]->exact = is_sampled(i, members.size(), type == 'A' ? 10 * wanted : wanted);
+      members[i]->exact = is_sampled(i, members.size(), cheap ? 10 * wanted : wanted);
     }
   }
+}
+
+void expect_answers(const Oracle& oracle, std::vector<Item>& items) {
+  std::vector<Item*> exact;
+  std::vector<Question> questions;
+  for (Item& item : items) {
+    if (!item.exact) continue;
+    exact.push_back(&item);
+    questions.push_back(item.record->question);
+    if (item.bounds.low == 0) questions.back().call.to_us = questions.back().call.from_us;  // nothing to read
+  }
+  for (size_t i = 0; const Json& answer : oracle.answers(questions)) exact[i++]->expected = answer.dump();
 }
 
 std::string summary_fault(const Json& got, CountBounds bounds) {
@@ -72,29 +87,26 @@ std::string summary_fault(const Json& got, CountBounds bounds) {
   return counts == count && sums == got.at("sum") ? "" : "kinds that add up to the totals";
 }
 
-std::string top_fault(const Json& got, char type, CountBounds bounds) {
+std::string top_fault(const Json& got, Route route, CountBounds bounds) {
   std::vector<std::pair<int64_t, int64_t>> order;
   for (const Json& entry : got.at("top")) {
-    order.emplace_back(-entry.at(type == 'V' ? "peak" : "sum").get<int64_t>(),
-                       entry.at(type == 'D' ? "merchant_id" : "account_id"));
+    order.emplace_back(-entry.at(route == Route::kVelocity ? "peak" : "sum").get<int64_t>(),
+                       entry.at(route == Route::kTopMerchants ? "merchant_id" : "account_id"));
   }
   const bool sized = std::ssize(order) <= std::min<int64_t>(kTopK, bounds.high) && (bounds.low == 0 || !order.empty());
   return sized && std::ranges::is_sorted(order) ? "" : "1 to k entries in descending order";
 }
 
 // What was expected and not found, or nothing.
-std::string find_fault(const Oracle& oracle, const Item& item) {
+std::string find_fault(const Item& item) {
   const Record& record = *item.record;
   const Call& call = record.question.call;
   if (record.replay_differed) return "the same body from every attempt under one key";
   try {
     const Json got = Json::parse(record.text);
-    if (item.exact) {
-      // As text, because JSON's own comparison lets a rounded float equal an integer.
-      const std::string expected = oracle.answer(record.question).dump();
-      return got.dump() == expected ? "" : expected;
-    }
-    return call.is_summary() ? summary_fault(got, item.bounds) : top_fault(got, call.type, item.bounds);
+    // As text, because JSON's own comparison lets a rounded float equal an integer.
+    if (item.exact) return got.dump() == item.expected ? "" : item.expected;
+    return call.is_summary() ? summary_fault(got, item.bounds) : top_fault(got, call.route, item.bounds);
   } catch (const Json::exception& error) {
     return fmt::format("the route's JSON ({})", error.what());
   }
@@ -144,10 +156,11 @@ Json check_answers(const Traffic& traffic, const Records& records, const CheckOp
   std::vector<Question> questions;
   questions.reserve(items.size());
   for (const Item& item : items) questions.push_back(item.record->question);
-  const Oracle oracle(traffic, questions, options.threads);
-  parallel_for(items.size(), options.threads, [&](size_t i) { items[i].bounds = oracle.count(questions[i]); });
+  const Oracle oracle(traffic, options.threads);
+  for (size_t i = 0; const CountBounds& bounds : oracle.counts(questions)) items[i++].bounds = bounds;
   mark_exact(items, options.exact);
-  parallel_for(items.size(), options.threads, [&](size_t i) { items[i].fault = find_fault(oracle, items[i]); });
+  expect_answers(oracle, items);
+  parallel_for(items.size(), options.threads, [&](size_t i) { items[i].fault = find_fault(items[i]); });
 
   size_t wrong = 0;
   Json examples = Json::array();

@@ -8,7 +8,8 @@ struct CheckOptions {
   // Of each class, this many answers evenly spread, and up to as many again of each of two groups: those that no
   // write can race, and those that were retried or slow, since a fault makes those. 0 checks all.
   size_t sample = 10'000;
-  // Of each class, this many unraced answers are compared in full. Class A is cheap and gets ten times as many.
+  // Of each class, this many unraced answers are compared in full. Summaries are cheap, but for class B, and
+  // get ten times as many besides.
   size_t exact = 150;
   size_t threads = std::max(1U, std::thread::hardware_concurrency());
 };

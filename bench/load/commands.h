@@ -15,6 +15,8 @@ struct State {
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(State, ledger, rows, rows_sent)
 };
 
+struct RunOptions;
+
 struct Setup {
   Target target;
   std::filesystem::path cluster_file;  // empty unless the cluster is local
@@ -24,20 +26,35 @@ struct Setup {
   void save() const;
   // Writes the rows in doubt again, so that the cluster's content is known.
   void settle();
+  // Notes the rows that may be written in the next `length_s`. If the driver is killed, the next command finds them in
+  // doubt.
+  Writer::Options reserve_writes(const RunOptions& options, double length_s);
+  // Notes how far they came.
+  void record_writes(const Progress& progress);
 };
 
 struct RunOptions {
   TrafficShape traffic;
   CallPolicy policy;
   CheckOptions check;
-  std::string types{kMix};
+  std::string types{kRecentMix};
   Schedule schedule;
   double warmup_s = 1;
   size_t threads = 2;
-  double write_rate = 20'000;
-  int64_t write_body_rows = 100;
+  // Unless they are set, a part of a ledger gets its part of 20,000 rows a second in bodies of 100.
+  std::optional<double> write_rate;
+  std::optional<int64_t> write_body_rows;
+  bool replaces = true;  // in the history mix
   bool checked = true;
   int min_exact = 100;  // a class; calls after the timed part make up what it lacked
+
+  bool is_history() const { return kHistoryMix.contains(types.front()); }
+  double rows_a_second(const LedgerShape& shape) const {
+    return write_rate.value_or(20'000 / static_cast<double>(shape.slice));
+  }
+  int64_t rows_a_body(const LedgerShape& shape) const {
+    return write_body_rows.value_or(std::max<int64_t>(1, 100 / shape.slice));
+  }
 };
 
 struct GoodputOptions {
@@ -52,6 +69,8 @@ struct GoodputOptions {
 // One checked run. It prints no results.
 Json measure(Setup& setup, const RunOptions& options);
 Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options);
+// The hosts' processor time for one call, by route and window. Each point gets `point_s` to warm up and as much again.
+Json measure_curve(Setup& setup, const RunOptions& options, double point_s);
 Json measure_idle(Setup& setup, const RunOptions& options, int calls);
 Json export_ledger(const State& state, const RunOptions& options, const std::filesystem::path& folder, size_t calls,
                    size_t answers);

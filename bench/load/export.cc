@@ -31,7 +31,7 @@ void write_columns(const Ledger& ledger, int64_t rows, const std::filesystem::pa
   const auto column = [&](const std::string& name, auto value_of) {
     jobs.emplace_back([=] { write_column(folder / (name + ".npy"), rows, value_of); });
   };
-  column("txn_id", [](int64_t n) { return n; });
+  column("txn_id", [&](int64_t n) { return ledger.txn_id(n); });
   column("account_id", [&](int64_t n) { return ledger.account_id(ledger.account_of(n)); });
   column("ts", [&](int64_t n) { return ledger.row(n).ts; });
   column("merchant_id", [&](int64_t n) { return int64_t{ledger.row(n).merchant_id}; });
@@ -43,15 +43,18 @@ void write_columns(const Ledger& ledger, int64_t rows, const std::filesystem::pa
 }
 
 Json describe(const Call& call) {
-  Json out = {{"type", std::string(1, call.type)}, {"from_us", call.from_us}, {"to_us", call.to_us}};
-  if (call.type == 'A') out["list"] = call.list;
+  Json out = {{"type", std::string(1, call.type)},
+              {"route", call.route_name()},
+              {"from_us", call.from_us},
+              {"to_us", call.to_us}};
+  if (call.listed) out["list"] = call.list;
   if (call.filter == Filter::kMinAmount) out["min_amount"] = call.filter_value;
   if (call.filter == Filter::kMinRisk) out["min_risk"] = call.filter_value;
   if (call.filter == Filter::kCountry) out["country"] = call.filter_value;
   return out;
 }
 
-Json sample_calls(const Traffic& traffic, const RunOptions& options, uint32_t rows, size_t calls, size_t answers) {
+Json sample_calls(const Traffic& traffic, const RunOptions& options, int64_t rows, size_t calls, size_t answers) {
   Random random(options.traffic.seed, 1);
   Json out = {{"lists", Json::array()}, {"calls", Json::array()}};
   std::vector<Question> questions;
@@ -60,14 +63,11 @@ Json sample_calls(const Traffic& traffic, const RunOptions& options, uint32_t ro
     out["calls"].push_back(describe(call));
     if (i < answers) questions.push_back({call, rows, rows});
   }
-  const Oracle oracle(traffic, questions, options.check.threads);
-  std::vector<Json> expected(questions.size());
-  parallel_for(questions.size(), options.check.threads, [&](size_t i) { expected[i] = oracle.answer(questions[i]); });
-  out["answers"] = expected;
-  if (!options.types.contains('A')) return out;
+  out["answers"] = Oracle(traffic, options.check.threads).answers(questions);
+  if (!options.types.contains('A') && !options.types.contains('E')) return out;
   for (const std::vector<uint32_t>& list : traffic.lists()) {
     Json& ids = out["lists"].emplace_back(Json::array());
-    for (const uint32_t rank : list) ids.push_back(traffic.ledger().account_id(rank));
+    for (const uint32_t account : list) ids.push_back(traffic.ledger().account_id(account));
   }
   return out;
 }
@@ -79,14 +79,16 @@ Json export_ledger(const State& state, const RunOptions& options, const std::fil
   std::filesystem::create_directories(folder);
   const Ledger ledger(state.ledger);
   write_columns(ledger, state.rows, folder, options.check.threads);
-  for (const std::string name : {"mix", "A", "B", "C", "D", "V", "whales", "mix-whales"}) {
+  const std::vector<std::string> recent = {"mix", "A", "B", "C", "D", "V", "whales", "mix-whales"};
+  const std::vector<std::string> history = {"mix", "E", "F", "G", "H", "I"};
+  for (const std::string& name : options.is_history() ? history : recent) {
     RunOptions run = options;
     run.traffic.whales = name.ends_with("whales");
     run.types = run.traffic.whales ? "A" : name;
-    if (name.starts_with("mix")) run.types = kMix;
+    if (name.starts_with("mix")) run.types = options.types;
     const Traffic traffic(ledger, run.traffic);
-    write_json(folder / (name + ".json"), sample_calls(traffic, run, static_cast<uint32_t>(state.rows), calls,
-                                                       name == "V" ? (answers + 9) / 10 : answers));
+    write_json(folder / (name + ".json"),
+               sample_calls(traffic, run, state.rows, calls, name == "V" ? (answers + 9) / 10 : answers));
   }
   Json about = {{"ledger", state.ledger}, {"rows", state.rows}, {"seed", options.traffic.seed}, {"kinds", kKinds}};
   for (uint32_t country = 0; country < kCountries; ++country) about["countries"].push_back(country_name(country));

@@ -21,6 +21,9 @@ class Search {
 
   bool passes(double rate, double length_s, bool probe) {
     RunOptions run = run_;
+    // A new menu of filters would need a new warm-up, so the trials of one search share theirs.
+    if (run.is_history()) run.traffic.menu_seed = run.traffic.menu_seed.value_or(run.traffic.seed);
+    if (run.is_history() && !trials_.empty()) run.warmup_s = std::min(run.warmup_s, kHoldWarmUpS);
     run.traffic.seed += trials_.size();
     run.schedule = {{rate, std::llround(length_s * kSecondUs)}};
     if (!probe) run.warmup_s = std::max(run.warmup_s, kHoldWarmUpS);

@@ -53,7 +53,7 @@ Json measure_idle(Setup& setup, const RunOptions& options, int calls) {
   TrafficShape shape = options.traffic;
   shape.min_list = shape.max_list = kListSize;
   const Traffic traffic(ledger, shape);
-  const Progress progress{static_cast<uint32_t>(setup.state.rows), static_cast<uint32_t>(setup.state.rows)};
+  const Progress progress{setup.state.rows, setup.state.rows};
   Caller caller(setup.target, traffic, progress, options.policy);
   Random random(shape.seed, 1);
 

@@ -7,7 +7,8 @@
 namespace tallybench {
 namespace {
 
-constexpr int64_t kOriginUs = 1'767'225'600 * kSecondUs;  // 2026-01-01T00:00:00Z
+constexpr std::string_view kHeader = "txn_id,account_id,ts,merchant_id,amount,kind,country,risk_score\n";
+constexpr int64_t kOldestReplacedUs = 120 * kDayUs;
 constexpr uint32_t kMaxAmount = 100'000'000;
 constexpr uint8_t kRefund = 1;
 
@@ -27,12 +28,20 @@ void append(std::string& out, const Format& format, const Args&... args) {
   out.append(text.data(), fmt::format_to(text.data(), format, args...));
 }
 
+// Each step permutes the 63-bit numbers, so no two numbers share a result.
+int64_t scatter(uint64_t number) {
+  constexpr uint64_t kMask = INT64_MAX;
+  uint64_t id = number & kMask;
+  for (int round = 0; round < 3; ++round) id = ((id ^ (id >> 31)) * kGoldenRatio) & kMask;
+  return static_cast<int64_t>(id ^ (id >> 31));
+}
+
 }  // namespace
 
 Ledger::Ledger(const LedgerShape& shape)
     : shape_(shape),
       key_(mix(shape.seed + kGoldenRatio)),
-      accounts_(Distribution::zipf(shape.accounts, shape.account_skew)),
+      accounts_(Distribution::zipf(held_accounts(), shape.account_skew, shape.first_rank, shape.rank_stride)),
       merchants_(Distribution::zipf(shape.merchants, shape.merchant_skew)),
       amounts_(Distribution::log_normal(kMaxAmount, 8.0, 1.5)),
       kinds_(kind_distribution(shape.refund_share)),
@@ -45,10 +54,10 @@ Ledger::Ledger(const LedgerShape& shape)
   }
 }
 
-int64_t Ledger::clock(int64_t number) const { return kOriginUs + (number * kStepUs * shape_.slice / kStepRows); }
+int64_t Ledger::clock(int64_t number) const { return shape_.origin_us + (number * kStepUs * shape_.slice / kStepRows); }
 
 int64_t Ledger::first_row_at(int64_t time_us) const {
-  return std::max<int64_t>(0, (time_us - kOriginUs) * kStepRows / (kStepUs * shape_.slice));
+  return std::max<int64_t>(0, (time_us - shape_.origin_us) * kStepRows / (kStepUs * shape_.slice));
 }
 
 Row Ledger::row(int64_t number) const {
@@ -66,23 +75,54 @@ Row Ledger::row(int64_t number) const {
           .country = static_cast<uint8_t>(countries_.draw(bits(number, Field::kCountry)))};
 }
 
-int64_t Ledger::account_id(uint32_t rank) const {
-  // Each step permutes the 63-bit numbers, so no two accounts share an id.
-  constexpr uint64_t kMask = INT64_MAX;
-  uint64_t id = (key_ + rank) & kMask;
-  for (int round = 0; round < 3; ++round) id = ((id ^ (id >> 31)) * kGoldenRatio) & kMask;
-  return static_cast<int64_t>(id ^ (id >> 31));
+int64_t Ledger::txn_id(int64_t number) const { return shape_.random_ids ? scatter(~key_ + number) : number; }
+
+int64_t Ledger::account_id(uint32_t account) const {
+  return scatter(key_ + shape_.first_rank + (uint64_t{account} * shape_.rank_stride));
+}
+
+std::optional<uint32_t> Ledger::held_account(uint32_t rank) const {
+  if (rank % shape_.rank_stride != shape_.first_rank) return std::nullopt;
+  return rank / shape_.rank_stride;
+}
+
+std::vector<Replacement> Ledger::replacements(int64_t first, int64_t end) const {
+  std::vector<Replacement> found;
+  for (const auto& [stretch_first, stretch_end] : shape_.replacing) {
+    const int64_t begin = std::max({first, stretch_first, int64_t{1}});
+    for (int64_t with = (begin + kRowsAReplacement - 1) / kRowsAReplacement * kRowsAReplacement;
+         with < std::min(end, stretch_end); with += kRowsAReplacement) {
+      Random random(key_, with);
+      const int64_t oldest_us = std::clamp(clock(with) - clock(0), kMinuteUs, kOldestReplacedUs);
+      const int64_t age_us = std::llround(random.log_uniform(kMinuteUs, static_cast<double>(oldest_us)));
+      const int64_t target = std::min(first_row_at(clock(with) - age_us), with - 1);
+      const int32_t amount = draw_amount(random);
+      found.push_back({.target = target, .with = with, .amount = row(target).kind == kRefund ? -amount : amount});
+    }
+  }
+  return found;
+}
+
+void Ledger::append_row(std::string& out, int64_t number, const Row& row) const {
+  append(out, FMT_COMPILE("{},{},"), txn_id(number), account_id(row.account));
+  append_rfc3339(out, row.ts);
+  append(out, FMT_COMPILE(",{},{},{},{},{}\n"), row.merchant_id, row.amount, kKinds.at(row.kind),
+         country_name(row.country), row.risk_score);
 }
 
 std::string Ledger::csv(int64_t first, int64_t end) const {
-  std::string out = "txn_id,account_id,ts,merchant_id,amount,kind,country,risk_score\n";
+  std::string out(kHeader);
   out.reserve((end - first + 1) * 100);
-  for (int64_t number = first; number < end; ++number) {
-    const Row r = row(number);
-    append(out, FMT_COMPILE("{},{},"), number, account_id(r.account));
-    append_rfc3339(out, r.ts);
-    append(out, FMT_COMPILE(",{},{},{},{},{}\n"), r.merchant_id, r.amount, kKinds.at(r.kind), country_name(r.country),
-           r.risk_score);
+  for (int64_t number = first; number < end; ++number) append_row(out, number, row(number));
+  return out;
+}
+
+std::string Ledger::csv(std::span<const Replacement> replacements) const {
+  std::string out(kHeader);
+  for (const Replacement& replacement : replacements) {
+    Row changed = row(replacement.target);
+    changed.amount = replacement.amount;
+    append_row(out, replacement.target, changed);
   }
   return out;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -10,6 +12,7 @@
 namespace tallybench {
 
 constexpr int64_t kRowsAnHour = 4'560'000;
+constexpr int64_t kRowsAReplacement = 20;  // 1,000 replacements a second beside 20,000 new rows
 constexpr int64_t kMaxLatenessUs = kHourUs;
 constexpr uint32_t kCountries = 40;
 constexpr int kRiskScores = 1000;
@@ -24,14 +27,29 @@ struct LedgerShape {
   double refund_share = 0.08;
   double late_share = 0.02;
   int64_t slice = 1;  // one node's part of a larger ledger: rows arrive this many times more slowly
+  // The part holds the accounts whose rank by activity is `first_rank + i * rank_stride`, each with its true activity.
+  uint32_t first_rank = 0;
+  uint32_t rank_stride = 1;
+  int64_t origin_us = 1'767'225'600 * kSecondUs;  // 2026-01-01T00:00:00Z
+  bool random_ids = false;                        // otherwise a row's txn_id is its number
+  // The stretches [first, end) of row numbers that bring replacements with them, in ascending order.
+  std::vector<std::pair<int64_t, int64_t>> replacing;
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(LedgerShape, seed, accounts, merchants, account_skew, merchant_skew,
-                                              refund_share, late_share, slice)
+                                              refund_share, late_share, slice, first_rank, rank_stride, origin_us,
+                                              random_ids, replacing)
 };
 
-// A row's number is its txn_id.
+// A new amount for row `target`. It is written together with the later row `with`, so one row number tells how far
+// both the rows and the replacements have come.
+struct Replacement {
+  int64_t target;
+  int64_t with;
+  int32_t amount;
+};
+
 struct Row {
   int64_t ts;
-  uint32_t account;  // the rank by activity, from 0; see Ledger::account_id
+  uint32_t account;  // numbered from 0 by activity among those that the ledger holds
   uint32_t merchant_id;
   int32_t amount;
   uint16_t risk_score;
@@ -50,14 +68,21 @@ class Ledger {
   int64_t first_row_at(int64_t time_us) const;
 
   const LedgerShape& shape() const { return shape_; }
+  uint32_t held_accounts() const { return (shape_.accounts - shape_.first_rank - 1) / shape_.rank_stride + 1; }
+  // The account of a rank among all accounts, if this ledger holds it.
+  std::optional<uint32_t> held_account(uint32_t rank) const;
+  // The row as it was first written.
   Row row(int64_t number) const;
+  int64_t txn_id(int64_t number) const;
+  // Those that come with rows [first, end), in the order in which they take effect.
+  std::vector<Replacement> replacements(int64_t first, int64_t end) const;
   uint32_t account_of(int64_t number) const { return accounts_.draw(bits(number, Field::kAccount)); }
   bool is_late(int64_t number) const { return unit(bits(number, Field::kLate)) < shape_.late_share; }
-  int64_t account_id(uint32_t rank) const;
+  int64_t account_id(uint32_t account) const;
   // Rows [first, end) with a header line.
   std::string csv(int64_t first, int64_t end) const;
+  std::string csv(std::span<const Replacement> replacements) const;
 
-  uint32_t draw_account(Random& random) const { return accounts_.draw(random.next()); }
   int32_t draw_amount(Random& random) const { return static_cast<int32_t>(amounts_.draw(random.next()) + 1); }
 
  private:
@@ -65,6 +90,7 @@ class Ledger {
   uint64_t bits(int64_t number, Field field) const {
     return mix(key_ + ((static_cast<uint64_t>(number) * 8 + static_cast<uint64_t>(field)) * kGoldenRatio));
   }
+  void append_row(std::string& out, int64_t number, const Row& row) const;
 
   LedgerShape shape_;
   uint64_t key_;

@@ -9,6 +9,7 @@ constexpr int64_t kTimeoutUs = kMinuteUs;
 constexpr int64_t kPatienceUs = 3 * kMinuteUs;
 constexpr int64_t kUnreachablePatienceUs = 10 * kSecondUs;
 constexpr int64_t kProgressEveryUs = 10 * kSecondUs;
+constexpr std::string_view kRowsPath = "/v1/tables/activity/rows";
 constexpr const char* kSchema = R"({"columns": [
   {"name": "txn_id", "type": "int64"}, {"name": "account_id", "type": "int64"}, {"name": "ts", "type": "timestamp"},
   {"name": "merchant_id", "type": "int64"}, {"name": "amount", "type": "int64"}, {"name": "kind", "type": "string"},
@@ -26,6 +27,16 @@ Response fetch_patiently(Client& client, const std::shared_ptr<const Request>& r
   }
 }
 
+Json confirm_counts(const Response& response, int64_t rows, std::initializer_list<const char*> outcomes) {
+  Json counts = Json::parse(response.body, nullptr, false);
+  int64_t counted = 0;
+  for (const char* outcome : outcomes) counted += counts.is_object() ? counts.value(outcome, 0) : 0;
+  if (response.status != 200 || counted != rows) {
+    throw std::runtime_error(fmt::format("a write of {} rows got status {}: {}", rows, response.status, response.body));
+  }
+  return counts;
+}
+
 }  // namespace
 
 void create_table(const Target& target) {
@@ -39,18 +50,39 @@ void create_table(const Target& target) {
   }
 }
 
-std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end) {
+std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end, bool keep_stored) {
   return std::make_shared<Request>(
-      Request{.path = "/v1/tables/activity/rows", .content_type = "text/csv", .body = ledger.csv(first, end)});
+      Request{.path = fmt::format("{}{}", kRowsPath, keep_stored ? "?on_conflict=skip" : ""),
+              .content_type = "text/csv",
+              .body = ledger.csv(first, end)});
+}
+
+std::shared_ptr<const Request> replace_request(const Ledger& ledger, std::span<const Replacement> replacements) {
+  static const uint64_t process = fresh_seed();
+  static std::atomic<uint64_t> keys = 0;
+  return std::make_shared<Request>(Request{.path = fmt::format("{}?on_conflict=replace", kRowsPath),
+                                           .content_type = "text/csv",
+                                           .headers = fmt::format("Idempotency-Key: {:x}-{}\r\n", process, ++keys),
+                                           .body = ledger.csv(replacements)});
 }
 
 int64_t confirm_insert(const Response& response, int64_t rows) {
-  const Json counts = Json::parse(response.body, nullptr, false);
-  if (response.status != 200 || !counts.is_object() ||
-      counts.value("inserted", 0) + counts.value("duplicates", 0) != rows) {
-    throw std::runtime_error(fmt::format("a write of {} rows got status {}: {}", rows, response.status, response.body));
+  return confirm_counts(response, rows, {"inserted", "duplicates", "skipped"}).value("duplicates", 0);
+}
+
+void confirm_replace(const Response& response, int64_t rows) {
+  confirm_counts(response, rows, {"replaced", "duplicates"});
+}
+
+void load_replacements(const Target& target, const Ledger& ledger, int64_t first, int64_t end) {
+  constexpr int64_t kStepRows = 1000 * kRowsAReplacement;
+  Client client(target);
+  std::atomic<int64_t> retries = 0;
+  for (int64_t begin = first; begin < end; begin += kStepRows) {
+    const std::vector<Replacement> body = ledger.replacements(begin, std::min(end, begin + kStepRows));
+    if (body.empty()) continue;
+    confirm_replace(fetch_patiently(client, replace_request(ledger, body), kPatienceUs, retries), std::ssize(body));
   }
-  return counts.value("duplicates", 0);
 }
 
 Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_t end, const LoadOptions& options) {
@@ -66,7 +98,7 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
     thread_local Client client(target);  // the threads end with this load
     const int64_t begin = first + (static_cast<int64_t>(body) * options.body_rows);
     const int64_t size = std::min(options.body_rows, end - begin);
-    const auto request = insert_request(ledger, begin, begin + size);
+    const auto request = insert_request(ledger, begin, begin + size, options.keep_stored);
     duplicates += confirm_insert(fetch_patiently(client, request, kPatienceUs, retries), size);
     rows += size;
     if (int64_t last_us = progress_us;

@@ -11,13 +11,21 @@ struct LoadOptions {
   // This process sends the bodies whose number leaves `part` when divided by `parts`.
   size_t part = 0;
   size_t parts = 1;
+  bool keep_stored = false;  // some of the rows may have been stored and replaced since
 };
 
 void create_table(const Target& target);
 // Writes rows [first, end) and returns {"rows", "duplicates", "retries", "seconds", "rows_s"}.
 Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_t end, const LoadOptions& options);
 
-std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end);
+std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end,
+                                              bool keep_stored = false);
+// Under a key of its own, so that a late copy cannot undo a later replacement.
+std::shared_ptr<const Request> replace_request(const Ledger& ledger, std::span<const Replacement> replacements);
+// Writes the replacements that come with rows [first, end), one body after another.
+void load_replacements(const Target& target, const Ledger& ledger, int64_t first, int64_t end);
+// Throws unless the response is a success that found every row in the table.
+void confirm_replace(const Response& response, int64_t rows);
 // Returns the duplicates that a response reports. Throws unless it is a success that accounts for every row.
 int64_t confirm_insert(const Response& response, int64_t rows);
 

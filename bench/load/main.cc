@@ -7,12 +7,14 @@
 
 #include "commands.h"
 #include "report.h"
+#include "sizes.h"
 
 namespace tallybench {
 namespace {
 
 constexpr int kExitError = 1;
 constexpr int kExitVoid = 3;
+constexpr int64_t kMaxRows = 100'000'000'000;
 constexpr rlim_t kDescriptors = 65'536;
 
 struct Arguments {
@@ -24,6 +26,10 @@ struct Arguments {
   std::string rate = "2000";
   double seconds = 10;
   bool timeline = false;
+  std::string mix = "recent";
+  std::string only_class = "mix";
+  std::vector<int> through;
+  double point_s = 1;
   int idle_calls = 100;
   size_t export_calls = 10'000;
   size_t export_answers = 100;
@@ -32,6 +38,7 @@ struct Arguments {
 void add_target_options(CLI::App& app, Arguments& args) {
   Target& target = args.setup.target;
   app.add_option("--dir", args.dir, "Folder of a local cluster")->check(CLI::ExistingDirectory);
+  app.add_option("--through", args.through, "With --dir, send only to these nodes")->delimiter(',');
   app.add_option("--url", target.urls, "Nodes, separated by commas")->delimiter(',')->envname("TALLYHOST_URL");
   app.add_option("--token", target.token, "Bearer token")->envname("TALLYHOST_TOKEN");
   app.add_option("--ca", target.ca_file, "Certificate authority for https")->check(CLI::ExistingFile);
@@ -40,15 +47,14 @@ void add_target_options(CLI::App& app, Arguments& args) {
 }
 
 void add_ledger_options(CLI::App& app, State& state) {
-  static const std::map<std::string, int64_t> sizes = {
-      {"hour", kRowsAnHour}, {"day", 24 * kRowsAnHour}, {"full", 400'000'000}};
-  const auto set_size = [&state](const std::string& name) { state.rows = sizes.at(name); };
+  // CLI11 applies options in the order in which they are added, so the later ones can change a size's shape.
+  const auto set_size = [&state](const std::string& name) { state = named_sizes().at(name); };
   const auto set_hours = [&state](double hours) { state.rows = std::llround(hours * kRowsAnHour); };
   state.rows = kRowsAnHour;
   auto* size = app.add_option_function<std::string>("--size", set_size, "Length of the ledger [hour]");
   auto* hours = app.add_option_function<double>("--hours", set_hours, "The same, in hours");
-  size->check(CLI::IsMember(sizes))->excludes(hours->check(CLI::Range(0.0, 400.0)));
-  app.add_option("--rows", state.rows, "The same, in rows")->check(CLI::Range(0, 2'000'000'000))->excludes(size, hours);
+  size->check(CLI::IsMember(named_sizes()))->excludes(hours->check(CLI::Range(0.0, 10'000.0)));
+  app.add_option("--rows", state.rows, "The same, in rows")->check(CLI::Range(int64_t{0}, kMaxRows))->excludes(hours);
   LedgerShape& shape = state.ledger;
   app.add_option("--ledger-seed", shape.seed, "Seed of the rows");
   app.add_option("--accounts", shape.accounts)->check(CLI::Range(1, 100'000'000));
@@ -57,7 +63,8 @@ void add_ledger_options(CLI::App& app, State& state) {
   app.add_option("--merchant-skew", shape.merchant_skew, "Zipf exponent; 0 is flat")->check(CLI::Range(0.0, 4.0));
   app.add_option("--refund-share", shape.refund_share, "Rows with a negative amount")->check(CLI::Range(0.0, 1.0));
   app.add_option("--slice", shape.slice, "Rows arrive this many times more slowly, as on one node of many")
-      ->check(CLI::Range(1, 1000));
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_flag("--random-ids", shape.random_ids, "Scatter the transaction ids");
   app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
 }
 
@@ -67,15 +74,29 @@ void add_traffic_options(CLI::App& app, RunOptions& run) {
   app.add_option("--check-threads", run.check.threads, "Threads of the oracle")->check(CLI::Range(1, 1024));
 }
 
-void add_driver_options(CLI::App& app, RunOptions& run) {
-  const auto set_class = [&run](const std::string& name) { run.types = name == "mix" ? kMix : name; };
-  app.add_option_function<std::string>("--class", set_class, "The mix, one class, or V for velocity [mix]")
-      ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "V"}));
+void add_mix_option(CLI::App& app, Arguments& args) {
+  app.add_option("--mix", args.mix)->check(CLI::IsMember({"recent", "history"}));
+}
+
+void choose_classes(Arguments& args) {
+  args.run.types = args.mix == "history" ? kHistoryMix : kRecentMix;
+  if (args.only_class != "mix") args.run.types = args.only_class;
+}
+
+void add_driver_options(CLI::App& app, Arguments& args) {
+  RunOptions& run = args.run;
+  add_mix_option(app, args);
+  app.add_option("--class", args.only_class, "The whole mix, one class of either mix, or V for velocity")
+      ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "E", "F", "G", "H", "I", "V"}));
+  app.add_option("--menu-seed", run.traffic.menu_seed, "Seed of the lists and the menu of filters [--seed]");
+  app.add_flag("!--no-replaces", run.replaces, "Leave the replacements out of the history mix");
   app.add_flag("--whales", run.traffic.whales, "Allow the 100 busiest accounts in the lists");
   app.add_option("--threads", run.threads, "Threads that make calls")->check(CLI::Range(1, 256));
   app.add_option("--warmup", run.warmup_s, "Untimed seconds first")->check(CLI::Range(0.0, 600.0));
-  app.add_option("--write-rate", run.write_rate, "Rows a second")->check(CLI::Range(0.0, 1e7));
-  app.add_option("--write-rows", run.write_body_rows, "Rows a body")->check(CLI::Range(1, 500'000));
+  app.add_option("--write-rate", run.write_rate, "Rows a second [20,000, or a slice's part]")
+      ->check(CLI::Range(0.0, 1e7));
+  app.add_option("--write-rows", run.write_body_rows, "Rows a body [100, or a slice's part]")
+      ->check(CLI::Range(1, 500'000));
   app.add_option("--deadline-ms", run.policy.deadline_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--hedge-ms", run.policy.hedge_ms, "Repeat a call on another node after this silence; 0 is never")
       ->check(CLI::Range(0, 600'000));
@@ -95,7 +116,10 @@ void locate_cluster(Arguments& args) {
     setup.target.token = cluster.at("token");
     if (setup.target.ca_file.empty() && cluster.value("ca", Json()).is_string()) setup.target.ca_file = cluster["ca"];
     setup.target.urls.clear();
-    for (const Json& node : cluster.at("nodes")) setup.target.urls.push_back(node.at("url"));
+    for (const Json& node : cluster.at("nodes")) {
+      const bool chosen = args.through.empty() || std::ranges::count(args.through, node.at("id").get<int>()) > 0;
+      if (chosen) setup.target.urls.push_back(node.at("url"));
+    }
   }
   if (setup.target.urls.empty()) throw std::runtime_error("name a cluster with --dir, or with --url and --token");
 }
@@ -106,7 +130,9 @@ void open_loaded_cluster(Arguments& args) {
     throw std::runtime_error(args.setup.state_file.string() + " is missing: run `tallybench load`, or give --state");
   }
   args.setup.state = read_json(args.setup.state_file);
+  choose_classes(args);
   if (!args.run.policy.foreign_writes) return;
+  if (args.run.is_history()) args.run.policy.foreign_rows_s = args.run.rows_a_second(args.setup.state.ledger);
   args.run.write_rate = 0;
   args.setup.state.rows_sent = args.setup.state.rows;
   args.setup.state_file += ".reader";  // the writing driver owns the real one
@@ -116,12 +142,15 @@ Json load(Arguments& args) {
   locate_cluster(args);
   Setup& setup = args.setup;
   if (args.load.part >= args.load.parts) throw std::runtime_error("--part I/N needs 0 <= I < N");
+  if (setup.state.ledger.accounts <= setup.state.ledger.first_rank) throw std::runtime_error("too few --accounts");
   create_table(setup.target);
   const Json result = load_rows(setup.target, Ledger(setup.state.ledger), 0, setup.state.rows, args.load);
   setup.state.rows_sent = setup.state.rows;
   // Where the rows were already there, so are those that earlier runs wrote after them.
   if (result["duplicates"] != 0 && std::filesystem::exists(setup.state_file)) {
-    setup.state.rows_sent = std::max(setup.state.rows, read_json(setup.state_file).get<State>().rows_sent);
+    const State earlier = read_json(setup.state_file);
+    setup.state.rows_sent = std::max(setup.state.rows, earlier.rows_sent);
+    setup.state.ledger.replacing = earlier.ledger.replacing;
   }
   setup.save();
   fmt::print("loaded {} rows in {:.1f} s: {} rows/s, {} duplicates, {} retries\n", result["rows"].dump(),
@@ -160,7 +189,7 @@ CLI::App& add_measurement(CLI::App& app, Arguments& args, const std::string& nam
 
 void add_run(CLI::App& app, Arguments& args, Json& result) {
   CLI::App& command = add_measurement(app, args, "run", "Offer calls at a rate, beside the write stream");
-  add_driver_options(command, args.run);
+  add_driver_options(command, args);
   command.add_option("--rate", args.rate, "Calls a second, or a schedule such as 2000:10s,12000:10s");
   command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
@@ -169,7 +198,7 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
 
 void add_goodput(CLI::App& app, Arguments& args, Json& result) {
   CLI::App& command = add_measurement(app, args, "goodput", "Find and hold the highest rate with 99.9% on time");
-  add_driver_options(command, args.run);
+  add_driver_options(command, args);
   command.add_option("--start", args.goodput.start_rate, "Rate of the first probe")->check(CLI::Range(5.0, 1e6));
   command.add_option("--step", args.goodput.step, "Factor between the first probes")->check(CLI::Range(1.1, 10.0));
   command.add_option("--probe", args.goodput.probe_s, "Seconds a probe")->check(CLI::Range(0.1, 600.0));
@@ -179,6 +208,17 @@ void add_goodput(CLI::App& app, Arguments& args, Json& result) {
   command.callback([&] {
     open_loaded_cluster(args);
     result = find_goodput(args.setup, args.run, args.goodput);
+  });
+}
+
+void add_curve(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = add_measurement(app, args, "curve", "Measure the hosts' CPU a call against the window's length");
+  command.add_option("--seconds", args.point_s, "Of each point, after as much warm-up")->check(CLI::Range(0.01, 60.0));
+  command.add_option("--exact", args.run.check.exact, "Unraced answers to compare in full; 0 is all");
+  command.callback([&] {
+    args.mix = "history";
+    open_loaded_cluster(args);
+    result = measure_curve(args.setup, args.run, args.point_s);
   });
 }
 
@@ -198,7 +238,9 @@ void add_export(CLI::App& app, Arguments& args, Json& result) {
   add_traffic_options(command, args.run);
   command.add_option("--calls", args.export_calls, "Calls of each class");
   command.add_option("--answers", args.export_answers, "How many of them get an answer");
+  add_mix_option(command, args);
   command.callback([&] {
+    choose_classes(args);
     result = export_ledger(args.setup.state, args.run, args.export_folder, args.export_calls, args.export_answers);
   });
 }
@@ -220,7 +262,7 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1)->option_defaults()->always_capture_default();
   Arguments args;
   Json result;
-  for (const auto add : {add_load, add_run, add_goodput, add_idle, add_export}) add(app, args, result);
+  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_idle, add_export}) add(app, args, result);
   prepare_process();
   CLI11_PARSE(app, argc, argv);
   if (!args.json_file.empty()) write_json(args.json_file, result);

@@ -13,6 +13,8 @@ constexpr int64_t kSampleEveryUs = 250 * kMillisecondUs;
 constexpr double kPooledS = 0.25;  // connections are opened beforehand for this much of the calls
 constexpr double kMaxPooled = 4000;
 constexpr int kMaxTopUpFailures = 20;
+constexpr int kMaxTopUpSkips = 10'000;          // every list may be empty
+constexpr int64_t kPatientDeadlineMs = 60'000;  // the longest that a node allows by default
 
 void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::microseconds(time_us - now_us())); }
 
@@ -36,11 +38,14 @@ void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, c
   Random random(options.traffic.seed, 1);
   for (const char type : std::set(options.types.begin(), options.types.end())) {
     int64_t have = std::ranges::count_if(records, [&](const Record& record) {
-      const Call& call = record.question.call;
-      return record.answered && call.type == type && call.settled && call.to_us > traffic.ledger().clock(0) + kHourUs;
+      const auto& [call, sure_rows, possible_rows] = record.question;
+      const bool still = options.is_history() ? sure_rows == possible_rows && !options.policy.foreign_writes
+                                              : call.settled && call.to_us > traffic.ledger().clock(0) + kHourUs;
+      return record.answered && call.type == type && still && !traffic.selects_nothing(call);
     });
-    for (int failures = 0; have < options.min_exact && failures < kMaxTopUpFailures;) {
+    for (int failures = 0, skipped = 0; have < options.min_exact && failures < kMaxTopUpFailures;) {
       const Call call = traffic.draw(random, {&type, 1}, caller.present_us(), false);
+      if (traffic.selects_nothing(call) && ++skipped < kMaxTopUpSkips) continue;
       Record& record = caller.call(call);
       record.timed = false;
       record.answered ? ++have : ++failures;
@@ -51,19 +56,6 @@ void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, c
 void move_records(Caller& caller, Records& records) {
   std::ranges::move(caller.records(), std::back_inserter(records));
   caller.records().clear();
-}
-
-// Reserves the rows that a run may write. If the driver is killed, the next command finds them in doubt.
-Writer::Options reserve_writes(Setup& setup, const RunOptions& options) {
-  const double bodies = options.write_rate * (seconds(length_us(options.schedule)) + options.warmup_s) /
-                        static_cast<double>(options.write_body_rows);
-  setup.state.rows_sent += std::llround(bodies + (6 * std::sqrt(bodies))) * options.write_body_rows;
-  if (setup.state.rows_sent > INT32_MAX) throw std::runtime_error("the ledger would pass 2^31 rows");
-  setup.save();
-  // With hedging on, a write also leaves a silent node early.
-  const int64_t hedge_us = options.policy.hedge_ms * kMillisecondUs;
-  return {options.write_body_rows, setup.state.rows_sent,
-          hedge_us > 0 ? std::max(hedge_us, kSecondUs) : kWriteTimeoutUs};
 }
 
 }  // namespace
@@ -77,27 +69,51 @@ void Setup::save() const {
 void Setup::settle() {
   if (state.rows == state.rows_sent) return;
   fmt::print(stderr, "writing {} rows again that an earlier command left in doubt\n", state.rows_sent - state.rows);
-  load_rows(target, Ledger(state.ledger), state.rows, state.rows_sent, {.body_rows = 20'000, .parallel = 4});
+  const Ledger ledger(state.ledger);
+  load_rows(target, ledger, state.rows, state.rows_sent,
+            {.body_rows = 20'000, .parallel = 4, .keep_stored = !state.ledger.replacing.empty()});
+  load_replacements(target, ledger, state.rows, state.rows_sent);
   state.rows = state.rows_sent;
+  save();
+}
+
+Writer::Options Setup::reserve_writes(const RunOptions& options, double length_s) {
+  const int64_t body_rows = options.rows_a_body(state.ledger);
+  const double bodies = options.rows_a_second(state.ledger) * length_s / static_cast<double>(body_rows);
+  state.rows_sent += std::llround(bodies + (6 * std::sqrt(bodies))) * body_rows;
+  if (options.is_history() && options.replaces) {
+    state.ledger.replacing.emplace_back(state.rows, options.policy.foreign_writes ? INT64_MAX : state.rows_sent);
+  }
+  save();
+  // With hedging on, a write also leaves a silent node early.
+  const int64_t hedge_us = options.policy.hedge_ms * kMillisecondUs;
+  return {body_rows, state.rows_sent, hedge_us > 0 ? std::max(hedge_us, kSecondUs) : kWriteTimeoutUs};
+}
+
+void Setup::record_writes(const Progress& progress) {
+  state.rows = progress.acknowledged;
+  state.rows_sent = progress.sent;
+  for (auto& [first, end] : state.ledger.replacing) end = std::min(end, state.rows_sent);
   save();
 }
 
 Json measure(Setup& setup, const RunOptions& options) {
   setup.settle();
+  const Writer::Options reserved =
+      setup.reserve_writes(options, seconds(length_us(options.schedule)) + options.warmup_s);
   const Ledger ledger(setup.state.ledger);
   const Traffic traffic(ledger, options.traffic);
   const uint64_t seed = options.traffic.seed;
   const int64_t run_us = length_us(options.schedule);
   const int64_t warmup_us = std::llround(options.warmup_s * kSecondUs);
-  Progress progress{static_cast<uint32_t>(setup.state.rows), static_cast<uint32_t>(setup.state.rows)};
+  Progress progress{setup.state.rows, setup.state.rows};
 
   std::deque<Caller> callers;
   while (callers.size() < options.threads) callers.emplace_back(setup.target, traffic, progress, options.policy);
   const double pooled = std::min(kMaxPooled, kPooledS * std::ranges::max(options.schedule, {}, &Phase::rate).rate);
   for (Caller& caller : callers) caller.open(static_cast<size_t>(pooled) / callers.size());
-  const Schedule bodies = {{options.write_rate / static_cast<double>(options.write_body_rows), run_us}};
-  Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)),
-                reserve_writes(setup, options));
+  const Schedule bodies = {{options.rows_a_second(ledger.shape()) / static_cast<double>(reserved.body_rows), run_us}};
+  Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)), reserved);
 
   const int64_t start_us = now_us() + kLeadUs + warmup_us;
   auto writing = std::async(std::launch::async, [&] { return writer.run(start_us); });
@@ -111,15 +127,17 @@ Json measure(Setup& setup, const RunOptions& options) {
   Json report = watching.get();
   Records records;
   for (Caller& caller : callers) move_records(caller, records);
-  top_up(callers[0], traffic, options, records);
-  move_records(callers[0], records);
   callers.clear();  // Under overload their connections may have taken every descriptor.
-  setup.state.rows = progress.acknowledged;
-  setup.state.rows_sent = progress.sent;
-  setup.save();
+  CallPolicy patient = options.policy;
+  if (options.is_history()) patient = {.deadline_ms = kPatientDeadlineMs, .foreign_writes = patient.foreign_writes};
+  Caller last(setup.target, traffic, progress, patient);
+  top_up(last, traffic, options, records);
+  move_records(last, records);
+  setup.record_writes(progress);
 
   report.update(summarise_calls(records, run_us, options.policy.deadline_ms));
-  add_writes(report, writes, options.write_body_rows, run_us);
+  add_writes(report, writes, reserved.body_rows, run_us);
+  add_cpu_a_call(report);
   if (!options.checked) records.clear();
   add_check(report, check_answers(traffic, records, options.check));
   report.update({{"seed", seed}, {"seconds", seconds(run_us)}, {"void", report["check"]["wrong"] != 0}});

@@ -1,191 +1,287 @@
 #include "oracle.h"
 
+#include <unistd.h>
+
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "answers.h"
+#include "batch.h"
+
 namespace tallybench {
 namespace {
 
-// Calls use(test), where test(i) tells whether row i passes the call's filter.
+// Summarising a span costs about as much as counting its rows this many times.
+constexpr size_t kSharedFrom = 20;
+constexpr size_t kMaxTallyBytes = size_t{8} << 30;
+
+// Calls use(test), where test(row) tells whether a row passes the call's filter.
 template <typename Use>
-[[gnu::always_inline]] inline auto with_filter(const RowIndex& index, const Call& call, const Use& use) {
+[[gnu::always_inline]] inline auto with_filter(const Call& call, const Use& use) {
   const int32_t value = call.filter_value;
   switch (call.filter) {
     case Filter::kMinAmount:
-      return use([value, column = index.amount.data()](size_t i) { return column[i] >= value; });
+      return use([value](const Row& row) { return row.amount >= value; });
     case Filter::kMinRisk:
-      return use([value, column = index.risk_score.data()](size_t i) { return column[i] >= value; });
+      return use([value](const Row& row) { return row.risk_score >= value; });
     case Filter::kCountry:
-      return use([value, column = index.country.data()](size_t i) { return column[i] == value; });
+      return use([value](const Row& row) { return row.country == value; });
     default:
-      return use([](size_t) { return true; });
+      return use([](const Row&) { return true; });
   }
 }
 
-CountBounds count_span(const RowIndex& index, const RowIndex::Span& span, const Question& question) {
-  const Call& call = question.call;
-  const bool whole = span.min_ts >= call.from_us && span.max_ts < call.to_us && span.max_number < question.sure_rows;
-  return with_filter(index, call, [&](auto passes) {
-    uint32_t low = 0;
-    uint32_t high = 0;
-    if (whole) {
-      for (size_t i = span.begin; i < span.end; ++i) low += passes(i) ? 1 : 0;
-      return CountBounds{low, low};
-    }
-    const auto length_us = static_cast<uint64_t>(call.to_us - call.from_us);
-    for (size_t i = span.begin; i < span.end; ++i) {
-      const uint32_t match = uint32_t{static_cast<uint64_t>(index.ts[i] - call.from_us) < length_us} & passes(i);
-      low += match & uint32_t{index.number[i] < question.sure_rows};
-      high += match & uint32_t{index.number[i] < question.possible_rows};
-    }
-    return CountBounds{low, high};
-  });
+// These use & and not &&, so that the loops around them can be vectorised.
+uint32_t is_inside(const Call& call, int64_t ts) { return uint32_t{ts >= call.from_us} & uint32_t{ts < call.to_us}; }
+uint32_t must_see(const Question& question, const Version& version) {
+  return uint32_t{version.born < question.sure_rows} & uint32_t{version.died >= question.possible_rows};
+}
+uint32_t may_see(const Question& question, const Version& version) {
+  return uint32_t{version.born < question.possible_rows} & uint32_t{version.died >= question.sure_rows};
 }
 
-struct Ranked {
-  int64_t id, value;
-};
-
-Json top(std::vector<Ranked> all, const char* id_name, const char* value_name) {
-  const auto end = all.begin() + std::min<int64_t>(kTopK, std::ssize(all));
-  std::ranges::partial_sort(all, end, {}, [](const Ranked& r) { return std::pair(-r.value, r.id); });
-  Json list = Json::array();
-  for (auto it = all.begin(); it != end; ++it) list.push_back({{id_name, it->id}, {value_name, it->value}});
-  return {{"top", list}};
-}
-
-// The rows that some questions can match.
+// The rows [first, end) that a question can match.
 struct Reach {
   int64_t first = INT64_MAX;
   int64_t end = 0;
+};
 
-  void add(const Ledger& ledger, const Question& question) {
-    first = std::min(first, ledger.first_row_at(question.call.from_us));
-    end = std::max<int64_t>(end, question.possible_rows);
+Reach reach_of(const Traffic& traffic, const Question& question) {
+  const Call& call = question.call;
+  if (call.from_us == call.to_us || traffic.selects_nothing(call)) return {};
+  const Ledger& ledger = traffic.ledger();
+  return {ledger.first_row_at(call.from_us),
+          std::min(question.possible_rows, ledger.first_row_at(call.to_us + kMaxLatenessUs) + 2)};
+}
+
+// One question's view of a batch.
+struct View {
+  const Traffic& traffic;
+  const Question& question;
+  const Batch& batch;
+  const std::vector<Summary>* summaries;  // of each span under the question's filter, if many questions have it
+
+  // Calls whole(span, i) for the spans that the call must see all of, and part(rows) for other rows that it may see.
+  template <typename Whole, typename Part>
+  void visit(const Whole& whole, const Part& part) const {
+    const Call& call = question.call;
+    if (call.listed) {
+      for (const uint32_t account : traffic.lists()[call.list]) part(batch.of_account(account));
+      return;
+    }
+    for (size_t i = 0; i < batch.spans().size(); ++i) {
+      const Span& span = batch.spans()[i];
+      if (span.max_ts < call.from_us || span.min_ts >= call.to_us) continue;
+      const bool inside = span.min_ts >= call.from_us && span.max_ts < call.to_us;
+      const bool sure = span.last_born < question.sure_rows && span.first_died >= question.possible_rows;
+      inside&& sure ? whole(span, i) : part(span);
+    }
+  }
+
+  CountBounds count() const {
+    CountBounds total;
+    with_filter(question.call, [&](auto passes) {
+      const auto whole = [&](const Span& span, size_t number) {
+        uint32_t count = summaries != nullptr ? (*summaries)[number].count() : 0;
+        for (size_t i = 0, size = summaries != nullptr ? 0 : span.size(); i < size; ++i) count += passes(span[i]);
+        total = {total.low + count, total.high + count};
+      };
+      visit(whole, [&](const auto& rows) {
+        uint32_t low = 0;
+        uint32_t high = 0;
+        for (size_t i = 0, size = rows.size(); i < size; ++i) {
+          const Version version = rows[i];
+          const uint32_t match = is_inside(question.call, version.ts) & uint32_t{passes(version)};
+          low += match & must_see(question, version);
+          high += match & may_see(question, version);
+        }
+        total = {total.low + low, total.high + high};
+      });
+    });
+    return total;
+  }
+
+  // Calls add(row) for each row that the call must see. With a `summary`, it merges the shared summaries instead.
+  template <typename Add>
+  void read(const Add& add, Summary* summary = nullptr) const {
+    with_filter(question.call, [&](auto passes) {
+      const auto whole = [&](const Span& span, size_t number) {
+        if (summary != nullptr && summaries != nullptr) {
+          summary->merge((*summaries)[number]);
+        } else {
+          for_passing(span, passes, add);
+        }
+      };
+      visit(whole, [&](const auto& rows) {
+        const auto matches = [&](const Version& version) {
+          return (is_inside(question.call, version.ts) & must_see(question, version) & uint32_t{passes(version)}) != 0;
+        };
+        for_passing(rows, matches, add);
+      });
+    });
+  }
+
+  // It picks the rows first and adds them afterwards, because a branch for each row would often be mispredicted.
+  template <typename Rows, typename Test, typename Add>
+  static void for_passing(const Rows& rows, const Test& passes, const Add& add) {
+    std::array<uint32_t, 1024> picked;  // NOLINT(*-member-init)
+    for (size_t begin = 0, size = rows.size(); begin < size; begin += picked.size()) {
+      uint32_t* end = picked.data();
+      for (size_t i = begin; i < std::min(size, begin + picked.size()); ++i) {
+        *end = static_cast<uint32_t>(i);
+        end += passes(rows[i]) ? 1 : 0;
+      }
+      for (const uint32_t i : std::span(picked.data(), end)) add(rows[i]);
+    }
   }
 };
 
+using FilterKey = std::pair<Filter, int32_t>;
+using SharedSummaries = std::map<FilterKey, std::vector<Summary>>;
+
+FilterKey filter_of(const Call& call) { return {call.filter, call.filter_value}; }
+
+// Summarises each span once for every filter that many of the calls have.
+SharedSummaries summarise_spans(const Batch& batch, const std::map<FilterKey, size_t>& uses, size_t threads) {
+  SharedSummaries shared;
+  for (const auto& [filter, count] : uses) {
+    if (count >= kSharedFrom) shared[filter].resize(batch.spans().size());
+  }
+  parallel_for(batch.spans().size(), threads, [&](size_t i) {
+    for (auto& [filter, summaries] : shared) {
+      Summary summary;
+      with_filter({.filter = filter.first, .filter_value = filter.second}, [&](auto passes) {
+        View::for_passing(batch.spans()[i], passes, [&](const Row& row) { summary.add(row); });
+      });
+      summaries[i] = summary;
+    }
+  });
+  return shared;
+}
+
+std::vector<uint32_t> listed_accounts(const Traffic& traffic, std::span<const Question> questions) {
+  std::set<uint32_t> lists;
+  for (const Question& question : questions) {
+    if (question.call.listed) lists.insert(question.call.list);
+  }
+  std::vector<uint32_t> accounts;
+  for (const uint32_t list : lists) std::ranges::copy(traffic.lists()[list], std::back_inserter(accounts));
+  std::ranges::sort(accounts);
+  accounts.erase(std::ranges::unique(accounts).begin(), accounts.end());
+  return accounts;
+}
+
+// Regenerates the rows that the questions can match. For each batch, it calls show(i, view, is_last) for the questions
+// i that can match any of it, on several threads. Tops use the shared summaries only if `counting`.
+template <typename Show>
+void sweep(const Traffic& traffic, std::span<const Question> questions, bool counting, size_t threads,
+           const Show& show) {
+  std::vector<Reach> reaches;
+  Reach all;
+  Reach writes;  // those that some questions see and others do not
+  for (const Question& question : questions) {
+    const Reach reach = reaches.emplace_back(reach_of(traffic, question));
+    all = {std::min(all.first, reach.first), std::max(all.end, reach.end)};
+    writes = {std::min(writes.first, question.sure_rows), std::max(writes.end, question.possible_rows)};
+  }
+  Batch batch(traffic.ledger(), writes.first, writes.end, listed_accounts(traffic, questions), threads);
+  for (int64_t first = all.first; first < all.end; first += Batch::kRows) {
+    const int64_t end = std::min(all.end, first + Batch::kRows);
+    std::vector<size_t> asking;
+    std::map<FilterKey, size_t> uses;
+    size_t listed = 0;
+    for (size_t i = 0; i < questions.size(); ++i) {
+      if (reaches[i].first >= end || reaches[i].end <= first) continue;
+      asking.push_back(i);
+      const Call& call = questions[i].call;
+      if (call.listed) ++listed;
+      if (!call.listed && counting) uses[filter_of(call)] += 1;
+      if (!call.listed && !counting && call.is_summary()) uses[filter_of(call)] += kSharedFrom / 2;
+    }
+    if (asking.empty()) continue;
+    batch.fill(first, end, listed < asking.size(), listed > 0);
+    const SharedSummaries shared = summarise_spans(batch, uses, threads);
+    parallel_for(asking.size(), threads, [&](size_t turn) {
+      const size_t i = asking[turn];
+      const auto found = shared.find(filter_of(questions[i].call));
+      show(i, View{traffic, questions[i], batch, found == shared.end() ? nullptr : &found->second},
+           reaches[i].end <= end);
+    });
+  }
+}
+
+// An answer in the making.
+class Draft {
+ public:
+  void read(const View& view) {
+    const Route route = view.question.call.route;
+    if (route == Route::kSummary) return view.read([&](const Row& row) { summary_.add(row); }, &summary_);
+    if (route == Route::kVelocity) return view.read([&](const Row& row) { velocity_.add(row); });
+    TopSums& sums = sums_ ? *sums_ : sums_.emplace(view.traffic.ledger(), route);
+    if (route == Route::kTopAccounts) return view.read([&](const Row& row) { sums.add(row.account, row.amount); });
+    view.read([&](const Row& row) { sums.add(row.merchant_id, row.amount); });
+  }
+
+  Json finish(const Ledger& ledger, Route route) && {
+    if (route == Route::kSummary) return summary_.json();
+    if (route == Route::kVelocity) return velocity_.json(ledger);
+    return sums_ ? sums_->json() : Json{{"top", Json::array()}};
+  }
+
+ private:
+  Summary summary_;
+  std::optional<TopSums> sums_;
+  Velocity velocity_;
+};
+
+// The most memory that a question's draft can take.
+size_t draft_bytes(const Traffic& traffic, const Question& question) {
+  const Reach reach = reach_of(traffic, question);
+  if (question.call.is_summary() || reach.first >= reach.end) return 0;
+  if (question.call.route == Route::kVelocity) return 32 * (reach.end - reach.first);  // 16 a row, in a growing vector
+  return TopSums::size_bytes(traffic.ledger(), question.call.route);
+}
+
 }  // namespace
 
-Oracle::Oracle(const Traffic& traffic, std::span<const Question> questions, size_t threads) : traffic_(&traffic) {
-  const Ledger& ledger = traffic.ledger();
-  Reach listed;
-  Reach unlisted;
-  std::vector<bool> list_seen(traffic.lists().size());
-  std::vector<uint32_t> accounts;
-  account_spans_.assign(ledger.shape().accounts, UINT32_MAX);
-  for (const Question& question : questions) {
-    const Call& call = question.call;
-    (call.type == 'A' ? listed : unlisted).add(ledger, question);
-    if (call.type != 'A' || list_seen[call.list]) continue;
-    list_seen[call.list] = true;
-    for (const uint32_t account : traffic.lists()[call.list]) {
-      if (account_spans_[account] != UINT32_MAX) continue;
-      account_spans_[account] = static_cast<uint32_t>(accounts.size());
-      accounts.push_back(account);
+std::vector<CountBounds> Oracle::counts(std::span<const Question> questions) const {
+  std::vector<CountBounds> totals(questions.size());
+  sweep(*traffic_, questions, true, threads_, [&](size_t i, const View& view, bool /*is_last*/) {
+    const CountBounds part = view.count();
+    totals[i] = {totals[i].low + part.low, totals[i].high + part.high};
+  });
+  return totals;
+}
+
+std::vector<Json> Oracle::answers(std::span<const Question> questions) const {
+  // A tally of ten million accounts takes 80 MB, so the tops may need several sweeps. Those that reach far back go
+  // first, with all the summaries, and the later sweeps are short.
+  const size_t budget_bytes = std::min<size_t>(kMaxTallyBytes, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4);
+  std::vector<size_t> order(questions.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {},
+                    [&](size_t i) { return std::pair(!questions[i].call.is_summary(), questions[i].call.from_us); });
+  std::vector<Json> answers(questions.size());
+  for (size_t done = 0; done < order.size();) {
+    std::vector<Question> group;
+    for (size_t bytes = 0; done + group.size() < order.size() && bytes < budget_bytes;) {
+      bytes += draft_bytes(*traffic_, group.emplace_back(questions[order[done + group.size()]]));
     }
-  }
-  by_time_ = RowIndex::by_time(ledger, std::min(unlisted.first, unlisted.end), unlisted.end, threads);
-  by_account_ = RowIndex::by_account(ledger, std::min(listed.first, listed.end), listed.end, accounts, threads);
-}
-
-template <typename Visit>
-void Oracle::for_spans(const Call& call, const Visit& visit) const {
-  const auto offer = [&](const RowIndex::Span& span) {
-    if (span.max_ts >= call.from_us && span.min_ts < call.to_us) visit(span);
-  };
-  if (call.type == 'A') {
-    for (const uint32_t account : traffic_->lists()[call.list]) offer(by_account_.spans[account_spans_[account]]);
-  } else {
-    std::ranges::for_each(by_time_.spans, offer);
-  }
-}
-
-template <typename Visit>
-void Oracle::for_matches(const Question& question, const Visit& visit) const {
-  const Call& call = question.call;
-  const RowIndex& index = index_of(call);
-  with_filter(index, call, [&](auto passes) {
-    for_spans(call, [&](const RowIndex::Span& span) {
-      for (size_t i = span.begin; i < span.end; ++i) {
-        const bool in_window = index.ts[i] >= call.from_us && index.ts[i] < call.to_us;
-        if (in_window && index.number[i] < question.sure_rows && passes(i)) visit(index, i);
-      }
+    std::vector<Draft> drafts(group.size());
+    const auto finish = [&](size_t i) {
+      answers[order[done + i]] = std::exchange(drafts[i], {}).finish(traffic_->ledger(), group[i].call.route);
+    };
+    sweep(*traffic_, group, false, threads_, [&](size_t i, const View& view, bool is_last) {
+      drafts[i].read(view);
+      if (is_last) finish(i);
     });
-  });
-}
-
-CountBounds Oracle::count(const Question& question) const {
-  CountBounds total;
-  for_spans(question.call, [&](const RowIndex::Span& span) {
-    const CountBounds part = count_span(index_of(question.call), span, question);
-    total.low += part.low;
-    total.high += part.high;
-  });
-  return total;
-}
-
-Json Oracle::answer(const Question& question) const {
-  if (question.call.is_summary()) return summary(question);
-  return question.call.type == 'V' ? velocity(question) : top_sums(question);
-}
-
-Json Oracle::summary(const Question& question) const {
-  struct Total {
-    int64_t count = 0, sum = 0;
-  };
-  std::array<Total, kKinds.size()> kinds;
-  int32_t min = INT32_MAX;
-  int32_t max = INT32_MIN;
-  for_matches(question, [&](const RowIndex& index, size_t i) {
-    Total& total = kinds.at(index.kind[i]);
-    total.count += 1;
-    total.sum += index.amount[i];
-    min = std::min(min, index.amount[i]);
-    max = std::max(max, index.amount[i]);
-  });
-  Total all;
-  Json by_kind = Json::object();
-  for (size_t kind = 0; kind < kinds.size(); ++kind) {
-    const auto [count, sum] = kinds.at(kind);
-    if (count > 0) by_kind[std::string(kKinds.at(kind))] = {{"count", count}, {"sum", sum}};
-    all = {all.count + count, all.sum + sum};
-  }
-  return {{"count", all.count},
-          {"sum", all.sum},
-          {"min", all.count > 0 ? Json(min) : Json()},
-          {"max", all.count > 0 ? Json(max) : Json()},
-          {"by_kind", by_kind}};
-}
-
-Json Oracle::top_sums(const Question& question) const {
-  constexpr int64_t kAbsent = INT64_MIN;
-  const Ledger& ledger = traffic_->ledger();
-  const bool accounts = question.call.type == 'C';
-  thread_local std::vector<int64_t> sums;
-  sums.assign(accounts ? ledger.shape().accounts : ledger.shape().merchants + 1, kAbsent);
-  for_matches(question, [&](const RowIndex& index, size_t i) {
-    int64_t& sum = sums[accounts ? index.account[i] : index.merchant_id[i]];
-    sum = (sum == kAbsent ? 0 : sum) + index.amount[i];
-  });
-  std::vector<Ranked> all;
-  for (uint32_t key = 0; key < sums.size(); ++key) {
-    if (sums[key] != kAbsent) all.push_back({accounts ? ledger.account_id(key) : key, sums[key]});
-  }
-  return top(std::move(all), accounts ? "account_id" : "merchant_id", "sum");
-}
-
-Json Oracle::velocity(const Question& question) const {
-  std::vector<std::pair<uint32_t, int64_t>> events;
-  for_matches(question, [&](const RowIndex& index, size_t i) { events.emplace_back(index.account[i], index.ts[i]); });
-  std::ranges::sort(events);
-  std::vector<Ranked> peaks;
-  for (size_t last = 0, first = 0; last < events.size(); ++last) {
-    if (last == 0 || events[last].first != events[first].first) {
-      first = last;
-      peaks.push_back({traffic_->ledger().account_id(events[last].first), 0});
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (answers[order[done + i]].is_null()) finish(i);  // it can match no row
     }
-    while (events[last].second - events[first].second >= kVelocityWindowS * kSecondUs) ++first;
-    peaks.back().value = std::max(peaks.back().value, static_cast<int64_t>(last - first + 1));
+    done += group.size();
   }
-  return top(std::move(peaks), "account_id", "peak");
+  return answers;
 }
 
 }  // namespace tallybench

@@ -1,18 +1,19 @@
 #pragma once
 
-#include "row_index.h"
 #include "traffic.h"
 
 namespace tallybench {
 
 // A call and the writes around it. Rows below `sure_rows` were acknowledged before it was first sent, so it must see
-// them. Rows from `possible_rows` on were sent after its answer came, so it cannot.
+// them. Rows from `possible_rows` on were sent after its answer came, so it cannot. The same holds for the replacements
+// that come with those rows.
 struct Question {
   Call call;
-  uint32_t sure_rows = 0;
-  uint32_t possible_rows = 0;
+  int64_t sure_rows = 0;
+  int64_t possible_rows = 0;
 };
 
+// The bounds differ if a write or a replacement of a matching row raced the call.
 struct CountBounds {
   int64_t low = 0;
   int64_t high = 0;
@@ -20,29 +21,19 @@ struct CountBounds {
   bool raced() const { return low != high; }
 };
 
-// Answers questions from the ledger's definition alone. Immutable, so any thread may use it.
+// Answers questions from the ledger's definition alone. It regenerates the rows a batch at a time and shows each batch
+// to all the questions, so a year of rows needs no more memory than a day.
 class Oracle {
  public:
-  // Regenerates the rows that `questions` can match. It answers no others.
-  Oracle(const Traffic& traffic, std::span<const Question> questions, size_t threads);
+  Oracle(const Traffic& traffic, size_t threads) : traffic_(&traffic), threads_(threads) {}
 
-  CountBounds count(const Question& question) const;
-  // The route's answer over the sure rows.
-  Json answer(const Question& question) const;
+  std::vector<CountBounds> counts(std::span<const Question> questions) const;
+  // The routes' answers to questions that no write raced.
+  std::vector<Json> answers(std::span<const Question> questions) const;
 
  private:
-  const RowIndex& index_of(const Call& call) const { return call.type == 'A' ? by_account_ : by_time_; }
-  template <typename Visit>
-  void for_spans(const Call& call, const Visit& visit) const;
-  template <typename Visit>
-  void for_matches(const Question& question, const Visit& visit) const;
-  Json summary(const Question& question) const;
-  Json top_sums(const Question& question) const;
-  Json velocity(const Question& question) const;
-
   const Traffic* traffic_;
-  RowIndex by_time_, by_account_;
-  std::vector<uint32_t> account_spans_;  // by rank
+  size_t threads_;
 };
 
 }  // namespace tallybench

@@ -41,8 +41,10 @@ Distribution::Distribution(uint32_t size, const Mass& mass) {
   }
 }
 
-Distribution Distribution::zipf(uint32_t size, double exponent) {
-  return {size, [=](double first, double end) { return (end - first) * std::pow((first + 1 + end) / 2, -exponent); }};
+Distribution Distribution::zipf(uint32_t size, double exponent, uint32_t first_rank, uint32_t stride) {
+  return {size, [=](double first, double end) {
+            return (end - first) * std::pow(1 + first_rank + (stride * (first + end - 1) / 2), -exponent);
+          }};
 }
 
 Distribution Distribution::log_normal(uint32_t size, double mu, double sigma) {

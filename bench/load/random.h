@@ -30,6 +30,7 @@ class Random {
 
   uint64_t next() { return mix(state_ += kGoldenRatio); }
   int64_t between(int64_t low, int64_t end) { return low + static_cast<int64_t>(scale(next(), end - low)); }
+  double log_uniform(double low, double high) { return low * std::pow(high / low, unit(next())); }
   double exponential() { return -std::log1p(-unit(next())); }
 
  private:
@@ -46,7 +47,8 @@ class Distribution {
   using Mass = std::function<double(double first, double end)>;
 
   Distribution(uint32_t size, const Mass& mass);
-  static Distribution zipf(uint32_t size, double exponent);
+  // Value i has the weight of rank `first_rank + i * stride`, where the most likely rank is 0.
+  static Distribution zipf(uint32_t size, double exponent, uint32_t first_rank = 0, uint32_t stride = 1);
   static Distribution log_normal(uint32_t size, double mu, double sigma);
 
   uint32_t draw(uint64_t bits) const {

@@ -105,6 +105,17 @@ void add_writes(Json& report, const WriteLog& log, int64_t body_rows, int64_t le
                       {"latency", percentiles(all_us)},
                       {"refusals", log.refusals},
                       {"abandoned", log.abandoned}};
+  if (log.replace_acks.empty()) return;
+  std::vector<int64_t> replaces_us;
+  for (const WriteLog::Ack& ack : log.replace_acks) replaces_us.push_back(ack.latency_us);
+  report["replaces"] = {{"rows_s", static_cast<double>(log.replaced_rows) / seconds(length_us)},
+                        {"latency", percentiles(replaces_us)}};
+}
+
+void add_cpu_a_call(Json& report) {
+  const double calls_s = number(report, "/overall/on_time_s");
+  if (!report.contains("roles") || calls_s == 0) return;
+  for (Json& role : report["roles"]) role["cpu_us_a_call"] = kSecondUs * number(role, "/cores") / calls_s;
 }
 
 void add_check(Json& report, const Json& check) {
@@ -138,6 +149,15 @@ void print_run(const Json& report) {
              number(report, "/writes/rows_s"), number(report, "/writes/latency/p50_ms"),
              number(report, "/writes/latency/p99_ms"), number(report, "/writes/abandoned"),
              counts_text(report["writes"]["refusals"]));
+  if (report.contains("replaces")) {
+    fmt::print("replaces: {:.1f} rows/s, p50 {:.1f} ms, p99 {:.1f} ms\n", number(report, "/replaces/rows_s"),
+               number(report, "/replaces/latency/p50_ms"), number(report, "/replaces/latency/p99_ms"));
+  }
+  const Json roles = report.value("roles", Json::object());
+  for (const auto& [name, role] : roles.items()) {
+    fmt::print("{}: {:.2f} cores, {:.0f} us of CPU a call on time, {:.0f} MiB\n", name, number(role, "/cores"),
+               number(role, "/cpu_us_a_call"), number(role, "/peak_mib"));
+  }
   if (report.contains("cluster_cores")) {
     fmt::print("cluster: {:.1f} cores, {:.0f} MiB; ", number(report, "/cluster_cores"),
                number(report, "/cluster_peak_mib"));

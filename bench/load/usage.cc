@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <ctime>
 #include <iterator>
 #include <sstream>
 
@@ -19,12 +20,13 @@ ProcessUsage usage_of(int pid) {
   std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
   std::istringstream rest(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>{rest}, {});
-  // proc(5) numbers these 14, 15 and 24, and the fields after the name start at 3.
-  constexpr size_t kUser = 11;
-  constexpr size_t kSystem = 12;
+  // proc(5) numbers it 24, and the fields after the name start at 3.
   constexpr size_t kResident = 21;
-  if (fields.size() <= kResident) return {};
-  return {(std::stod(fields[kUser]) + std::stod(fields[kSystem])) / static_cast<double>(sysconf(_SC_CLK_TCK)),
+  clockid_t clock = 0;
+  timespec used{};
+  if (fields.size() <= kResident || clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0)
+    return {};
+  return {static_cast<double>(used.tv_sec) + (static_cast<double>(used.tv_nsec) / 1e9),
           std::stoll(fields[kResident]) * sysconf(_SC_PAGESIZE)};
 }
 
@@ -32,8 +34,10 @@ ProcessUsage usage_of(int pid) {
 
 Usage::Usage(std::filesystem::path cluster_file)
     : cluster_file_(std::move(cluster_file)), driver_start_s_(usage_of(getpid()).cpu_s) {
+  const Json settings = Json::parse(std::ifstream(cluster_file_.parent_path() / "settings.json"), nullptr, false);
+  if (settings.contains("gateways")) gateways_ = settings["gateways"].get<std::set<int>>();
   sample();
-  cluster_s_ = 0;
+  for (auto& [name, role] : roles_) role.cpu_s = 0;
 }
 
 void Usage::sample() {
@@ -41,11 +45,14 @@ void Usage::sample() {
   const Json cluster = Json::parse(std::ifstream(cluster_file_), nullptr, false);
   if (!cluster.contains("nodes")) return;
   int64_t resident_bytes = 0;
+  std::map<std::string, int64_t> role_bytes;
   for (const Json& node : cluster["nodes"]) {
     if (!node.contains("pid") || !node["pid"].is_number()) continue;
     const ProcessUsage usage = usage_of(node["pid"]);
     double& seen_s = cpu_s_[node["pid"]];
-    cluster_s_ += std::max(0.0, usage.cpu_s - seen_s);
+    const std::string role = gateways_.contains(node.value("id", 0)) ? "gateways" : "hosts";
+    roles_[role].cpu_s += std::max(0.0, usage.cpu_s - seen_s);
+    roles_[role].peak_bytes = std::max(roles_[role].peak_bytes, role_bytes[role] += usage.resident_bytes);
     seen_s = std::max(seen_s, usage.cpu_s);
     resident_bytes += usage.resident_bytes;
   }
@@ -55,8 +62,13 @@ void Usage::sample() {
 Json Usage::report() const {
   const double elapsed_s = seconds(now_us() - start_us_);
   Json report = {{"driver_cores", (usage_of(getpid()).cpu_s - driver_start_s_) / elapsed_s}};
-  if (!cpu_s_.empty())
-    report.update({{"cluster_cores", cluster_s_ / elapsed_s}, {"cluster_peak_mib", peak_bytes_ >> 20}});
+  double cluster_s = 0;
+  for (const auto& [name, role] : roles_) {
+    report["roles"][name] = {{"cores", role.cpu_s / elapsed_s}, {"peak_mib", role.peak_bytes >> 20}};
+    cluster_s += role.cpu_s;
+  }
+  if (!roles_.empty())
+    report.update({{"cluster_cores", cluster_s / elapsed_s}, {"cluster_peak_mib", peak_bytes_ >> 20}});
   return report;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "util.h"
 
@@ -14,13 +15,20 @@ class Usage {
 
   // Call it often: what a node uses between the last sample and its death is not counted.
   void sample();
-  // {"driver_cores"}, and {"cluster_cores", "cluster_peak_mib"} for a local cluster.
+  // {"driver_cores"}, and for a local cluster {"cluster_cores", "cluster_peak_mib", "roles"}. The roles are "hosts" and
+  // "gateways", each with {"cores", "peak_mib"}.
   Json report() const;
 
  private:
+  struct Role {
+    double cpu_s = 0;
+    int64_t peak_bytes = 0;
+  };
+
   std::filesystem::path cluster_file_;
+  std::set<int> gateways_;
+  std::map<std::string, Role> roles_;
   std::map<int, double> cpu_s_;  // by pid
-  double cluster_s_ = 0;
   double driver_start_s_ = 0;
   int64_t peak_bytes_ = 0;
   int64_t start_us_ = now_us();

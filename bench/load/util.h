@@ -20,6 +20,7 @@ constexpr int64_t kMillisecondUs = 1000;
 constexpr int64_t kSecondUs = 1000 * kMillisecondUs;
 constexpr int64_t kMinuteUs = 60 * kSecondUs;
 constexpr int64_t kHourUs = 60 * kMinuteUs;
+constexpr int64_t kDayUs = 24 * kHourUs;
 
 inline int64_t now_us() {
   using std::chrono::microseconds;

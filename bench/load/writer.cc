@@ -26,31 +26,72 @@ WriteLog Writer::run(int64_t start_us) {
 
 void Writer::await_arrival() {
   const std::optional<int64_t> scheduled_us = arrivals_.next();
-  if (!scheduled_us || progress_->sent + options_.body_rows > options_.end_row) return;
+  if (stopped_ || !scheduled_us || progress_->sent + options_.body_rows > options_.end_row) return;
   client_.at(start_us_ + *scheduled_us, [this, due_us = *scheduled_us] {
-    const uint32_t first = progress_->sent.fetch_add(static_cast<uint32_t>(options_.body_rows));
-    unacknowledged_.insert(first);
-    send({insert_request(*ledger_, first, first + options_.body_rows), first, due_us}, client_.pick());
+    send_next_rows(due_us);
     await_arrival();
   });
 }
 
+void Writer::send_next_rows(int64_t due_us) {
+  const int64_t first = progress_->sent.fetch_add(options_.body_rows);
+  const int64_t end = first + options_.body_rows;
+  unacknowledged_.insert(first);
+  send({insert_request(*ledger_, first, end), first, due_us}, client_.pick());
+  const std::vector<Replacement> replacements = ledger_->replacements(first, end);
+  if (replacements.empty()) return;
+  unacknowledged_.insert(first);
+  for (const Replacement& replacement : replacements) replacing_.emplace(replacement.target, first);
+  send({replace_request(*ledger_, replacements), first, due_us, replacements}, client_.pick());
+}
+
+// The writes of one row must take effect in the ledger's order, so a replacement waits for those before it.
+bool Writer::must_wait(const Body& body) const {
+  return std::ranges::any_of(body.replacements, [&](const Replacement& replacement) {
+    const bool own_rows_stored =
+        progress_->acknowledged == body.first_row && unacknowledged_.count(body.first_row) == 1;
+    const bool stored = replacement.target < progress_->acknowledged || own_rows_stored;
+    return !stored || replacing_.lower_bound({replacement.target, 0})->second != body.first_row;
+  });
+}
+
 void Writer::send(const Body& body, size_t node) {
+  if (must_wait(body)) {
+    Body waiting = body;
+    waiting.pause_us = kFirstPauseUs;
+    retry(std::move(waiting), node);
+    return;
+  }
   client_.send(node, body.request, options_.timeout_us,
                [this, body, node](const Response& response) { handle(body, node, response); });
 }
 
-void Writer::handle(Body body, size_t node, const Response& response) {
-  const int64_t latency_us = now_us() - start_us_ - body.scheduled_us;
+void Writer::handle(const Body& body, size_t node, const Response& response) {
   if (response.status == 200 || !response.retryable()) {
-    confirm_insert(response, options_.body_rows);
-    unacknowledged_.erase(body.first_row);
-    progress_->acknowledged = unacknowledged_.empty() ? progress_->sent.load() : *unacknowledged_.begin();
-    if (body.scheduled_us >= 0) log_.acks.push_back({body.scheduled_us, latency_us});
+    acknowledge(body, response);
     return;
   }
   ++log_.refusals[response.problem()];
-  if (latency_us > kPatienceUs) {
+  retry(body, node);
+}
+
+void Writer::acknowledge(const Body& body, const Response& response) {
+  if (body.replacements.empty()) {
+    confirm_insert(response, options_.body_rows);
+  } else {
+    confirm_replace(response, std::ssize(body.replacements));
+  }
+  for (const Replacement& done : body.replacements) replacing_.erase(replacing_.find({done.target, body.first_row}));
+  unacknowledged_.erase(unacknowledged_.find(body.first_row));
+  progress_->acknowledged = unacknowledged_.empty() ? progress_->sent.load() : *unacknowledged_.begin();
+  if (body.scheduled_us < 0) return;
+  auto& acks = body.replacements.empty() ? log_.acks : log_.replace_acks;
+  acks.push_back({body.scheduled_us, now_us() - start_us_ - body.scheduled_us});
+  log_.replaced_rows += std::ssize(body.replacements);
+}
+
+void Writer::retry(Body body, size_t node) {
+  if (now_us() - start_us_ - body.scheduled_us > kPatienceUs) {
     ++log_.abandoned;  // its rows stay in doubt
     return;
   }

@@ -11,20 +11,22 @@ namespace tallybench {
 
 // How far the ledger has been written. The writer's thread advances it, and callers on any thread read it.
 struct Progress {
-  std::atomic<uint32_t> acknowledged;  // every row below is durable
-  std::atomic<uint32_t> sent;          // no row from here on has left the driver
+  std::atomic<int64_t> acknowledged;  // every row below is durable, and so are the replacements that came with them
+  std::atomic<int64_t> sent;          // no row from here on has left the driver
 };
 
 struct WriteLog {
   struct Ack {
     int64_t scheduled_us, latency_us;
   };
-  std::vector<Ack> acks;
+  std::vector<Ack> acks, replace_acks;
+  int64_t replaced_rows = 0;
   std::map<std::string, int64_t> refusals;
   int64_t abandoned = 0;
 };
 
-// The write stream: one body of the ledger's next rows an arrival, each retried until it is acknowledged.
+// The write stream. An arrival sends a body of the ledger's next rows, and another of the replacements that come with
+// them. Each is retried until it is acknowledged.
 class Writer {
  public:
   struct Options {
@@ -37,17 +39,24 @@ class Writer {
 
   // Runs the whole stream on the calling thread.
   WriteLog run(int64_t start_us);
+  // Ends the stream early. Any thread may call it.
+  void stop() { stopped_ = true; }
 
  private:
   struct Body {
     std::shared_ptr<const Request> request;
-    uint32_t first_row;
+    int64_t first_row;
     int64_t scheduled_us;
+    std::vector<Replacement> replacements;  // none in a body of new rows
     int64_t pause_us = 0;
   };
   void await_arrival();
+  void send_next_rows(int64_t due_us);
+  bool must_wait(const Body& body) const;
   void send(const Body& body, size_t node);
-  void handle(Body body, size_t node, const Response& response);
+  void acknowledge(const Body& body, const Response& response);
+  void retry(Body body, size_t node);
+  void handle(const Body& body, size_t node, const Response& response);
 
   Client client_;
   const Ledger* ledger_;
@@ -55,7 +64,9 @@ class Writer {
   Arrivals arrivals_;
   Options options_;
   int64_t start_us_ = 0;
-  std::set<uint32_t> unacknowledged_;  // first rows
+  std::atomic<bool> stopped_ = false;
+  std::multiset<int64_t> unacknowledged_;                 // the first row of each body
+  std::multiset<std::pair<int64_t, int64_t>> replacing_;  // each target in those bodies, with its body's first row
   WriteLog log_;
 };
 

@@ -37,6 +37,12 @@ class Ledger:
         self.database.from_arrow(fresh).insert_into("activity")
         return {"inserted": len(fresh), "duplicates": len(rows) - len(fresh)}
 
+    def replace(self, body):
+        rows = pyarrow.csv.read_csv(io.BytesIO(body)).select(["amount", "txn_id"]).to_pylist()
+        self.database.executemany("UPDATE activity SET amount = $amount WHERE txn_id = $txn_id", rows)
+        known = sum(row["txn_id"] in self.stored for row in rows)
+        return {"inserted": len(rows) - known, "replaced": known}
+
     def answer(self, route, args):
         args |= {name: datetime.fromisoformat(args[name]) for name in ("from", "to")}
         used = [name for name in FILTERS if name in args]
@@ -72,13 +78,14 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         cluster, body = self.server.cluster, self.rfile.read(int(self.headers["Content-Length"]))
         key, fault = self.headers["Idempotency-Key"], self.server.fault
-        if key:
+        is_call = self.path.startswith("/services/")
+        if is_call:
             cluster.attempts.append((key, self.server.server_port))
         if self.headers["Authorization"] != "Bearer secret":
             self.reply(401, {"code": "unauthenticated", "reason": "token", "retryable": False})
-        elif key and fault == "refuse":
+        elif is_call and fault == "refuse":
             self.reply(503, {"code": "unavailable", "reason": "overloaded", "retryable": True})
-        elif key and fault in ("break", "hang"):
+        elif is_call and fault in ("break", "hang"):
             if fault == "hang":
                 cluster.stopped.wait()
             self.close_connection = True
@@ -112,7 +119,7 @@ class MockCluster:
         self.ledger, self.lock, self.stopped = Ledger(), threading.Lock(), threading.Event()
         self.results, self.attempts = {}, []
         self.tamper = lambda answer: answer
-        self.loses_writes = False
+        self.loses_writes = self.loses_replaces = False
         self.nodes = [Server(("127.0.0.1", 0), Handler) for _ in range(2)]
         self.urls = ",".join(f"http{'s' if certificate else ''}://127.0.0.1:{n.server_port}" for n in self.nodes)
         for node in self.nodes:
@@ -124,7 +131,9 @@ class MockCluster:
             threading.Thread(target=node.serve_forever, args=(0.02,), daemon=True).start()
 
     def serve(self, path, key, body):
-        if path.endswith("/rows"):
+        if path.endswith("=replace"):
+            return {"replaced": body.count(b"\n") - 1} if self.loses_replaces else self.ledger.replace(body)
+        if "/rows" in path:
             return {"inserted": body.count(b"\n") - 1} if self.loses_writes else self.ledger.insert(body)
         if key and key not in self.results:
             self.results[key] = self.tamper(self.ledger.answer(path.rsplit("/", 1)[1], json.loads(body)))

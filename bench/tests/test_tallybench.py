@@ -3,7 +3,7 @@
 import json
 import os
 import subprocess
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import closing
 from pathlib import Path
 
@@ -13,11 +13,15 @@ from mock_cluster import MockCluster
 
 PROGRAM = os.environ.get("TALLYBENCH", Path(__file__).resolve().parents[2] / "build/bin/tallybench")
 ROWS = 60_000
+DAY_US = 86_400_000_000
 # 47 s of a small ledger. The windows shrink with it, and the deadline is far enough off not to matter.
-LEDGER = ["--rows", ROWS, "--accounts", 3000, "--merchants", 500, "--body-rows", 7000]
+LEDGER = ["--rows", ROWS, "--merchants", 500, "--body-rows", 7000, "--accounts", 3000]
 CALLS = ["--window-scale", 0.0005, "--check-threads", 2]
 RUN = [*CALLS, "--rate", 40, "--seconds", 1, "--warmup", 0, "--write-rate", 2000, "--deadline-ms", 30_000]
 QUICK = [*RUN, "--min-exact", 0]
+# A year of a few of the accounts: a row comes every nine minutes.
+YEAR = ["--size", "share", "--rows", ROWS, "--slice", 670_000, "--accounts", 300_000, "--merchants", 500]
+HISTORY = ["--mix", "history", "--check-threads", 2, "--warmup", 0, "--deadline-ms", 30_000, "--write-rows", 50]
 VOID = 3
 
 
@@ -52,6 +56,58 @@ def test_oracle_agrees_with_duckdb_while_rows_arrive(bench, cluster):
     bench("run", *QUICK, "--whales")
     assert len(cluster.ledger.stored) > written > ROWS
     assert cluster.ledger.stored == set(range(len(cluster.ledger.stored)))
+
+
+@pytest.fixture
+def year(cluster, tmp_path):
+    tallybench(cluster, tmp_path, "load", *YEAR, "--random-ids")
+    return lambda *arguments, **options: tallybench(cluster, tmp_path, *arguments, **options)
+
+
+def test_oracle_agrees_with_duckdb_over_a_year_while_rows_are_replaced(year):
+    for _ in range(2):  # the second run must know of the first one's replacements
+        report = year("run", *HISTORY, "--rate", 40, "--seconds", 1, "--write-rate", 1000, "--min-exact", 20)
+        assert report["replaces"]["rows_s"] == pytest.approx(report["writes"]["rows_s"] / 20, abs=1)
+        assert all(report["check"]["classes"][name]["exact"] >= 10 for name in "EFGHI")
+
+
+@pytest.mark.parametrize("traffic", ["F", "G"])
+def test_lost_replacements_void_the_run(year, cluster, traffic):
+    cluster.loses_replaces = True
+    options = ["--class", traffic, "--rate", 0, "--seconds", 1, "--write-rate", 2000, "--min-exact", 20]
+    assert year("run", *HISTORY, *options, status=VOID)["check"]["wrong"] > 0
+
+
+def test_replacements_left_in_doubt_are_written_before_the_next_run(year, tmp_path):
+    state = json.loads((tmp_path / "tallybench.json").read_text())
+    state["rows_sent"], state["ledger"]["replacing"] = ROWS + 3000, [[ROWS, ROWS + 3000]]
+    (tmp_path / "tallybench.json").write_text(json.dumps(state))
+    options = ["--class", "F", "--rate", 0, "--seconds", 0.1, "--write-rate", 0, "--min-exact", 20]
+    assert year("run", *HISTORY, *options)["check"]["classes"]["F"]["exact"] > 10
+
+
+def test_the_history_mix_has_the_stated_shape(tmp_path):
+    command = [PROGRAM, "export", tmp_path, *YEAR, "--mix", "history", "--calls", 20_000]
+    subprocess.run([*map(str, command), "--answers", "0"], check=True, capture_output=True)
+    calls = json.loads((tmp_path / "mix.json").read_text())["calls"]
+    shares = {name: count / len(calls) for name, count in Counter(call["type"] for call in calls).items()}
+    assert shares == pytest.approx({"E": 0.4, "F": 0.2, "G": 0.2, "H": 0.15, "I": 0.05}, abs=0.02)
+    days = defaultdict(set)
+    filters = defaultdict(list)
+    for call in calls:
+        length = (call["to_us"] - call["from_us"]) / DAY_US
+        days[call["type"]].add(length)
+        filters[tuple((name, call[name]) for name in ("min_amount", "min_risk", "country") if name in call)] += [length]
+    assert days["E"] == {1, 7, 30, 90}
+    assert days["F"] == days["G"] == {1 / 24, 1, 7, 30, 90, 365}
+    assert days["H"] == {1, 7, 28, 30, 31}
+    assert all(call["from_us"] % DAY_US == 0 for call in calls if call["type"] == "H")
+    assert len(filters.pop(())) / len(calls) == pytest.approx(0.5, abs=0.02)
+    menu = Counter(key[0][0] for key, lengths in filters.items() if len(lengths) > 1)
+    assert menu == {"min_amount": 6, "min_risk": 3, "country": 7}
+    unseen = [lengths[0] for lengths in filters.values() if len(lengths) == 1]
+    assert len(unseen) / len(calls) == pytest.approx(0.01, abs=0.004)
+    assert max(unseen) == 1
 
 
 def test_idle_checks_velocity_and_replays(bench, cluster):

@@ -1,0 +1,84 @@
+#include "batch.h"
+
+namespace tallybench {
+
+void Span::clear() {
+  std::tie(min_ts, max_ts, last_born, first_died) = std::tuple(INT64_MAX, INT64_MIN, 0, kNever);
+  const auto empty = [](auto&... columns) { (columns.clear(), ...); };
+  empty(ts, born, died, account, merchant_id, amount, risk_score, kind, country);
+}
+
+void Span::add(const Version& version) {
+  min_ts = std::min(min_ts, version.ts);
+  max_ts = std::max(max_ts, version.ts);
+  last_born = std::max(last_born, version.born);
+  first_died = std::min(first_died, version.died);
+  ts.push_back(version.ts);
+  born.push_back(version.born);
+  died.push_back(version.died);
+  account.push_back(version.account);
+  merchant_id.push_back(version.merchant_id);
+  amount.push_back(version.amount);
+  risk_score.push_back(version.risk_score);
+  kind.push_back(version.kind);
+  country.push_back(version.country);
+}
+
+Batch::Batch(const Ledger& ledger, int64_t oldest, int64_t newest, std::span<const uint32_t> accounts, size_t threads)
+    : ledger_(&ledger),
+      oldest_(oldest),
+      threads_(threads),
+      replacements_(ledger.replacements(0, newest)),
+      slots_(accounts.empty() ? 0 : ledger.held_accounts(), kNoSlot),
+      spans_(kSpansAChunk * kRows / kChunkRows),
+      listed_(kRows / kChunkRows),
+      by_account_(accounts.size()) {
+  std::ranges::sort(replacements_, {}, [](const Replacement& r) { return std::pair(r.target, r.with); });
+  for (uint32_t slot = 0; const uint32_t account : accounts) slots_[account] = slot++;
+}
+
+void Batch::fill(int64_t first, int64_t end, bool by_time, bool by_account) {
+  by_account = by_account && !by_account_.empty();
+  parallel_for(listed_.size(), threads_, [&](size_t chunk) {
+    const int64_t begin = first + (static_cast<int64_t>(chunk) * kChunkRows);
+    fill_chunk(chunk, begin, std::min(end, begin + kChunkRows), by_time, by_account);
+  });
+  if (!by_account) return;
+  parallel_for(kShards, threads_, [&](size_t shard) {
+    for (size_t slot = shard; slot < by_account_.size(); slot += kShards) by_account_[slot].clear();
+    for (const auto& chunk : listed_) {
+      for (const Version& version : chunk.at(shard)) by_account_[slots_[version.account]].push_back(version);
+    }
+  });
+}
+
+void Batch::fill_chunk(size_t chunk, int64_t first, int64_t end, bool by_time, bool by_account) {
+  Span& on_time = spans_[kSpansAChunk * chunk];
+  Span& late = spans_[(kSpansAChunk * chunk) + 1];
+  Span& changing = spans_[(kSpansAChunk * chunk) + 2];
+  for (Span* span : {&on_time, &late, &changing}) span->clear();
+  for (std::vector<Version>& shard : listed_[chunk]) shard.clear();
+  auto next = std::ranges::lower_bound(replacements_, first, {}, &Replacement::target);
+  for (int64_t number = first; number < end; ++number) {
+    while (next != replacements_.end() && next->target < number) ++next;
+    const uint32_t slot = by_account ? slots_[ledger_->account_of(number)] : kNoSlot;
+    if (!by_time && slot == kNoSlot) continue;
+    Span* span = ledger_->is_late(number) ? &late : &on_time;
+    const auto keep = [&](const Version& version) {
+      if (by_time) span->add(version);
+      if (slot != kNoSlot) listed_[chunk].at(slot % kShards).push_back(version);
+    };
+    Version version{ledger_->row(number), number};
+    for (; next != replacements_.end() && next->target == number; ++next) {
+      if (next->with >= oldest_) {
+        span = &changing;
+        keep({version, version.born, next->with});
+      }
+      version.amount = next->amount;
+      version.born = next->with;
+    }
+    keep(version);
+  }
+}
+
+}  // namespace tallybench

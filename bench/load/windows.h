@@ -1,0 +1,33 @@
+// The windows of the history mix.
+#pragma once
+
+#include <span>
+
+#include "random.h"
+#include "util.h"
+
+namespace tallybench {
+
+// The times [from_us, to_us).
+struct Window {
+  int64_t from_us = 0;
+  int64_t to_us = 0;
+
+  int64_t length_us() const { return to_us - from_us; }
+};
+
+// "The last" so much time: an hour, and 1, 7, 30, 90 and 365 days.
+constexpr std::array kLastLengthsUs = {kHourUs, kDayUs, 7 * kDayUs, 30 * kDayUs, 90 * kDayUs, 365 * kDayUs};
+
+// In each function, `history` runs from the ledger's first row to the present.
+
+// Ends at the present, give or take the time that one body of rows moves it, so that no two calls ask the same.
+Window sliding_window(Random& random, Window history, int64_t length_us);
+// Starts at any microsecond. A window that fills the history may start up to a day before it.
+Window window_anywhere(Random& random, Window history, int64_t length_us);
+// One of the ascending `lengths_us` that are at most `longest_us`, or else the first.
+int64_t draw_length(Random& random, std::span<const int64_t> lengths_us, int64_t longest_us);
+// A whole day, week from Monday or month in UTC, the nth latest with weight 1/n. Without any, it is yesterday.
+Window calendar_window(Random& random, Window history, bool only_days);
+
+}  // namespace tallybench
