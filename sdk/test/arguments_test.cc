@@ -1,4 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include <random>
 
 #include "fake_host.h"
 
@@ -93,6 +96,33 @@ TEST(Arguments, ComeFromThePathAndQueryToo) {
   EXPECT_EQ(parse("", "id=1&kk=2").substr(0, 23), "kk is not a known field");
   EXPECT_EQ(parse(R"({"id": 1})", "kk=2").substr(0, 23), "kk is not a known field");
   EXPECT_EQ(parse(R"({"id": 1})", "id=2"), "id is given twice");
+}
+
+struct Sites {
+  std::optional<std::vector<std::string>> sites;
+  Keys<std::string> keys;
+  TH_FIELDS(sites, keys)
+};
+
+TEST(Arguments, W5_AnEncodedCommaStaysInItsString) {
+  constexpr std::string_view kLetters = ",,%+ &=/2Ca";
+  std::mt19937 random(5);
+  for (int round = 0; round < 1000; ++round) {
+    std::vector<std::string> strings(1 + random() % 4);
+    std::string list;
+    for (std::string& string : strings) {
+      if (!list.empty()) list += ',';
+      for (std::size_t left = 1 + random() % 5; left > 0; --left) {
+        string += kLetters[random() % kLetters.size()];
+        list +=
+            std::isalnum(string.back()) != 0 ? std::string(1, string.back()) : fmt::format("%{:02X}", string.back());
+      }
+    }
+    Sites parsed;
+    ASSERT_FALSE(detail::read_arguments({"GET", "/" + list, "sites=" + list}, "/{keys}", parsed)) << list;
+    ASSERT_EQ(parsed.sites, strings) << list;
+    ASSERT_EQ(parsed.keys.list(), strings) << list;
+  }
 }
 
 TEST(Time, ReadsRfc3339AndNothingElse) {

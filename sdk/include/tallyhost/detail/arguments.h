@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "tallyhost/column.h"
 #include "tallyhost/detail/json_reader.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/json.h"
@@ -226,35 +227,56 @@ inline std::optional<std::string> percent_decode(std::string_view text, bool plu
   return out;
 }
 
-// A decoded value from a path or query. Strings have no quotes, and commas separate a list.
+// One decoded value from a path or query, where strings have no quotes.
 template <class T>
-Verdict read_text(std::string_view text, T& value, std::size_t most = SIZE_MAX) {
-  if constexpr (Optional<T>) {
-    return read_text(text, value.emplace(), most);
-  } else if constexpr (AnyKeys<T>) {
-    typename T::List list;
-    Verdict wrong = read_text(text, list, T::kMost);
-    value = T(std::move(list));
-    return wrong;
-  } else if constexpr (Vector<T>) {
-    for (value.clear(); !text.empty();) {
-      if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
-      typename T::value_type element{};
-      if (Verdict wrong = read_text(take_until(text, ','), element)) return wrong;
-      value.push_back(std::move(element));
-    }
-    return std::nullopt;
-  } else if constexpr (std::is_same_v<T, std::string>) {
-    return accept_text(std::string(text), value);
+Verdict read_single(std::string text, T& value) {
+  if constexpr (std::is_same_v<T, std::string>) {
+    return accept_text(std::move(text), value);
   } else if constexpr (std::is_same_v<T, Time>) {
     // A bare plus before the offset has become a space.
-    std::string time(text);
-    if (time.size() > 6 && time[time.size() - 6] == ' ') time[time.size() - 6] = '+';
-    return accept_text(time, value);
+    if (text.size() > 6 && text[text.size() - 6] == ' ') text[text.size() - 6] = '+';
+    return accept_text(text, value);
   } else {
     JsonReader in(text);
     Verdict wrong = read_json(in, value);
     return wrong || in.at_end() ? wrong : must("be a single value");
+  }
+}
+
+// Removes and returns the first element of a list that is still percent-encoded. An encoded comma belongs to a string.
+// No number or time holds a comma, so there it separates too, as most clients encode every comma.
+template <class Element>
+std::string_view take_element(std::string_view& list) {
+  constexpr bool kHoldsCommas = Stringy<typename NotNull<Element>::type>;
+  for (std::size_t end = 0; end < list.size(); ++end) {
+    const std::string_view rest = list.substr(end);
+    const bool encoded_comma = !kHoldsCommas && (rest.starts_with("%2C") || rest.starts_with("%2c"));
+    if (rest[0] == ',' || encoded_comma) return std::exchange(list, rest.substr(encoded_comma ? 3 : 1)).substr(0, end);
+  }
+  return std::exchange(list, {});
+}
+
+// A value from a path or query, still percent-encoded.
+template <class T>
+Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX) {
+  if constexpr (Optional<T>) {
+    return read_text(encoded, in_query, value.emplace(), most);
+  } else if constexpr (AnyKeys<T>) {
+    typename T::List list;
+    Verdict wrong = read_text(encoded, in_query, list, T::kMost);
+    value = T(std::move(list));
+    return wrong;
+  } else if constexpr (Vector<T>) {
+    for (value.clear(); !encoded.empty();) {
+      if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
+      typename T::value_type element{};
+      if (Verdict wrong = read_text(take_element<decltype(element)>(encoded), in_query, element)) return wrong;
+      value.push_back(std::move(element));
+    }
+    return std::nullopt;
+  } else {
+    std::optional<std::string> text = percent_decode(encoded, in_query);
+    return text ? read_single(*std::move(text), value) : must("have two hex digits after each %");
   }
 }
 
@@ -263,9 +285,7 @@ template <class Args>
 Verdict read_arguments(const Request& request, std::string_view pattern, Args& args) {
   RecordFiller<Args> filler(args);
   const auto parameter = [&](std::string_view name, std::string_view encoded, bool in_query) {
-    const std::optional<std::string> text = percent_decode(encoded, in_query);
-    return filler.set(
-        name, [&](auto& member) { return text ? read_text(*text, member) : must("have two hex digits after each %"); });
+    return filler.set(name, [&](auto& member) { return read_text(encoded, in_query, member); });
   };
   for (std::string_view path = request.path; !pattern.empty();) {
     const std::string_view expected = take_until(pattern, '/');
