@@ -10,6 +10,7 @@
 #include <ranges>
 #include <system_error>
 
+#include "base/check.h"
 #include "sandbox/in_handler.h"
 
 namespace th {
@@ -53,6 +54,7 @@ Result<std::unique_ptr<Instance>> Instance::create() {
 
 Instance::Instance(std::byte* reservation) : reservation_(reservation), memory_(reservation + kBelowMemoryBytes) {
   memory_ += -reinterpret_cast<std::uintptr_t>(memory_) % kHugePageBytes;
+  start_ = memory_;
 }
 
 Instance::~Instance() { munmap(reservation_, kReservedBytes); }
@@ -66,21 +68,50 @@ bool Instance::holds_frame(std::uintptr_t address) const {
          address <= reinterpret_cast<std::uintptr_t>(&control()) - 2 * sizeof(address);
 }
 
+TH_IN_HANDLER std::uint32_t Instance::stack_pointer() const {
+  // The globals follow the pointer that the imports get.
+  return *reinterpret_cast<const volatile std::uint32_t*>(memory_ - TH_GLOBALS_BELOW_MEMORY + sizeof(void*));
+}
+
+void Instance::set_guard(NullGuard guard) {
+  TH_CHECK(open_bytes_ == 0);
+  guard_ = guard;
+  start_ = memory_ + guard.size_bytes;
+}
+
+TH_IN_HANDLER bool Instance::guards(std::size_t offset) {
+  if (offset >= guard_.size_bytes || guard_open_) return false;
+  // A function that calls no other may use a little below the stack pointer without moving it.
+  if (!guard_.shares_stack || stack_pointer() >= guard_.size_bytes + kPageBytes) return true;
+  guard_open_ = syscall(SYS_mprotect, memory_, guard_.size_bytes, PROT_READ | PROT_WRITE) == 0;
+  if (!guard_open_) broken_ = true;
+  return !guard_open_;
+}
+
+void Instance::close_guard() {
+  std::memset(memory_, 0, guard_.size_bytes);
+  if (mprotect(memory_, guard_.size_bytes, PROT_NONE) != 0) broken_ = true;
+  guard_open_ = false;
+}
+
 Result<> Instance::grow_to(std::size_t size_bytes) {
-  if (size_bytes > open_bytes_) {
-    if (mprotect(memory_ + open_bytes_, size_bytes - open_bytes_, PROT_READ | PROT_WRITE) != 0) return no_memory();
-    open_bytes_ = size_bytes;
-    resident_bytes_ = std::max(resident_bytes_, size_bytes);
+  TH_CHECK(size_bytes >= guard_.size_bytes);
+  const std::size_t wanted_bytes = size_bytes - guard_.size_bytes;
+  if (wanted_bytes > open_bytes_) {
+    if (mprotect(start_ + open_bytes_, wanted_bytes - open_bytes_, PROT_READ | PROT_WRITE) != 0) return no_memory();
+    open_bytes_ = wanted_bytes;
+    resident_bytes_ = std::max(resident_bytes_, wanted_bytes);
   }
   size_bytes_ = size_bytes;
   return {};
 }
 
-Image Instance::capture(std::size_t globals_bytes) const {
+Image Instance::capture(std::size_t globals_bytes, NullGuard guard) const {
   const auto* bytes = reinterpret_cast<const char*>(memory_);
-  Image image{.globals = Bytes(bytes - TH_GLOBALS_BELOW_MEMORY, globals_bytes), .memory_bytes = size_bytes_};
-  for (std::size_t offset = 0; offset < size_bytes_; offset += kPageBytes) {
-    const std::string_view piece(bytes + offset, kPageBytes);
+  Image image{
+      .globals = Bytes(bytes - TH_GLOBALS_BELOW_MEMORY, globals_bytes), .guard = guard, .memory_bytes = size_bytes_};
+  for (std::size_t offset = 0; guard.size_bytes + offset < size_bytes_; offset += kPageBytes) {
+    const std::string_view piece(bytes + guard.size_bytes + offset, kPageBytes);
     if (piece.find_first_not_of('\0') == std::string_view::npos) continue;
     if (image.pieces.empty() || image.pieces.back().offset + image.pieces.back().bytes.size() != offset) {
       image.pieces.push_back({.offset = offset});
@@ -93,11 +124,13 @@ Image Instance::capture(std::size_t globals_bytes) const {
 Result<> Instance::reset(const Image& image) {
   const std::size_t used_bytes = size_bytes_;
   const bool fresh = open_bytes_ == 0;
+  if (fresh) set_guard(image.guard);
+  if (guard_open_) close_guard();
   TH_TRY(grow_to(image.memory_bytes));
   if (fresh) {
     for (const Image::Piece& piece : image.pieces)
-      std::memcpy(memory_ + piece.offset, piece.bytes.data(), piece.bytes.size());
-    lock_first_pages(image.memory_bytes);
+      std::memcpy(start_ + piece.offset, piece.bytes.data(), piece.bytes.size());
+    lock_first_pages(open_bytes_);
   } else {
     // The end first, which leaves the busy start of the memory in the cache.
     std::size_t end = open_bytes_;
@@ -110,7 +143,7 @@ Result<> Instance::reset(const Image& image) {
     }
   }
   std::memcpy(memory_ - TH_GLOBALS_BELOW_MEMORY, image.globals.data(), image.globals.size());
-  close_unused(std::max(used_bytes, image.memory_bytes));
+  close_unused(std::max(used_bytes, image.memory_bytes) - guard_.size_bytes);
   use_huge_pages();
   if (broken_) return no_memory();
   return {};
@@ -121,20 +154,20 @@ void Instance::restore(const Image& image, std::size_t begin, std::size_t end) {
     const std::size_t from = std::max(begin, piece.offset);
     const std::size_t to = std::min(end, piece.offset + piece.bytes.size());
     if (from >= to) continue;
-    std::memset(memory_ + to, 0, end - to);
-    std::memcpy(memory_ + from, piece.bytes.data() + (from - piece.offset), to - from);
+    std::memset(start_ + to, 0, end - to);
+    std::memcpy(start_ + from, piece.bytes.data() + (from - piece.offset), to - from);
     end = from;
   }
-  std::memset(memory_ + begin, 0, end - begin);
+  std::memset(start_ + begin, 0, end - begin);
 }
 
 void Instance::lock_first_pages(std::size_t size_bytes) {
   const std::size_t pages = std::min(size_bytes / kPageBytes, kLockablePages);
-  if (mprotect(memory_, pages * kPageBytes, PROT_READ) == 0) locked_ = pages_below(pages);
+  if (mprotect(start_, pages * kPageBytes, PROT_READ) == 0) locked_ = pages_below(pages);
 }
 
 TH_IN_HANDLER bool Instance::unlock(const void* start, std::size_t size_bytes) {
-  const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(start) - reinterpret_cast<std::uintptr_t>(memory_);
+  const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(start) - reinterpret_cast<std::uintptr_t>(start_);
   const std::uint64_t locked = locked_;
   if (offset >= kLockablePages * kPageBytes) return false;
   std::uint64_t wanted =
@@ -145,17 +178,18 @@ TH_IN_HANDLER bool Instance::unlock(const void* start, std::size_t size_bytes) {
   const std::size_t first = __builtin_ctzll(wanted);
   const std::size_t pages = kLockablePages - __builtin_clzll(wanted) - first;
   locked_ = locked & ~wanted;
-  if (syscall(SYS_mprotect, memory_ + first * kPageBytes, pages * kPageBytes, PROT_READ | PROT_WRITE) != 0)
+  if (syscall(SYS_mprotect, start_ + first * kPageBytes, pages * kPageBytes, PROT_READ | PROT_WRITE) != 0)
     broken_ = true;
   return !broken_;
 }
 
 // A hash table of a few MiB misses the TLB on most probes otherwise.
 void Instance::use_huge_pages() {
-  const std::size_t whole_bytes = open_bytes_ / kHugePageBytes * kHugePageBytes;
+  const std::size_t end_bytes = (guard_.size_bytes + open_bytes_) / kHugePageBytes * kHugePageBytes;
+  const std::size_t whole_bytes = end_bytes - std::min(end_bytes, guard_.size_bytes);
   if (whole_bytes > huge_bytes_) {
-    unlock(memory_, whole_bytes);
-    madvise(memory_ + huge_bytes_, whole_bytes - huge_bytes_, kCollapseAdvice);
+    unlock(start_, whole_bytes);
+    madvise(start_ + huge_bytes_, whole_bytes - huge_bytes_, kCollapseAdvice);
   }
   huge_bytes_ = whole_bytes;
 }
@@ -165,11 +199,11 @@ void Instance::close_unused(std::size_t used_bytes) {
   largest_use_bytes_ = std::max(largest_use_bytes_, used_bytes);
   if (needlessly_wiped_bytes_ < kCloseAfterWipingBytes) return;
   if (largest_use_bytes_ < open_bytes_ &&
-      mprotect(memory_ + largest_use_bytes_, open_bytes_ - largest_use_bytes_, PROT_NONE) == 0) {
+      mprotect(start_ + largest_use_bytes_, open_bytes_ - largest_use_bytes_, PROT_NONE) == 0) {
     open_bytes_ = largest_use_bytes_;
   }
   if (resident_bytes_ - open_bytes_ > kKeptClosedBytes &&
-      madvise(memory_ + open_bytes_, resident_bytes_ - open_bytes_, MADV_DONTNEED) == 0) {
+      madvise(start_ + open_bytes_, resident_bytes_ - open_bytes_, MADV_DONTNEED) == 0) {
     resident_bytes_ = open_bytes_;
   }
   needlessly_wiped_bytes_ = 0;

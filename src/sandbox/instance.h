@@ -4,17 +4,33 @@
 #include <vector>
 
 #include "base/result.h"
+#include "sandbox/in_handler.h"
 #include "sandbox/native_abi.h"
 
 namespace th {
 
+// The lowest addresses of a linear memory, which are closed so that an access through a null pointer traps.
+struct NullGuard {
+  std::size_t size_bytes = 0;
+  // The guard is also the far end of the guest's stack, so it opens for an invocation whose stack gets that deep.
+  bool shares_stack = false;
+};
+
+// A module whose initial memory is larger than this has left it free. It is the default memory cap, so that no
+// offset within an object reaches past it. The stack size in sdk/flags.txt is this plus the stack itself.
+inline constexpr NullGuard kReservedGuard{256_MiB};
+// Earlier SDKs start the memory with a stack of 64 KiB. Few services use its last quarter.
+inline constexpr NullGuard kSharedGuard{16_KiB, true};
+inline constexpr std::uint32_t kSdkStackBytes = 64_KiB;
+
 // A guest's state after _initialize.
 struct Image {
   struct Piece {
-    std::size_t offset = 0;
+    std::size_t offset = 0;  // From the end of the guard.
     Bytes bytes;
   };
   Bytes globals;
+  NullGuard guard;
   std::size_t memory_bytes = 0;
   std::vector<Piece> pieces;  // In order. The rest of the memory is zero.
 };
@@ -34,8 +50,12 @@ class Instance {
   Instance& operator=(const Instance&) = delete;
   ~Instance();
 
-  std::byte* memory() const { return memory_; }
+  TH_IN_HANDLER std::byte* memory() const { return memory_; }
+  // As the guest sees it, with the guard.
   std::size_t size_bytes() const { return size_bytes_; }
+  TH_IN_HANDLER const NullGuard& guard() const { return guard_; }
+  // Where the guest's own stack has got to, if an SDK built it: the module's first global.
+  std::uint32_t stack_pointer() const;
   // An upper bound of the linear memory that is backed by pages.
   std::size_t resident_bytes() const { return resident_bytes_; }
   ThControl& control() const { return *reinterpret_cast<ThControl*>(memory_ - TH_CONTROL_BELOW_MEMORY); }
@@ -49,21 +69,31 @@ class Instance {
   bool unlock(const void* start, std::size_t size_bytes);
   bool broken() const { return broken_; }
 
+  // Whether this offset in the memory is within the guard, and stays closed. A guard that the stack has reached opens.
+  bool guards(std::size_t offset);
+
+  // Only before the memory first grows.
+  void set_guard(NullGuard guard);
   Result<> grow_to(std::size_t size_bytes);
-  Image capture(std::size_t globals_bytes) const;
+  // The image's guard may be larger than this instance's. What lies within it is left out.
+  Image capture(std::size_t globals_bytes, NullGuard guard) const;
   // Always to the same image.
   Result<> reset(const Image& image);
 
  private:
   explicit Instance(std::byte* reservation);
   void restore(const Image& image, std::size_t begin, std::size_t end);
+  void close_guard();
   void lock_first_pages(std::size_t size_bytes);
   void close_unused(std::size_t used_bytes);
   void use_huge_pages();
 
   std::byte* reservation_;
   std::byte* memory_;
-  std::size_t size_bytes_ = 0;  // As the guest sees it.
+  NullGuard guard_;
+  volatile bool guard_open_ = false;
+  std::size_t size_bytes_ = 0;
+  std::byte* start_ = nullptr;  // The end of the guard. The sizes and pages below count from here.
   std::size_t open_bytes_ = 0;
   std::size_t resident_bytes_ = 0;
   std::size_t huge_bytes_ = 0;

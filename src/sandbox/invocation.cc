@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kNamedFrames = 3;
 constexpr std::size_t kWalkedFrames = 16;
 constexpr std::size_t kSavedRegisterBytes = 5 * sizeof(std::uintptr_t);
+// An access this close below the stack is reported as its overflow, and a lower one as a null pointer.
+constexpr std::size_t kLargestFrameBytes = kReservedGuard.size_bytes / 4;
 constexpr std::uint64_t kLongestCpuMs = 3'600'000;
 
 std::string_view describe(ThTrap trap) {
@@ -106,7 +108,9 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
 }
 
 Result<> Invocation::grow(std::uint64_t size_bytes) {
-  if (size_bytes > budget_.memory_bytes) {
+  if (instance_.size_bytes() == 0 && size_bytes > kReservedGuard.size_bytes) instance_.set_guard(kReservedGuard);
+  const NullGuard& guard = instance_.guard();
+  if (size_bytes - (guard.shares_stack ? 0 : guard.size_bytes) > budget_.memory_bytes) {
     return fail(Code::budget, "memory", "the function needs more than its {} bytes of memory{}", budget_.memory_bytes,
                 whereabouts());
   }
@@ -165,12 +169,15 @@ std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::str
 
 Result<std::span<std::byte>> Invocation::guest_bytes(std::uint32_t address, std::uint64_t size) const {
   if (address + size > instance_.size_bytes()) return trapped("a buffer outside the instance's memory");
+  if (size != 0 && instance_.guards(address)) return instance_.broken() ? broken() : trapped(describe_access(address));
   return std::span(instance_.memory() + address, size);
 }
 
 Result<std::span<std::byte>> Invocation::writable_bytes(std::uint32_t address, std::uint64_t size) {
   const std::span<std::byte> bytes = TH_TRY(guest_bytes(address, size));
-  instance_.unlock(bytes.data(), bytes.size());
+  const std::size_t guarded_bytes =
+      instance_.guard().size_bytes - std::min<std::size_t>(instance_.guard().size_bytes, address);
+  if (guarded_bytes < size) instance_.unlock(bytes.data() + guarded_bytes, size - guarded_bytes);
   if (instance_.broken()) return broken();
   return bytes;
 }
@@ -181,11 +188,27 @@ Result<std::string_view> Invocation::guest_text(std::uint32_t address, std::uint
 
 std::unexpected<Error> Invocation::stopped() const {
   if (instance_.broken()) return broken();
-  if (watch_.stop() == Stop::trap) return trapped(describe(watch_.trap()));
+  if (watch_.stop() == Stop::trap) {
+    return trapped(watch_.trap() == TH_TRAP_OOB ? describe_access(watch_.fault_offset()) : describe(watch_.trap()));
+  }
   if (watch_.stop() == Stop::cpu) {
     return fail(Code::budget, "cpu", "the function used more than its {} ms of CPU{}", budget_.cpu_ms, whereabouts());
   }
   return fail(Code::deadline, "slow_function", "the deadline passed while the function ran{}", whereabouts());
+}
+
+// Names the likely mistake behind an access to this offset of the memory.
+std::string_view Invocation::describe_access(std::size_t offset) const {
+  const NullGuard& guard = instance_.guard();
+  const std::uint32_t stack = guard.size_bytes != 0 ? instance_.stack_pointer() : 0;
+  // Below a shared guard the stack wraps around to the highest addresses.
+  const bool overflowed = guard.shares_stack
+                              ? stack > kSdkStackBytes
+                              : offset < guard.size_bytes && offset >= guard.size_bytes - kLargestFrameBytes;
+  if (overflowed) return "the stack of 64 KiB overflowed: keep large arrays in a std::vector, and recursion shallow";
+  if (offset < guard.size_bytes)
+    return "a read or write through a null pointer, such as find() gives for an absent key";
+  return describe(TH_TRAP_OOB);
 }
 
 std::unexpected<Error> Invocation::trapped(std::string_view cause) const {

@@ -36,6 +36,7 @@ class Invocation {
   Result<std::span<std::byte>> writable_bytes(std::uint32_t address, std::uint64_t size);
   Result<std::string_view> guest_text(std::uint32_t address, std::uint32_t size) const;
   std::unexpected<Error> stopped() const;
+  std::string_view describe_access(std::size_t offset) const;
   std::unexpected<Error> trapped(std::string_view cause) const;
   std::string whereabouts() const;
 

@@ -1,5 +1,6 @@
 #include "sandbox/program.h"
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -20,6 +21,16 @@ constexpr Allowance kLoadAllowance{.budget = {.cpu_ms = 1000, .memory_bytes = 32
 std::unexpected<Error> failed_to_start(const Error& error) {
   if (error.retryable()) return std::unexpected(error);
   return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
+}
+
+// A module of an SDK that reserved no guard is known by the names of its functions and the place of its stack.
+NullGuard guard_for(const ThModule& module, const Instance& initialized) {
+  const auto of_sdk = [](const ThFunction& function) {
+    return std::string_view(function.name).contains("tallyhost::detail::");
+  };
+  const bool stack_first = initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes &&
+                           std::ranges::any_of(std::span(module.functions, module.function_count), of_sdk);
+  return stack_first && initialized.guard().size_bytes == 0 ? kSharedGuard : initialized.guard();
 }
 
 // The programs that are loaded in this process.
@@ -55,12 +66,13 @@ struct Program::Parts {
     const auto instance = TH_TRY(Instance::create());
     const auto run = [&](ThEntry entry) { return Invocation(*code, *instance, kLoadAllowance).run(entry); };
     if (const auto started = run(TH_INITIALIZE); !started) return failed_to_start(started.error());
-    image = instance->capture(code->module().globals_bytes);
+    image = instance->capture(code->module().globals_bytes, guard_for(code->module(), *instance));
     const auto output = run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
     stages.resize(manifest.stages.size());
-    return start_heap(*instance);
+    if (image.guard.size_bytes == kReservedGuard.size_bytes) return {};
+    return start_heap(*TH_TRY(Instance::create()));
   }
 
   // Services that were built with an earlier SDK grow their memory for dense sums. If malloc() is first called
@@ -75,7 +87,7 @@ struct Program::Parts {
       const auto address = invocation.allocate(kBeyondFirstBlockBytes);
       if (!address) return address.error().retryable() ? std::unexpected(address.error()) : Result<>();
     }
-    if (instance.size_bytes() > image.memory_bytes) image = instance.capture(code->module().globals_bytes);
+    if (instance.size_bytes() > image.memory_bytes) image = instance.capture(code->module().globals_bytes, image.guard);
     return {};
   }
 

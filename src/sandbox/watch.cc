@@ -110,7 +110,10 @@ struct SignalHandlers {
       const auto code = static_cast<std::uint32_t>(registers[REG_RAX]);
       watch->trap_ = code < TH_TRAP_EXHAUSTION ? static_cast<ThTrap>(code) : TH_TRAP_UNREACHABLE;
     } else {
+      const std::size_t offset = static_cast<std::byte*>(info->si_addr) - watch->instance_.memory();
+      if (offset < watch->instance_.guard().size_bytes && !watch->instance_.guards(offset)) return;
       const bool in_stack = info->si_addr < static_cast<void*>(&watch->control_);
+      watch->fault_offset_ = offset;
       watch->trap_ = in_stack ? TH_TRAP_EXHAUSTION : TH_TRAP_OOB;
     }
     watch->stop_ = Stop::trap;

@@ -34,6 +34,8 @@ class Watch {
 
   Stop stop() const { return stop_; }
   ThTrap trap() const { return trap_; }
+  // The offset in the linear memory of an access that faulted, or SIZE_MAX.
+  std::size_t fault_offset() const { return fault_offset_; }
   // Where a signal interrupted the guest; zero if none did.
   std::uintptr_t instruction() const { return instruction_; }
   std::uintptr_t frame() const { return frame_; }
@@ -53,6 +55,7 @@ class Watch {
   volatile std::int64_t cpu_start_us_ = 0;
   volatile Stop stop_ = Stop::none;
   volatile ThTrap trap_ = TH_TRAP_OOB;
+  volatile std::size_t fault_offset_ = SIZE_MAX;
   volatile std::uintptr_t instruction_ = 0;
   volatile std::uintptr_t frame_ = 0;
 };
