@@ -134,16 +134,22 @@ def test_a_failure_names_its_partition_after_the_log(shop):
 
 
 def test_a_function_that_cannot_combine_is_caught(shop):
-    edit(shop / "service.cc", "struct Revenue {", "struct Revenue { static constexpr bool combine = true;")
+    edit(shop / "service.cc", "bool additive", "bool combine")
     edit(shop / "service.cc", "++sales.orders;", "if (sales.orders.value() == 0) ++sales.orders;")
     assert "Revenue sets combine" in refusal("test", shop, "revenue")
 
 
 def test_a_function_that_is_not_additive_is_caught(shop):
-    edit(shop / "service.cc", "struct Revenue {", "struct Revenue { static constexpr bool additive = true;")
     edit(
         shop / "service.cc",
         "    for (auto [product, total] : rows) {",
         '++out.by_product["all"].orders;\nfor (auto [product, total] : rows) {',
     )
     assert "Revenue sets additive" in refusal("test", shop, "revenue")
+
+
+def test_build_says_when_a_time_range_keeps_an_additive_stage_from_reuse(shop):
+    edit(shop / "service.cc", "void partition(", "void partition(const Args&, ")
+    assert "Args that hold a Time" in tallyhost("build", shop).stderr
+    edit(shop / "service.cc", "bool additive", "bool combine")
+    assert tallyhost("build", shop).stderr == ""

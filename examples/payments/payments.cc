@@ -47,10 +47,8 @@ struct Spend : OverPeriod {
   };
 
   static constexpr bool additive = true;
-  static NoArgs partition_args(const Args& /*args*/) { return {}; }
 
-  static void partition(NoArgs /*args*/, Rows<payments::currency, payments::country, payments::amount> rows,
-                        Partial& out) {
+  static void partition(Rows<payments::currency, payments::country, payments::amount> rows, Partial& out) {
     for (auto [currency, country, amount] : rows) add_to_each(out.spend[std::tuple(currency, country)], amount);
   }
 
@@ -100,9 +98,8 @@ struct Percentile : OverPeriod {
   };
 
   static constexpr bool additive = true;
-  static NoArgs partition_args(const Args& /*args*/) { return {}; }
 
-  static void partition(NoArgs /*args*/, Rows<payments::amount> rows, Partial& out) {
+  static void partition(Rows<payments::amount> rows, Partial& out) {
     for (auto [amounts] : rows.chunks()) out.amounts.add(amounts);
   }
 

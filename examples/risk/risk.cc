@@ -54,9 +54,8 @@ struct Summary : RiskRoute {
   };
 
   static constexpr bool additive = true;
-  static NoArgs partition_args(const Args& /*args*/) { return {}; }
 
-  static void partition(NoArgs /*args*/, Rows<activity::kind, activity::amount> rows, Partial& out) {
+  static void partition(Rows<activity::kind, activity::amount> rows, Partial& out) {
     for (auto [kinds, amounts] : rows.chunks()) {
       out.min.add(amounts);
       out.max.add(amounts);

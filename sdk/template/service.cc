@@ -36,8 +36,11 @@ struct Revenue {
     return scan(orders::placed_at.between(args.from, args.to)).keys(args.customers);
   }
 
+  // What a row adds depends on no other row, so hosts may reuse work from earlier calls. Remove this if that changes.
+  static constexpr bool additive = true;
+
   // Runs beside each partition's rows.
-  static void partition(const Args& /*args*/, Rows<orders::product, orders::total> rows, Partial& out) {
+  static void partition(Rows<orders::product, orders::total> rows, Partial& out) {
     for (auto [product, total] : rows) {
       Sales& sales = out.by_product[product];
       ++sales.orders;

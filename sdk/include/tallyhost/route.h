@@ -5,7 +5,7 @@
 //   handle(const Request&, const Args&)           returns a Response, a Plan or a Decision
 // and, if it reads rows itself, is a stage:
 //   Partial                                       a struct of measures and tallies with TH_FIELDS
-//   partition(const Args&, Rows<...>, Partial&)   runs once for each partition
+//   partition(const Args&, Rows<...>, Partial&)   runs once for each partition; the Args may be left out
 //   reduce(const Args&, const Partial&)           returns a Response, or a Plan for another stage
 //   static constexpr bool combine = true          optional: partition() only adds to its Partial and keeps no state
 //   static constexpr bool additive = true         optional: combine, and what a row adds depends on no other row

@@ -15,8 +15,10 @@
 
 namespace tallyhost {
 
-// For a partition_args() that has nothing to pass on.
-using NoArgs = std::tuple<>;
+// The Args of a route that takes none.
+struct NoArgs {
+  TH_FIELDS()
+};
 
 }  // namespace tallyhost
 
@@ -67,11 +69,58 @@ constexpr bool needs_whole_partitions(std::type_identity<std::tuple<Members&...>
   return (requires { requires Members::kNeedsWholePartitions; } || ...);
 }
 
+template <class T>
+concept AnyInput = requires { typename T::Reader; };
+
+// The parameters of `void partition(args, inputs..., Partial&)`, where `args` may be left out.
+template <class Function>
+struct Parameters;
+
+template <class First, class... Rest>
+struct Parameters<void (*)(First, Rest...)> {
+  static constexpr bool kHasArgs = !AnyInput<std::remove_cvref_t<First>>;
+  static constexpr bool kReadsArgs = kHasArgs && !std::is_same_v<std::remove_cvref_t<First>, NoArgs>;
+  static_assert(sizeof...(Rest) > (kHasArgs ? 1 : 0),
+                "partition() takes the Args if it needs them, one or more inputs such as Rows, and the Partial");
+
+  template <std::size_t... I>
+  static auto inputs(std::index_sequence<I...>)
+      -> std::tuple<std::remove_cvref_t<std::tuple_element_t<I + (kHasArgs ? 1 : 0), std::tuple<First, Rest...>>>...>;
+  using Inputs = decltype(inputs(std::make_index_sequence<sizeof...(Rest) - (kHasArgs ? 1 : 0)>{}));
+};
+
+template <class First, class... Rest>
+Parameters<void (*)(First, Rest...)> parameters_of(void (*)(First, Rest...));
+template <class Stage>
+using ParametersOf = decltype(parameters_of(&Stage::partition));
+
+template <class T>
+constexpr bool holds_time() {
+  if constexpr (Optional<T>) {
+    return holds_time<typename T::value_type>();
+  } else if constexpr (Record<T>) {
+    return []<class... Members>(std::type_identity<std::tuple<Members&...>> /*members*/) {
+      return (holds_time<Members>() || ...);
+    }(std::type_identity<decltype(std::declval<T&>().th_fields())>{});
+  }
+  return AnyTime<T>;
+}
+
+template <bool Wasted>
+void check_reuse() __attribute__((diagnose_if(
+    Wasted,
+    "partition() of this additive stage gets Args that hold a Time, so calls over different ranges share no work: "
+    "leave its first parameter out, or add a partition_args() that returns only what it needs",
+    "warning"))) {}
+
 template <class Stage>
 decltype(auto) partition_args(const typename Stage::Args& args) {
-  if constexpr (requires { Stage::partition_args(args); }) {
+  if constexpr (!ParametersOf<Stage>::kReadsArgs) {
+    return NoArgs{};
+  } else if constexpr (requires { Stage::partition_args(args); }) {
     return Stage::partition_args(args);
   } else {
+    check_reuse<(requires { requires Stage::additive; }) && holds_time<typename Stage::Args>()>();
     return args;
   }
 }
@@ -103,16 +152,7 @@ void read_partial(std::string_view bytes, Partial& partial) {
   });
 }
 
-// The types of the inputs of `void partition(const Args&, Inputs..., Partial&)`.
-template <class Args, class... Rest>
-auto inputs_of(void (*)(Args, Rest...)) {
-  static_assert(sizeof...(Rest) >= 2, "partition() takes the Args, one or more inputs such as Rows, and the Partial");
-  return []<std::size_t... I>(std::index_sequence<I...>) {
-    return std::type_identity<std::tuple<std::remove_cvref_t<std::tuple_element_t<I, std::tuple<Rest...>>>...>>{};
-  }(std::make_index_sequence<sizeof...(Rest) - 1>{});
-}
-
-template <class Stage, class Inputs = typename decltype(inputs_of(&Stage::partition))::type>
+template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
 struct StageAdapter;
 
 template <class Stage, class... Inputs>
@@ -139,7 +179,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static void partition(std::string_view encoded) {
     const std::uint32_t depth = host::next_partition();
     if (depth == 0) return;
-    const auto args = from_sortable<PartitionArgs<Stage>>(encoded);
+    [[maybe_unused]] const auto args = from_sortable<PartitionArgs<Stage>>(encoded);
     const auto partial = std::make_unique<Partial>();  // The stack is small.
     set_depth(*partial, depth);
     std::uint32_t input = 0;
@@ -148,7 +188,11 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
       std::apply(
           [&](auto&... reader) {
             (reader.start_partition(), ...);
-            Stage::partition(args, Inputs(reader)..., *partial);
+            if constexpr (ParametersOf<Stage>::kHasArgs) {
+              Stage::partition(args, Inputs(reader)..., *partial);
+            } else {
+              Stage::partition(Inputs(reader)..., *partial);
+            }
           },
           readers);
       end_partition(*partial);
