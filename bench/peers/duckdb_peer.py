@@ -3,8 +3,6 @@
 import os
 
 import duckdb
-import numpy as np
-import pyarrow  # type: ignore[import-untyped]
 
 from .peer import Peer, Session
 from .workload import TOP_K, Call, Workload
@@ -12,7 +10,6 @@ from .workload import TOP_K, Call, Workload
 # An account list skips more of the table with small row groups. Only a database file can have them, and the buffer
 # pool then holds the whole file.
 LIST_ROW_GROUP = 32_768
-SCAN_BATCH_ROWS = 122_880
 
 
 class DuckDb(Peer):
@@ -25,8 +22,7 @@ class DuckDb(Peer):
         self.thread_choices = sorted({1, len(self.cores)})
         self.database = self.cleanup.enter_context(duckdb.connect(config={"temp_directory": str(self.scratch)}))
         self.use_threads(len(self.cores))
-        whole = pyarrow.table({name: np.asarray(column) for name, column in workload.columns.items()})
-        self.database.register("ledger", pyarrow.Table.from_batches(whole.to_batches(SCAN_BATCH_ROWS)))
+        self.database.register("ledger", workload.as_table())
         file = str(self.scratch / "sorted.duckdb").replace("'", "''")
         self.database.execute(f"""
             CREATE TABLE recent AS FROM ledger ORDER BY ts;

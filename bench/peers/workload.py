@@ -7,9 +7,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
 TOP_K = 20
+SCAN_BATCH_ROWS = 122_880
 COLUMN_NAMES = ("txn_id", "account_id", "ts", "merchant_id", "amount", "kind", "country", "risk_score")
 
 Column = NDArray[Any]
@@ -20,6 +22,7 @@ Rows = Sequence[Sequence[Any]]
 @dataclass(frozen=True)
 class Call:
     type: str
+    route: str
     from_us: int
     to_us: int
     accounts: list[int] | None = None
@@ -30,13 +33,15 @@ class Call:
     @property
     def group_column(self) -> str | None:
         """What a top list ranks; None for a summary."""
-        return {"C": "account_id", "D": "merchant_id"}.get(self.type)
+        return {"top-accounts": "account_id", "top-merchants": "merchant_id"}.get(self.route)
+
+    def sql_filter(self) -> str:
+        filters = {"amount >=": self.min_amount, "risk_score >=": self.min_risk, "country =": self.country}
+        return next((f"{test} {value}" for test, value in filters.items() if value is not None), "1 = 1")
 
     def sql_condition(self) -> str:
         """The window and the filter. Each peer has its own best way to name the accounts."""
-        filters = {"amount >=": self.min_amount, "risk_score >=": self.min_risk, "country =": self.country}
-        tests = {"ts >=": self.from_us, "ts <": self.to_us} | filters
-        return " AND ".join(f"{test} {value}" for test, value in tests.items() if value is not None)
+        return f"ts >= {self.from_us} AND ts < {self.to_us} AND {self.sql_filter()}".removesuffix(" AND 1 = 1")
 
 
 class Workload:
@@ -53,6 +58,11 @@ class Workload:
             accounts = stored["lists"][fields.pop("list")] if "list" in fields else None
             calls.append(Call(accounts=accounts, **fields))
         return calls, stored["answers"]
+
+    def as_table(self) -> Any:
+        """In Arrow's form, in batches that several threads can share."""
+        whole = pyarrow.table({name: np.asarray(column) for name, column in self.columns.items()})
+        return pyarrow.Table.from_batches(whole.to_batches(SCAN_BATCH_ROWS))
 
     def shards(self, count: int) -> list[Column]:
         """Each shard's row numbers. An account lives on shard `account_id % count`."""

@@ -1,0 +1,261 @@
+"""Runs the benchmark on separate machines. Give every machine the same command, and each does its own part of the step.
+
+Steps:
+  start    hosts and gateways start their node, and drivers form the cluster; all begin to sample their CPU
+  load     each driver loads its part of the ledger, and the first one deploys the risk service
+  run      each driver offers calls, and the first one also writes
+  goodput  the first driver searches for the goodput
+  stop     ends what `start` began
+  report   prints each run with the CPU by role, from the machines' --out folders gathered below one --out
+
+Further options go to `tallyhost node` in `start`, and to tallybench in the other steps. The nodes use no TLS, so
+keep to a network that you trust. A machine reaches the others only through the nodes' own ports.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import statistics
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+Value = TypeVar("Value")
+
+PATIENCE_S = 300
+SEEDS = 3
+# The writing driver keeps a copy of its state file in the cluster, from which the others learn what the ledger holds.
+STATE_TABLE = "/v1/tables/tallybench"
+STATE_SCHEMA = {
+    "columns": [{"name": "id", "type": "int64"}, {"name": "state", "type": "string"}],
+    "partition_by": "id",
+    "order_by": "id",
+    "primary_key": ["id"],
+}
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("step", choices=["start", "load", "run", "goodput", "stop", "report"])
+    for role in ("hosts", "gateways", "drivers"):
+        parser.add_argument(f"--{role}", nargs="+", default=[], metavar="NAME")
+    parser.add_argument("--me", default=socket.gethostname(), help="this machine's name (default: its host name)")
+    parser.add_argument("--bundle", type=Path, default=Path("build/bundle"), help="has bin/ and services/")
+    parser.add_argument("--data", type=Path, default=Path("data"), help="for this machine's data and state")
+    parser.add_argument("--out", type=Path, default=Path("out"), help="for this machine's logs and results")
+    parser.add_argument("--secret-file", type=Path, help="for `start`: the same 32 or more characters on every machine")
+    parser.add_argument("--port", type=int, default=7101, help="for clients; peers use the next one")
+    parser.add_argument("--partitions", type=int, default=1200)
+    parser.add_argument("--zones", type=int, default=3, help="nodes take them in turn")
+    parser.add_argument("--load-through", choices=["gateways", "hosts"], default="gateways")
+    parser.add_argument("--name", default="run", help="of this run's result file")
+    parser.add_argument("--sampler", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_known_args()
+
+
+def keep_trying(action: Callable[[], Value]) -> Value:
+    give_up = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up:
+        with contextlib.suppress(OSError, subprocess.CalledProcessError):
+            return action()
+        time.sleep(1)
+    return action()
+
+
+def process_usage(pid: int) -> tuple[int, int]:
+    """Its CPU time in ticks, and its resident bytes."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    except OSError:
+        return 0, 0
+    return int(fields[11]) + int(fields[12]), int(fields[21]) * os.sysconf("SC_PAGESIZE")
+
+
+class Machine:
+    def __init__(self, args: argparse.Namespace, options: list[str]) -> None:
+        self.args, self.options = args, options
+        self.nodes: list[str] = [*args.gateways, *args.hosts]
+        self.role = next((role for role in ("hosts", "gateways", "drivers") if args.me in getattr(args, role)), None)
+        if not self.role or not args.hosts or not args.drivers:
+            raise SystemExit(f"name --hosts and --drivers, with this machine ({args.me}) in one of the roles")
+        self.is_first_driver = args.me == args.drivers[0]
+        self.data: Path = args.data.resolve()
+        self.state, self.secret, self.token = (self.data / name for name in ("tallybench.json", "secret", "token"))
+        self.data.mkdir(parents=True, exist_ok=True)
+        args.out.mkdir(parents=True, exist_ok=True)
+
+    def urls(self, role: str = "gateways") -> list[str]:
+        return [f"http://{name}:{self.args.port}" for name in getattr(self.args, role) or self.args.hosts]
+
+    def request(self, method: str, path: str, body: Any = None) -> Any:
+        headers = {"Authorization": f"Bearer {self.token.read_text().strip()}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(self.urls()[0] + path, data, headers, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+            return json.load(response)
+
+    def pid(self, name: str) -> int:
+        """Of a process that `spawn` began and that still runs, or else 0."""
+        with contextlib.suppress(OSError):
+            pid, command = json.loads((self.data / f"{name}.pid").read_text())
+            if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:-1] == command[1:]:
+                return int(pid)
+        return 0
+
+    def spawn(self, name: str, command: Sequence[object]) -> None:
+        if self.pid(name):
+            return
+        words = list(map(str, command))
+        with (self.args.out / f"{name}.log").open("a") as log:
+            process = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        (self.data / f"{name}.pid").write_text(json.dumps([process.pid, words]))
+
+    def tallyhost(self, *arguments: object) -> bytes:
+        command = [self.args.bundle / "bin/tallyhost", *arguments, "--url", self.urls()[0]]
+        return subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True).stdout
+
+    def start(self) -> None:
+        if not self.args.secret_file:
+            raise SystemExit("`start` needs --secret-file")
+        os.umask(0o077)
+        shutil.copyfile(self.args.secret_file, self.secret)
+        self.spawn("sampler", [sys.executable, __file__, *sys.argv[1:], "--sampler"])
+        if self.role == "drivers":
+            self.form()
+        else:
+            self.start_node()
+
+    def start_node(self) -> None:
+        me, port, place = self.args.me, self.args.port, self.nodes.index(self.args.me)
+        address = me if me.startswith("127.") else "0.0.0.0"  # several machines can be tried out on loopback
+        command = [self.args.bundle / "bin/tallyhost", "node", "--id", place + 1, "--data-dir", self.data / "node"]
+        command += ["--listen", f"{address}:{port}", "--peer-listen", f"{address}:{port + 1}", "--no-tls"]
+        command += ["--advertise", f"{me}:{port + 1}", "--secret-file", self.secret]
+        command += ["--seeds", ",".join(f"{name}:{port + 1}" for name in self.nodes[:SEEDS])]
+        command += ["--role", "gateway" if self.role == "gateways" else "data"]
+        self.spawn("node", [*command, "--zone", f"zone-{place % self.args.zones + 1}", *self.options])
+        time.sleep(1)
+        if not self.pid("node"):
+            raise SystemExit((self.args.out / "node.log").read_text()[-1000:])
+
+    def form(self) -> None:
+        """Forming again changes nothing and prints the same token, which is how every driver gets it."""
+        shape = ["--nodes", len(self.nodes), "--partitions", self.args.partitions, "--secret-file", self.secret]
+        self.token.write_bytes(keep_trying(lambda: self.tallyhost("cluster", "init", *shape)))
+        if self.is_first_driver:
+            keep_trying(lambda: self.request("PUT", STATE_TABLE, STATE_SCHEMA))
+            print(f"formed {len(self.nodes)} nodes; the admin token is in {self.token}")
+
+    def tallybench(self, command: str, role: str, *options: object) -> None:
+        words = [self.args.bundle / "bin/tallybench", command, "--url", ",".join(self.urls(role)), *options]
+        words += ["--state", self.state, "--json", self.args.out / f"{self.args.name}.{command}.json", *self.options]
+        environment = os.environ | {"TALLYHOST_TOKEN": self.token.read_text().strip()}
+        try:
+            subprocess.run(list(map(str, words)), env=environment, check=True)
+        finally:
+            if self.is_first_driver and self.state.exists():
+                row = {"id": 0, "state": self.state.read_text()}
+                keep_trying(lambda: self.request("POST", f"{STATE_TABLE}/rows?on_conflict=replace", [row]))
+
+    def load(self) -> None:
+        part = f"{self.args.drivers.index(self.args.me)}/{len(self.args.drivers)}"
+        self.tallybench("load", self.args.load_through, "--part", part)
+        if self.is_first_driver:
+            service = self.args.bundle / "services/risk.wasm"
+            print(keep_trying(lambda: self.tallyhost("deploy", service, "--token-file", self.token)).decode())
+
+    def run(self) -> None:
+        if self.is_first_driver:
+            self.tallybench("run", "gateways")
+            return
+        state = json.loads(keep_trying(lambda: self.request("GET", f"{STATE_TABLE}/rows?key=0"))["rows"][0]["state"])
+        if state["rows"] != state["rows_sent"]:
+            raise SystemExit("the last run left rows in doubt; the first driver is settling them, so try again later")
+        self.state.write_text(json.dumps(state))
+        self.tallybench("run", "gateways", "--foreign-writes")
+
+    def goodput(self) -> None:
+        if self.is_first_driver:
+            self.tallybench("goodput", "gateways")
+
+    def stop(self) -> None:
+        for name in ("node", "sampler"):
+            if pid := self.pid(name):
+                os.kill(pid, signal.SIGTERM)
+            while self.pid(name):
+                time.sleep(0.1)
+
+    def sample(self) -> None:
+        """Writes a line a second, with the cores that the whole machine and the node used."""
+        ticks_s, before = os.sysconf("SC_CLK_TCK"), None
+        with (self.args.out / "cpu.jsonl").open("a", buffering=1) as file:
+            while True:
+                user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+                node_ticks, resident_bytes = process_usage(self.pid("node"))
+                now = (time.time(), user + nice + system + irq + softirq, node_ticks)
+                if before:
+                    machine, node = (max(0, now[i] - before[i]) / ticks_s / (now[0] - before[0]) for i in (1, 2))
+                    line = {"unix_s": round(now[0], 1), "role": self.role, "machine": round(machine, 3)}
+                    print(json.dumps(line | {"node": round(node, 3), "mib": resident_bytes >> 20}), file=file)
+                before = now
+                time.sleep(1)
+
+
+def report(folder: Path) -> None:
+    """The machines' clocks must agree to about a second."""
+    machines = [list(map(json.loads, file.read_text().splitlines())) for file in folder.rglob("cpu.jsonl")]
+    runs = defaultdict(list)
+    for file in [*folder.rglob("*.run.json"), *folder.rglob("*.goodput.json")]:
+        runs[file.name].append(json.loads(file.read_text()))
+    for name, drivers in sorted(runs.items()):
+        offered, on_time = (sum(run["overall"][key] for run in drivers) for key in ("offered", "on_time"))
+        latencies = [run["overall"]["latency"] for run in drivers]
+        worst = ", ".join(
+            f"{key} {max(each[key] for each in latencies):.1f}" for key in ("p50_ms", "p99_ms", "p999_ms")
+        )
+        start, seconds = drivers[0]["started_unix_s"], drivers[0]["seconds"]
+        wrong, share = sum(run["check"]["wrong"] for run in drivers), on_time / max(1, offered)
+        print(f"{name}: {offered / seconds:.0f} calls/s, {share:.3%} on time, {wrong} wrong")
+        print(f"  the worst of {len(drivers)} drivers: {worst}")
+        roles = defaultdict(list)
+        for samples in machines:
+            if during := [sample for sample in samples if start + 1 <= sample["unix_s"] <= start + seconds]:
+                means = [statistics.mean(sample[key] for sample in during) for key in ("node", "machine", "mib")]
+                roles[during[0]["role"]].append(means)
+        for role, members in roles.items():
+            node, machine, mib = zip(*members, strict=True)
+            print(
+                f"  {len(members)} {role}: the median node {statistics.median(node):.2f} cores, the busiest "
+                f"{max(node):.2f}, the busiest machine {max(machine):.2f}; "
+                f"{1000 * sum(node) * seconds / max(1, on_time):.2f} ms of CPU a call; at most {max(mib):.0f} MiB"
+            )
+
+
+def main() -> None:
+    args, options = parse_arguments()
+    if args.step == "report":
+        report(args.out)
+        return
+    machine = Machine(args, options)
+    if args.sampler:
+        machine.sample()
+    elif args.step in ("start", "stop") or machine.role == "drivers":
+        getattr(machine, args.step)()
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except subprocess.CalledProcessError as failure:
+        raise SystemExit(failure.returncode) from None
