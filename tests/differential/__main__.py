@@ -43,7 +43,7 @@ def parse_options() -> argparse.Namespace:
     length = parser.add_mutually_exclusive_group()
     length.add_argument("--seeds", type=int, default=1, help="how many seeds to run")
     length.add_argument("--seconds", type=float, help="start seeds for this long, and then finish those that run")
-    parser.add_argument("--tables", type=int, default=24, help="for each seed; with fewer it only ends sooner")
+    parser.add_argument("--tables", type=int, default=40, help="for each seed; with fewer it only ends sooner")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="seeds at once; one a core")
     parser.add_argument("--verbose", action="store_true", help="print every step and call")
     return parser.parse_args()

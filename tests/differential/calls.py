@@ -25,6 +25,7 @@ class Call:
     method: str
     path: str
     body: str
+    wants_receipt: bool = False
 
 
 def in_both_scales(question: Question, service: Schema, table: Schema) -> tuple[Question, Question]:

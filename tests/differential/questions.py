@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 from datetime import datetime
 from random import Random
@@ -132,8 +133,15 @@ class StandingQuestion:
         self._new_keys_chance = random.choice([0, 0.3])
         self._ks = [random.choice([1, 1, 1, 2, 3, 5, 20, 100, 5000]) for _ in range(random.choice([1, 1, 3]))]
         self._skips = random.choice([[0], [0], [3], [2, 3]])
+        self._recent: deque[Question] = deque(maxlen=8)
 
     def next(self) -> Question:
+        if self._recent and self._random.random() < 0.15:
+            return self._random.choice(self._recent)
+        self._recent.append(self._moved_on())
+        return self._recent[-1]
+
+    def _moved_on(self) -> Question:
         random = self._random
         bounds = zip(self._edges, self._windows.next(), strict=True)
         conditions = [Condition(AXIS, compare, (in_64_bits(edge),)) for compare, edge in bounds if edge is not None]

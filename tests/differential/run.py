@@ -92,8 +92,7 @@ class Run:
         steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
         steps |= {step: weight for step, weight in writes.items() if random.random() < 0.5}
         steps |= {step: weight for step, weight in rare.items() if random.random() < 0.3}
-        if random.random() < 0.3:
-            steps[self._ask_during_write] = 3
+        steps |= {step: 2 for step in (self._ask_during_write, self._disturb) if random.random() < 0.3}
         self._create_table(number)
         if number > 0 and random.random() < 0.15:
             random.choice([self._restart, self._restore])()
@@ -161,6 +160,19 @@ class Run:
         questions = [each for each in self._several_questions() if self._stages[each.stage].then is None]
         self._note(f"{write.__name__} 1 during calls")
         self._ask(questions, meanwhile=lambda: write(1))
+        self._ask(questions[-AT_ONCE:])
+
+    def _disturb(self) -> None:
+        """Sends calls that race large writes or run out of time. What they leave behind must not harm later ones."""
+        random, table = self._random, self._table
+        questions = self._several_questions()
+        sent = [(self._prepare(question)[1], random.choice([1, 2, 4, 1000])) for question in questions * 2]
+        pending = [self._pool.submit(self._target.call_once, *each) for each in sent]
+        for _ in range(random.randrange(3)):
+            self._write(random.choice([table.append, table.backfill, table.replace, table.delete]))
+        for each in pending:
+            each.result()
+        self._ask(questions)
 
     def _several_questions(self) -> list[Question]:
         standing = self._random.choices(self._questions, k=2)
@@ -170,16 +182,21 @@ class Run:
     def _stages(self) -> list[Stage]:
         return self._services[self._live]
 
+    def _prepare(self, drawn: Question) -> tuple[Question, calls.Call]:
+        """The question for the model, and the call for the cluster."""
+        asked, meant = calls.in_both_scales(drawn, self._schema, self._table.schema)
+        call = calls.to_call(self._schema, asked, self._random.random() < self._query_chance)
+        return meant, replace(call, wants_receipt=self._random.random() < 0.03)
+
     def _ask(self, drawn: list[Question], meanwhile: Callable[[], None] | None = None) -> None:
-        pairs = [calls.in_both_scales(question, self._schema, self._table.schema) for question in drawn]
-        sent = [calls.to_call(self._schema, asked, self._random.random() < self._query_chance) for asked, _ in pairs]
+        prepared = [self._prepare(question) for question in drawn]
         states = [list(self._table.rows.values())]
-        pending = [self._pool.submit(self._target.call, call.method, call.path, call.body) for call in sent]
+        pending = [self._pool.submit(self._target.call, call) for _, call in prepared]
         if meanwhile:
             meanwhile()
             if (after := list(self._table.rows.values())) != states[0]:
                 states.append(after)
-        for (_, question), call, response in zip(pairs, sent, pending, strict=True):
+        for (question, call), response in zip(prepared, pending, strict=True):
             right = [model.answer(self._stages, rows, question) for rows in states]
             self.outcome.counts["rows_modelled"] += len(states[0])
             self._judge(question, call, response.result(), right)
@@ -269,7 +286,7 @@ class Run:
         questions = [replace(each, conditions=(*each.conditions, later)) for each in self._several_questions()]
         self._ask(questions)
         census = calls.to_call(self._schema, Question(0, (Condition(AXIS, Compare.LE, (last,)),)), False)
-        harness.eventually(lambda: self._target.call("POST", census.path, census.body).ok() == [0], "rows to expire")
+        harness.eventually(lambda: self._target.call(census).ok() == [0], "rows to expire")
         table.put()
 
     # ---- Deploys

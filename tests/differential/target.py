@@ -18,9 +18,11 @@ from typing import Any
 
 from tests import harness
 
+from .calls import Call
 from .limits import draw_limits
 from .schema import weighted
 
+DEADLINE = "Tallyhost-Deadline-Ms"
 # A frozen node is given up after this long.
 CALL_DEADLINE_MS = 5000
 # Counters that are printed with the total, to show which paths the seeds reached.
@@ -111,33 +113,38 @@ class Target:
             self.cluster.kill(*filter(self.cluster.running, self.cluster.ids))
         self.cluster.close()
 
-    def request(self, method: str, path: str, body: str | bytes = "", **headers: str) -> harness.Response:
+    def request(self, method: str, path: str, body: str | bytes, headers: Mapping[str, str]) -> harness.Response:
         """Tries the nodes in turn, as docs/http.md tells a client to, until an answer is final."""
-        sent = {"Authorization": f"Bearer {self._token}", **{k.replace("_", "-"): v for k, v in headers.items()}}
         deadline = time.monotonic() + harness.PATIENCE_S
         while True:
-            urls = [url for node, url in self._urls.items() if node not in self.away]
-            outcome = self._send(urls[next(self._serials) % len(urls)], method, path, body, sent)
+            outcome = self._send(method, path, body, headers)
             if isinstance(outcome, harness.Response) and not outcome.retryable:
                 return outcome
             if time.monotonic() > deadline:
                 raise Broken(f"no final answer to {method} {path}: {outcome}")
             time.sleep(0.03)
 
-    def call(self, method: str, path: str, body: str) -> harness.Response:
-        return self.request(method, path, body, Tallyhost_Deadline_Ms=str(CALL_DEADLINE_MS))
+    def call(self, call: Call) -> harness.Response:
+        receipt = {"Tallyhost-Receipt": "full"} if call.wants_receipt else {}
+        return self.request(call.method, call.path, call.body, {DEADLINE: str(CALL_DEADLINE_MS), **receipt})
+
+    def call_once(self, call: Call, deadline_ms: int) -> None:
+        self._send(call.method, call.path, call.body, {DEADLINE: str(deadline_ms)})
 
     def change(self, method: str, path: str, body: str | bytes = "", content_type: str = "application/json") -> Any:
         """A request that must succeed, and applies once however often it is sent."""
         key = f"change-{next(self._serials)}"
-        response = self.request(method, path, body, Content_Type=content_type, Idempotency_Key=key)
+        response = self.request(method, path, body, {"Content-Type": content_type, "Idempotency-Key": key})
         if response.status >= 300:
             raise Broken(f"{method} {path} was refused: {response.body[:600]!r}")
         return response.json() if response.body else None
 
     def _send(
-        self, url: str, method: str, path: str, body: str | bytes, headers: Mapping[str, str]
+        self, method: str, path: str, body: str | bytes, headers: Mapping[str, str]
     ) -> harness.Response | Exception:
+        urls = [url for node, url in self._urls.items() if node not in self.away]
+        url = urls[next(self._serials) % len(urls)]
+        headers = {"Authorization": f"Bearer {self._token}", **headers}
         slot = (threading.get_ident(), url)
         if slot not in self._connections:
             self._connections[slot] = harness.connect(url)
