@@ -49,6 +49,8 @@ class Cluster {
   bool cut_off() const;
   // Whether the live artifacts are loaded. A node avoids leading until they are. Starts as true.
   void set_warm(bool warm);
+  // Whether this node has stored the artifacts that others count on it to keep. It does not become ready before.
+  void set_stocked(bool stocked);
   // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
   // a while if it returns true.
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);

@@ -57,7 +57,7 @@ bool Reporter::ready() {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (!status || !status->caught_up || !contains(status->members.voters, self)) return false;
   }
-  caught_up_ = steward_.warm();
+  caught_up_ = steward_.warm() && stocked_;
   return caught_up_;
 }
 

@@ -12,6 +12,7 @@ class Reporter {
   Reporter(Context context, const Joiner& joiner, Steward& steward);
 
   bool ready();
+  void set_stocked(bool stocked) { stocked_ = stocked; }
   // Callers that arrive while the nodes are being asked share the next round.
   void report(Fn<void(ClusterReport)> done);
 
@@ -31,6 +32,7 @@ class Reporter {
   std::vector<Fn<void(ClusterReport)>> waiting_;
   std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
   bool asking_ = false;
+  bool stocked_ = true;
   Timer disk_timer_;
 };
 

@@ -49,6 +49,8 @@ Blobs::Blobs(Env& env, Bus& bus, Cluster& cluster)
   });
   bus.serve<Keep>(
       [this](NodeId /*from*/, const Keep& request, Done<Keep::Reply> done) { keep(request, std::move(done)); });
+  cluster.on_catalog([this] { stock(); });
+  stock();
   next_sweep_.start(kFirstSweepAfter, [this] { sweep(); });
 }
 
@@ -154,6 +156,32 @@ void Blobs::keep(const Keep& request, Done<Keep::Reply> done) {
   };
   offload(env_, Pool::storage, std::move(write), std::move(done));
 }
+
+void Blobs::stock() {
+  const Catalog& catalog = *cluster_.catalog();
+  const bool keeper = std::ranges::count(keepers(catalog), env_.self) > 0;
+  const std::set<Digest> before = std::exchange(to_keep_, keeper ? listed_blobs(catalog) : std::set<Digest>());
+  for (const Digest& hash : to_keep_) {
+    if (!before.contains(hash)) stock(hash);
+  }
+}
+
+// A blob that cannot be had now is left to the sweeps: it must not keep the node from serving.
+void Blobs::stock(const Digest& hash) {
+  ++stocking_;
+  cluster_.set_stocked(false);
+  const auto store = [this](const Result<Blob>& blob) {
+    if (!blob) return end_stocking();
+    // get() stores it too, and reports a failure, but does not wait for the disk.
+    offload(
+        env_, Pool::storage, [this, blob = *blob] { std::ignore = files_.write(*blob); }, [this] { end_stocking(); });
+  };
+  offload(
+      env_, Pool::storage, [this, hash] { return files_.has(hash); },
+      [this, hash, store](bool stored) { stored ? end_stocking() : get(hash, NodeId(), store); });
+}
+
+void Blobs::end_stocking() { cluster_.set_stocked(--stocking_ == 0); }
 
 void Blobs::sweep() {
   offload(

@@ -15,8 +15,9 @@ using Blob = std::shared_ptr<const Bytes>;
 // The nodes that must hold every blob that the catalog lists: the catalog's own replicas.
 const std::vector<NodeId>& keepers(const Catalog& catalog);
 
-// This node's blobs. It fetches them from peers and serves them, and once a minute it deletes those that no version
-// lists and, on a keeper, fetches those that are missing. Loop thread only.
+// This node's blobs. It fetches them from peers and serves them. A keeper fetches each as soon as the catalog lists it,
+// and the node is not ready before, as the operator may then take the next keeper's disk away. Once a minute it deletes
+// those that no version lists and, on a keeper, fetches those that are still missing. Loop thread only.
 class Blobs {
  public:
   Blobs(Env& env, Bus& bus, Cluster& cluster);
@@ -44,6 +45,10 @@ class Blobs {
   void finish(const Digest& hash, const Result<Blob>& blob);
   void keep(const Keep& request, Done<Keep::Reply> done);
 
+  void stock();
+  void stock(const Digest& hash);
+  void end_stocking();
+
   void sweep();
   void reconcile(const std::vector<BlobFiles::Listed>& stored);
   void remove_expired();
@@ -55,6 +60,8 @@ class Blobs {
   std::map<Digest, Blob> recent_;
   Timer forget_recent_;
   std::map<Digest, std::shared_ptr<Search>> searches_;
+  std::set<Digest> to_keep_;  // As of the last catalog.
+  std::size_t stocking_ = 0;  // Blobs that are being looked for, fetched or written.
   std::map<Digest, Instant> unlisted_since_;
   Timer next_sweep_;
 };

@@ -146,6 +146,20 @@ TEST_F(DeployTest, AVersionSurvivesAPowerLossEverywhereAndTheLossOfTheDeployersD
   for (const NodeId id : world.nodes()) EXPECT_TRUE(world.run_until([&] { return loaded(id, "one"); })) << id.value;
 }
 
+TEST_F(DeployTest, EveryVersionSurvivesNewDisksThatAreReadyInTurn) {
+  form(5);
+  ASSERT_TRUE(deploy("one"));
+  ASSERT_TRUE(deploy("two"));
+  for (const NodeId id : keepers) {
+    world.host(id).power_loss();
+    world.host(id).disk().wipe();
+    boot(id);
+    ASSERT_TRUE(world.run_until([&] { return node(id).cluster->ready(); }));
+    for (const Bytes& blob : {Bytes("one"), native_of("one"), Bytes("two"), native_of("two")})
+      EXPECT_TRUE(stored(id, blob)) << id.value;
+  }
+}
+
 TEST_F(DeployTest, NothingGoesLiveUnlessAMajorityStoredIt) {
   form(5);
   drop_messages(deploy::Keep::kKind.number, {keepers[0], keepers[1]});
