@@ -110,7 +110,7 @@ class Run:
 
     def _create_table(self, number: int) -> None:
         random, schema = self._random, self._schema
-        size = any_size(random, 50) - 1 if random.random() < 0.1 else 200 * any_size(random, 40)
+        size = any_size(random, 50) - 1 if random.random() < 0.1 else 200 * any_size(random, 80)
         size = 20_000 * any_size(random, 5) if random.random() < 0.04 else size
         # The live service then disagrees with the table, which lacks a column or has one of another type.
         if number > 0 and random.random() < 0.12:
@@ -213,6 +213,7 @@ class Run:
             self.outcome.counts["refused_for_budget"] += 1
             return
         self.outcome.counts["answers"] += 1
+        self.outcome.counts["answers_of_no_rows"] += right[-1] == model.answer(self._stages, [], question)
         if response.status != 200:
             difference = f"status {response.status}"
         elif changed in stage.columns:

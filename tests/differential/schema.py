@@ -16,8 +16,9 @@ Cell = Any
 Row = tuple[Cell, ...]
 
 TABLE = "t"
-# Every table starts with these columns: the partition key, a serial number, and the column that windows lie on.
-KEY, SERIAL, AXIS = range(3)
+# Every table starts with these columns: the partition key, a serial number, the column that windows lie on, and one
+# that mostly has many ids, as of merchants.
+KEY, SERIAL, AXIS, LABEL = range(4)
 
 EPOCH = datetime(1970, 1, 1)
 MICROSECOND = timedelta(microseconds=1)
@@ -123,7 +124,7 @@ def draw_schema(random: Random) -> Schema:
         draw_column(random, "owner", {Type.INT64: 6, Type.STRING: 3, Type.INT32: 1, Type.TIME: 1, Type.DECIMAL: 1}),
         Column("serial", Type.INT64),
         draw_column(random, "axis", {Type.TIME: 12, Type.INT64: 3, Type.INT32: 1, Type.DECIMAL: 1}),
-        Column("col3", Type.INT64),
+        Column("label", Type.INT64),
         draw_column(random, "col4", {Type.INT64: 2, Type.INT32: 1}, 0.2),
         draw_column(random, "col5", {Type.DECIMAL: 1}, 0.3),
         draw_column(random, "col6", {Type.STRING: 1}, 0.3),
@@ -132,4 +133,4 @@ def draw_schema(random: Random) -> Schema:
         draw_column(random, "col9", every_type, 1),
     ]
     primary_key = weighted(random, {(KEY, SERIAL): 12, (KEY, AXIS, SERIAL): 3, (KEY, AXIS): 2, (KEY,): 1})
-    return Schema(tuple(columns), primary_key, weighted(random, {AXIS: 16, None: 2, SERIAL: 1, 3: 1}))
+    return Schema(tuple(columns), primary_key, weighted(random, {AXIS: 16, None: 2, SERIAL: 1, LABEL: 1}))

@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable
 from random import Random
 
-from .schema import AXIS, EXACT_NUMBERS, KEY, RANGES, SERIAL, Cell, Column, Row, Schema, Type, weighted
+from .schema import AXIS, EXACT_NUMBERS, KEY, LABEL, RANGES, SERIAL, Cell, Column, Row, Schema, Type, weighted
 
 Source = Callable[[], Cell]
 
@@ -60,7 +60,7 @@ def strings(random: Random) -> Source:
     return lambda: random.choice(ODD_STRINGS) if random.random() < odd_chance else f"{prefix}{random.getrandbits(20):x}"
 
 
-def cells(random: Random, column: Column, distinct: int | None) -> Source:
+def cells(random: Random, column: Column, distinct: int | None, ids_chance: float) -> Source:
     """Draws from a pool of about `distinct` values, evenly or skewed, or with None a new value each time."""
     if column.type is Type.FLOAT:
         fresh = floats(random)
@@ -68,7 +68,7 @@ def cells(random: Random, column: Column, distinct: int | None) -> Source:
         fresh = strings(random) if column.type is Type.STRING else integers(random, column)
     null_chance = random.choice([0, 0.05, 0.5, 0.5, 0.95, 1]) if column.nullable else 0
     pool = [fresh() for _ in range(distinct or 0)]
-    if pool and column.type in EXACT_NUMBERS and random.random() < 0.4:  # Numbered one by one, as ids are.
+    if pool and column.type in EXACT_NUMBERS and random.random() < ids_chance:  # Numbered one by one, as ids are.
         first = random.choice([0, 1, pool[0]])
         pool = [column.clamp(first + each) for each in range(len(pool))]
         random.shuffle(pool)
@@ -145,7 +145,10 @@ class Rows:
             return
         many = self._expected
         sizes = {1: 1, 3: 2, 20: 2, 150: 2, many // 8: 3, many // 2: 3, None: 1 if at == KEY else 5}
-        self._sources[at] = cells(self._random, schema.columns[at], weighted(self._random, sizes))
+        if at == LABEL:
+            sizes |= {many // 8: 8, many // 2: 8, many: 4}
+        distinct = weighted(self._random, sizes)
+        self._sources[at] = cells(self._random, schema.columns[at], distinct, 0.7 if at == LABEL else 0.3)
 
     def cell(self, at: int) -> Cell:
         return self._sources[at]()

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from enum import Enum
 from random import Random
 
-from .schema import AXIS, EXACT_NUMBERS, KEY, SERIAL, Schema, Type, weighted
+from .schema import AXIS, EXACT_NUMBERS, KEY, LABEL, SERIAL, Schema, Type, weighted
 
 
 class Kind(Enum):
@@ -112,9 +112,9 @@ def draw_member(random: Random, schema: Schema, holder: Holder, may_slice: bool)
 
 def draw_lone_sum(random: Random, schema: Schema, holder: Holder) -> Stage:
     """The top by one exact sum, for which the SDK and the hosts have the most short cuts."""
-    key = KEY if holder is Holder.LOCAL_TOP else random.choice([3, 3, 4, 6])
+    key = KEY if holder is Holder.LOCAL_TOP else random.choice([LABEL, LABEL, LABEL, LABEL, 4, 6])
     measure = Measure(
-        weighted(random, {Kind.SUM: 5, Kind.COUNT: 1}), random.choice([at for at in (3, 4, 5) if at != key])
+        weighted(random, {Kind.SUM: 5, Kind.COUNT: 1}), random.choice([at for at in (LABEL, 4, 5) if at != key])
     )
     return Stage(Mode.ADDITIVE, (Member(holder, (key,), (measure,), random.random() < 0.8),))
 

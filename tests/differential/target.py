@@ -31,6 +31,10 @@ PATH_COUNTERS = re.compile(
 )
 
 
+# A node that finds its own short cut wrong publishes the plain answer instead, and only counts the difference.
+ALARM_COUNTERS = re.compile(r"^tallyhost_\w*(?:difference|broken|assertion)\w*_total\S* [1-9].*", re.M)
+
+
 class Broken(Exception):
     """The seed cannot go on."""
 
@@ -102,6 +106,8 @@ class Target:
             if not self.cluster.running(node):
                 raise Broken(f"node {node} has crashed: {self.cluster.log(node)[-1500:]}")
             metrics = self.cluster.request("GET", "/metrics", node=node).body.decode()
+            if alarms := ALARM_COUNTERS.findall(metrics):
+                raise Broken(f"node {node} reports {alarms}")
             for name, count in PATH_COUNTERS.findall(metrics):
                 self.paths[name] += int(count)
 
