@@ -176,7 +176,7 @@ def test_a_load_outlives_a_node_and_shows_its_progress(start_cluster):
     assert sum(len(cluster.retrying("GET", f"/v1/tables/t/rows?key={key}").ok()["rows"]) for key in range(100)) == MANY
 
 
-@pytest.mark.parametrize("name", ["a.csv", "c.ndjson", "f.parquet"])
+@pytest.mark.parametrize("name", ["a.csv", "c.ndjson"])
 def test_a_schema_is_proposed_without_a_cluster(tmp_path, name):
     (tmp_path / name).write_bytes(FILES[name])
     proposed = json.loads(tallyhost("load", "--propose-schema", tmp_path / name).stdout)

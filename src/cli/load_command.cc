@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/load/progress.h"
 #include "cli/load/source.h"
+#include "cli/load/surveyor.h"
 #include "ingest/cutter.h"
 #include "ingest/propose_schema.h"
 #include "ingest/schema_json.h"
@@ -33,15 +34,13 @@ struct OpenFile {
   load::Input input;
   Bytes start;
   Format format = Format::csv;
-  std::map<std::string, std::string> options;
 };
 
-Result<OpenFile> open_file(const LoadOptions& options, const std::string& path) {
-  OpenFile file{.input = TH_TRY(load::open_input(path)), .options = options.read};
+Result<OpenFile> open_file(const LoadOptions& options, const std::string& path, const Schema* table) {
+  OpenFile file{.input = TH_TRY(load::open_input(path, table))};
   file.start = TH_TRY(file.input.source->read(kPieceBytes));
   if (file.input.parquet) {
     file.format = Format::json;
-    file.options["decimal_mark"] = "point";
     if (file.start.empty()) file.start = "[]";
   } else if (options.format.empty()) {
     file.format = load::guess_format(path, file.start);
@@ -68,65 +67,83 @@ std::unexpected<Error> explain(load::Failure failure) {
               detail);
 }
 
-Result<> propose(const LoadOptions& options) {
-  // No table is needed, so a single argument is the file.
-  const std::string& path = options.files.empty() ? options.table : options.files.front();
-  const auto schema = [&]() -> Result<Schema> {
-    const OpenFile file = TH_TRY(open_file(options, path));
-    return propose_schema(file.format, TH_TRY(parse_read_options(file.options, find_system_zone)), file.start,
-                          file.start.size() < kPieceBytes);
-  }();
-  if (!schema) return explain({path, false, schema.error()});
+Result<> show_file(const LoadOptions& options, const std::string& path, SchemaProposer& proposer) {
+  OpenFile file = TH_TRY(open_file(options, path, nullptr));
+  return proposer.add_file(file.format, file.input.declared, [&file]() -> Result<Bytes> {
+    return file.start.empty() ? file.input.source->read(kPieceBytes) : std::exchange(file.start, {});
+  });
+}
+
+Result<> propose(const LoadOptions& options, const ReadOptions& read) {
+  // No table is needed, so the first argument may be a file too.
+  std::vector<std::string> paths = options.files;
+  if (std::error_code ignored; paths.empty() || std::filesystem::is_regular_file(options.table, ignored))
+    paths.insert(paths.begin(), options.table);
+  SchemaProposer proposer(read);
+  for (const std::string& path : paths) {
+    if (const Result<> shown = show_file(options, path, proposer); !shown) return explain({path, false, shown.error()});
+  }
+  const Result<Schema> schema = proposer.finish();
+  if (!schema) return explain({paths.front(), false, schema.error()});
   fmt::print("{}\n", nlohmann::ordered_json::parse(schema_to_json(*schema)).dump(2));
-  fmt::print(stderr,
-             "The types and keys are guesses from the start of the file. Check them, then run: tallyhost table put\n");
+  if (numbering_columns(*schema)) {
+    fmt::print(stderr, "No id is unique, so the key has {} and {}, which a load fills in to keep every row.\n",
+               kRowColumn, kDigestColumn);
+  }
+  fmt::print(stderr, "These types and keys fit every row. Check what they mean, then run: tallyhost table put\n");
   return {};
 }
 
-HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece piece) {
+HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece piece, load::Surveyor::Options read) {
   HttpRequest request{"POST",
                       fmt::format("/v1/tables/{}/rows?on_conflict={}&skipped_lines={}", url_escape(options.table),
                                   options.on_conflict, piece.skipped_lines),
                       {{"content-type", file.format == Format::csv ? "text/csv" : "application/json"}},
                       std::move(piece.body)};
-  if (!file.options.empty()) request.target += '&' + as_query(file.options);
+  read.insert(options.read.begin(), options.read.end());
+  if (!read.empty()) request.target += '&' + as_query(read);
   // Otherwise a late copy of a resent piece could undo a later piece, or a later delete.
   request.headers.emplace_back("idempotency-key", make_secret());
   return request;
 }
 
-// Stops without an error if the uploader has failed.
-Result<> send_file(const LoadOptions& options, const Schema& schema, const std::string& path,
-                   load::Uploader& uploader) {
-  OpenFile file = TH_TRY(open_file(options, path));
-  const ReadOptions read = TH_TRY(parse_read_options(file.options, find_system_zone));
-  Cutter cutter(schema, file.format, read);
+// If the uploader has failed, its error is the one to report.
+Result<> send_file(const LoadOptions& options, const Schema& schema, const ReadOptions& read, const std::string& path,
+                   OpenFile& file, load::Uploader& uploader) {
   double sent = 0;
-  const auto send = [&](Piece piece) {
-    const double before = std::exchange(sent, file.input.source->progress().value_or(0));
-    return uploader.add({path, file.input.parquet, request_for(options, file, std::move(piece)),
-                         (sent - before) / static_cast<double>(options.files.size())});
-  };
+  load::Surveyor surveyor(
+      schema, file.format, read, file.input.numbers_in_text,
+      [&](Piece piece, load::Surveyor::Options more) -> Result<> {
+        const double before = std::exchange(sent, file.input.source->progress().value_or(0));
+        if (uploader.add({path, file.input.parquet, request_for(options, file, std::move(piece), std::move(more)),
+                          (sent - before) / static_cast<double>(options.files.size())}))
+          return {};
+        return fail(Code::failed, "stopped", "an earlier piece was not stored");
+      });
+  Cutter cutter(schema, file.format, read);
   Bytes bytes = std::move(file.start);
   for (; bytes.size() == kPieceBytes; bytes = TH_TRY(file.input.source->read(kPieceBytes))) {
-    if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes)); piece && !send(*std::move(piece))) return {};
+    if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(surveyor.add(*std::move(piece)));
   }
-  send(cutter.finish(bytes));
-  return {};
+  TH_TRY(surveyor.add(cutter.finish(bytes)));
+  return surveyor.finish();
 }
 
-std::optional<load::Failure> send_files(const LoadOptions& options, const Schema& schema, load::Uploader& uploader) {
+std::optional<load::Failure> send_files(const LoadOptions& options, const Schema& schema, const ReadOptions& read,
+                                        load::Uploader& uploader) {
   const load::ProgressBar bar(uploader);
   for (const std::string& path : options.files) {
-    const Result<> sent = send_file(options, schema, path, uploader);
-    if (!sent) return uploader.finish().value_or(load::Failure{path, false, sent.error()});
+    Result<OpenFile> file = open_file(options, path, &schema);
+    const Result<> sent =
+        file ? send_file(options, schema, read, path, *file, uploader) : std::unexpected(file.error());
+    if (!sent) return uploader.finish().value_or(load::Failure{path, file && file->input.parquet, sent.error()});
   }
   return uploader.finish();
 }
 
 Result<> run_load(const LoadOptions& options) {
-  TH_TRY(parse_read_options(options.read, find_system_zone));
-  if (options.propose) return propose(options);
+  const ReadOptions read = TH_TRY(parse_read_options(options.read, find_system_zone));
+  if (options.propose) return propose(options, read);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
   for (const std::string& path : options.files) {
     if (path != "-" && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
@@ -140,7 +157,7 @@ Result<> run_load(const LoadOptions& options) {
 
   const auto start = std::chrono::steady_clock::now();
   load::Uploader uploader(std::move(clients));
-  const std::optional<load::Failure> failure = send_files(options, schema, uploader);
+  const std::optional<load::Failure> failure = send_files(options, schema, read, uploader);
   const load::Totals totals = uploader.totals();
   if (!failure) {
     fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
@@ -170,7 +187,7 @@ void add_load_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("load", "Insert the rows of CSV, TSV, JSON or Parquet files into a table");
   command.add_option("TABLE", options->table, "A table that exists")->required();
   command.add_option("FILE", options->files, "Files, perhaps in gzip or zstd; - is standard input");
-  command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the file");
+  command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
   command.add_option("--on-conflict", options->on_conflict, "For a primary key that is stored with other values")
       ->check(CLI::IsMember({"reject", "skip", "replace"}));
   command.add_option("--format", options->format, "If the name and the first bytes mislead")

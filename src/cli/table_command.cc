@@ -1,6 +1,7 @@
 #include "cli/json_client.h"
 #include "cli/load/source.h"
 #include "cli/printing.h"
+#include "ingest/schema_json.h"
 #include "os/secret.h"
 
 namespace th {
@@ -20,8 +21,8 @@ struct TableOptions {
   std::string path() const { return "/v1/tables/" + url_escape(name); }
 };
 
-Result<Bytes> read_input(const std::string& path) {
-  const auto input = load::open_input(path);
+Result<Bytes> read_input(const std::string& path, const Schema* table = nullptr) {
+  const auto input = load::open_input(path, table);
   auto bytes = input ? input->source->read(kMostFileBytes + 1) : std::unexpected(input.error());
   if (!bytes) return fail(bytes.error().code, bytes.error().reason, "{}: {}", path, bytes.error().detail);
   if (bytes->size() > kMostFileBytes)
@@ -90,7 +91,9 @@ Result<> erase(const TableOptions& options) {
     return fail(Code::bad_request, "usage", "the options for reading need --rows");
   HttpRequest request{"DELETE", options.path() + "/rows?key=" + url_escape(options.key.value_or(""))};
   if (!options.key) {
-    request = {"POST", options.path() + "/deletions?" + as_query(options.read), {}, TH_TRY(read_input(options.file))};
+    const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
+    request = {"POST", options.path() + "/deletions?" + as_query(options.read), {}};
+    request.body = TH_TRY(read_input(options.file, &schema));
     request.headers.emplace_back("content-type", load::guess_format(options.file, request.body) == Format::csv
                                                      ? "text/csv"
                                                      : "application/json");

@@ -28,6 +28,10 @@ std::unexpected<Error> ambiguous(fmt::format_string<Args...> cause, Args&&... ar
   return fail(Code::bad_request, "ambiguous", cause, std::forward<Args>(args)...);
 }
 
+// One piece of a load, so that no row is refused or not for where a file is cut.
+inline constexpr std::size_t kMaxRowBytes = 8_MiB;
+inline std::unexpected<Error> row_too_long() { return bad_value("a row may have up to {} bytes", kMaxRowBytes); }
+
 // Puts the place before an error's detail. `column` may be empty.
 std::unexpected<Error> at_place(std::uint64_t line, std::string_view column, std::unexpected<Error> error);
 

@@ -17,6 +17,10 @@
 namespace th {
 namespace {
 
+// The instants that a date with a year of four digits can spell.
+constexpr std::int64_t kYear0Us = -62'167'219'200'000'000;
+constexpr std::int64_t kYear10000Us = 253'402'300'800'000'000;
+
 std::int64_t power_of_ten(int exponent) {
   std::int64_t power = 1;
   for (int step = 0; step < exponent; ++step) power *= 10;
@@ -69,11 +73,16 @@ Result<Value> read_time(std::string_view text, const ReadOptions& options) {
     return ambiguous("is a number, not a date; if it counts from 1970, set epoch=s, epoch=ms, epoch=us or epoch=ns");
   }
   const Numeral numeral = TH_TRY(parse_numeral(text, '.'));
-  const std::int64_t time_us = TH_TRY(to_scaled(numeral, *options.epoch_exponent, /*round_down=*/true));
+  const Result<std::int64_t> time_us = to_scaled(numeral, *options.epoch_exponent, /*round_down=*/true);
+  if (!time_us || *time_us < kYear0Us || *time_us >= kYear10000Us) {
+    return bad_value(
+        "is out of range, as it is not in the years 0 to 9999; if it counts a finer unit, set epoch=ms, epoch=us or "
+        "epoch=ns");
+  }
   if (!options.truncate_nanoseconds && !to_scaled(numeral, *options.epoch_exponent)) {
     return bad_value("is finer than a microsecond; set nanoseconds=truncate to drop the rest");
   }
-  return time_us;
+  return *time_us;
 }
 
 std::unexpected<Error> point_in_doubt() {
@@ -123,17 +132,20 @@ Result<Value> CellReader::convert(const Column& column, std::string_view text, c
 Result<Value> CellReader::convert_number(const Column& column, std::string_view text, char decimal_mark,
                                          std::uint64_t line) {
   const Numeral numeral = TH_TRY(parse_numeral(text, decimal_mark));
-  saw_point_ = saw_point_ || numeral.decimal_mark == '.';
-  saw_comma_ = saw_comma_ || numeral.decimal_mark == ',';
-  if (numeral.doubtful && column.type != ColumnType::float64 && column.scale < 3) return point_in_doubt();
-  if (numeral.doubtful && first_doubt_)
-    first_doubt_ = at_place(line, column.name, about(text, point_in_doubt().error()));
+  marks_.saw_point = marks_.saw_point || numeral.decimal_mark == '.';
+  marks_.saw_comma = marks_.saw_comma || numeral.decimal_mark == ',';
+  if (numeral.doubtful && !takes_doubtful_numbers(column)) return point_in_doubt();
+  if (numeral.doubtful && marks_.first_doubt)
+    marks_.first_doubt = at_place(line, column.name, about(text, point_in_doubt().error()));
   if (column.type == ColumnType::float64) return TH_TRY(to_double(numeral));
   return in_range(column, TH_TRY(to_scaled(numeral, column.scale)));
 }
 
-Result<> CellReader::finish(bool expect_commas) const {
-  return saw_comma_ || (expect_commas && !saw_point_) ? first_doubt_ : Result<>();
+void DecimalMarks::append(const DecimalMarks& next) {
+  saw_point = saw_point || next.saw_point;
+  saw_comma = saw_comma || next.saw_comma;
+  expect_commas = next.expect_commas;
+  if (first_doubt) first_doubt = next.first_doubt;
 }
 
 std::string cell_to_json(const Column& column, const Value& value) {

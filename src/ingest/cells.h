@@ -5,6 +5,24 @@
 
 namespace th {
 
+// What the numbers of a file, or of a part of it, show of its decimal mark.
+struct DecimalMarks {
+  bool saw_point = false;
+  bool saw_comma = false;
+  bool expect_commas = false;
+  Result<> first_doubt;  // A number like 1.234, which was read with a decimal point.
+
+  void append(const DecimalMarks& next);
+  // That reading is refused after all if another number had a decimal comma, or if commas are expected and no number
+  // had a certain decimal point.
+  Result<> verdict() const { return saw_comma || (expect_commas && !saw_point) ? first_doubt : Result<>(); }
+};
+
+// Whether the column can hold both readings of 1.234, so that other rows decide. Other columns refuse it at once.
+inline bool takes_doubtful_numbers(const Column& column) {
+  return column.type == ColumnType::float64 || column.scale >= 3;
+}
+
 // Turns the text of one body's cells into values, and keeps what they show of its decimal mark.
 class CellReader {
  public:
@@ -16,18 +34,14 @@ class CellReader {
   // The same for a JSON number, whose point is always the decimal one.
   Result<Value> read_number(const Column& column, std::string_view text);
 
-  // 1.234 was read with a decimal point. That is refused after all if another number had a decimal comma, or if
-  // `expect_commas` and none had a certain decimal point.
-  Result<> finish(bool expect_commas) const;
+  const DecimalMarks& marks() const { return marks_; }
 
  private:
   Result<Value> convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line);
   Result<Value> convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line);
 
   const ReadOptions& options_;
-  bool saw_point_ = false;
-  bool saw_comma_ = false;
-  Result<> first_doubt_;
+  DecimalMarks marks_;
 };
 
 // As JSON that reads back as the same value.

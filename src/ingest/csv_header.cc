@@ -5,6 +5,7 @@
 #include "ingest/bad_input.h"
 #include "ingest/column_names.h"
 #include "ingest/csv_records.h"
+#include "ingest/encoding.h"
 
 namespace th {
 namespace {
@@ -17,6 +18,10 @@ struct Candidate {
   std::size_t matches = 0;
   std::vector<std::string_view> missing;
   Result<> fault;
+  Result<> encoding;
+
+  bool complete() const { return matches > 0 && missing.empty(); }
+  std::pair<bool, std::size_t> rank() const { return {complete(), matches}; }
 };
 
 Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOptions& options, CsvRecords& records) {
@@ -24,6 +29,7 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
   std::vector<bool> named(schema.columns.size());
   for (const CsvField& field : records.fields()) {
     const std::optional<std::size_t> column = found.header.columns.emplace_back(names.find(field.text));
+    if (!column && found.encoding) found.encoding = check_name(field.text, found.line);
     if (column && named[*column]) {
       found.fault = at_place(found.line, schema.columns[*column].name, bad_value("the header names it twice"));
     } else if (column) {
@@ -67,23 +73,27 @@ Result<CsvHeader> find_header(const Schema& schema, const ReadOptions& options, 
   const ColumnNames names(schema);
   const std::string_view delimiters = options.delimiter != 0 ? std::string_view(&options.delimiter, 1) : kDelimiters;
   Candidate best;
+  Result<> encoding;  // Of the first line that is not UTF-8.
   std::size_t start = 0;
   for (std::uint64_t line = 1; line <= kMaxHeaderLine && start < text.size();
        ++line, start = next_line_start(text, start)) {
     for (const char delimiter : delimiters) {
-      CsvRecords records(text.substr(start, kMaxHeaderBytes), delimiter, line);
+      CsvRecords records(text.substr(start, kMaxHeaderBytes), delimiter, options.quotes, line);
       if (!records.next() || records.offset() == kMaxHeaderBytes) continue;
       Candidate found = try_line(schema, names, options, records);
-      if (found.matches <= best.matches && !found.missing.empty()) continue;
+      if (encoding) encoding = found.encoding;
+      if (found.rank() <= best.rank()) continue;
       best = std::move(found);
       best.header.delimiter = delimiter;
       best.header.start = start;
       best.header.end = start + records.offset();
-      if (!best.missing.empty()) continue;
-      TH_TRY(best.fault);
-      return best.header;
     }
+    if (!best.complete()) continue;
+    TH_TRY(best.encoding);
+    TH_TRY(best.fault);
+    return best.header;
   }
+  TH_TRY(best.matches > 0 ? best.encoding : encoding);
   return no_header(schema, best);
 }
 

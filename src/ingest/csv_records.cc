@@ -18,25 +18,54 @@ Result<bool> CsvRecords::next() {
   fields_.clear();
   if (!unescaped_.empty()) unescaped_.clear();
   line_ = next_line_;
+  const std::size_t start = at_;
+  TH_TRY(read_fields());
+  const std::string_view record = text_.substr(start, at_ - start);
+  if (record.size() > kMaxRowBytes) return at_place(line_, "", row_too_long());
+  if (next_line_ > line_ && swallows_rows(record)) {
+    return at_place(
+        line_, "",
+        ambiguous("a quote opens here and closes on line {}, but the lines look like rows of their own; set "
+                  "quotes=text if they are, or quotes=enclose if they are one value",
+                  next_line_));
+  }
+  if (at_ < text_.size()) {
+    at_ += text_.substr(at_).starts_with("\r\n") ? 2 : 1;
+    ++next_line_;
+  }
+  return true;
+}
+
+// Stops before the end of the line.
+Result<> CsvRecords::read_fields() {
   while (fields_.size() < kMaxFields) {
-    if (const std::size_t start = after_spaces(at_); start < text_.size() && text_[start] == '"') {
+    if (const std::size_t start = after_spaces(at_);
+        start < text_.size() && text_[start] == '"' && quotes_ != Quotes::text) {
       TH_TRY(read_quoted(start));
     } else {
       read_plain();
     }
-    if (at_ == text_.size()) return true;
-    const char ending = text_[at_++];
-    if (ending == delimiter_) continue;
-    if (ending == '\r' && at_ < text_.size() && text_[at_] == '\n') ++at_;
-    ++next_line_;
-    return true;
+    if (at_ == text_.size() || text_[at_] != delimiter_) return {};
+    ++at_;
   }
   return at_place(line_, "", bad_value("a row may have up to {} fields", kMaxFields));
 }
 
-bool CsvRecords::blank() const {
-  // A lone "" is the empty text in a table of one column.
-  if (fields_.size() == 1 && fields_[0].quoted) return false;
+// Many writers of tabs and bars know no quoting, so in their files a quote can be an inch mark or open a quotation.
+// Those of commas and semicolons do quote, as values often hold these.
+bool CsvRecords::swallows_rows(std::string_view record) const {
+  if (quotes_ != Quotes::unknown || delimiter_ == ',' || delimiter_ == ';') return false;
+  const auto spans_fields = [this](const CsvField& field) {
+    return field.text.contains(delimiter_) && count_line_ends(field.text) > 0;
+  };
+  return std::ranges::any_of(fields_, spans_fields) &&
+         std::ranges::count(record.substr(0, record.find_first_of("\r\n")), delimiter_) ==
+             std::ranges::count(record.substr(record.find_last_of("\r\n")), delimiter_);
+}
+
+bool CsvRecords::blank() const { return empty() && std::ranges::none_of(fields_, &CsvField::quoted); }
+
+bool CsvRecords::empty() const {
   return std::ranges::all_of(fields_, [](const CsvField& field) { return trimmed(field.text).empty(); });
 }
 
@@ -61,14 +90,17 @@ Result<> CsvRecords::read_quoted(std::size_t quote) {
     close = text_.find('"', close + 2);
   }
   if (close == std::string_view::npos) {
-    return at_place(next_line_, column(), fail(Code::bad_request, "unfinished", "a quote opens and never closes"));
+    return at_place(next_line_, column(),
+                    fail(Code::bad_request, "unfinished",
+                         "a quote opens and never closes; set quotes=text if quotes enclose nothing in this file"));
   }
   std::string_view text = text_.substr(quote + 1, close - quote - 1);
   at_ = after_spaces(close + 1);
   if (at_ < text_.size() && !ends_field(text_[at_])) {
-    return at_place(
-        next_line_, column(),
-        bad_value("text follows the closing quote of {}; write a quote inside quotes as \"\"", quoted_text(text)));
+    return at_place(next_line_, column(),
+                    bad_value("text follows the closing quote of {}; write a quote inside quotes as \"\", or set "
+                              "quotes=text if quotes enclose nothing in this file",
+                              quoted_text(text)));
   }
   next_line_ += count_line_ends(text);
   if (escaped) text = unescaped_.emplace_back(absl::StrReplaceAll({text.data(), text.size()}, {{"\"\"", "\""}}));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ingest/read_options.h"
 
 namespace th {
 
@@ -18,15 +19,16 @@ struct CsvField {
 // field, and a quote inside an unquoted field is text.
 class CsvRecords {
  public:
-  CsvRecords(std::string_view text, char delimiter, std::uint64_t first_line = 1)
-      : text_(text), delimiter_(delimiter), next_line_(first_line) {}
+  CsvRecords(std::string_view text, char delimiter, Quotes quotes, std::uint64_t first_line = 1)
+      : text_(text), delimiter_(delimiter), quotes_(quotes), next_line_(first_line) {}
 
   // False at the end. A quote that never closes is an error with the reason "unfinished".
   Result<bool> next();
 
   // Of the last record. Fields last until the next one is read.
   std::span<const CsvField> fields() const { return fields_; }
-  bool blank() const;
+  bool blank() const;  // No field has text or quotes.
+  bool empty() const;  // No field has text.
   std::uint64_t line() const { return line_; }
 
   // Where the next record starts.
@@ -34,6 +36,8 @@ class CsvRecords {
   std::uint64_t next_line() const { return next_line_; }
 
  private:
+  Result<> read_fields();
+  bool swallows_rows(std::string_view record) const;
   void read_plain();
   Result<> read_quoted(std::size_t quote);
   std::size_t after_spaces(std::size_t at) const;
@@ -41,6 +45,7 @@ class CsvRecords {
 
   std::string_view text_;
   char delimiter_;
+  Quotes quotes_;
   std::size_t at_ = 0;
   std::uint64_t line_ = 0;
   std::uint64_t next_line_;

@@ -1,15 +1,17 @@
 #include "ingest/cutter.h"
 
+#include "ingest/bad_input.h"
 #include "ingest/csv_header.h"
 #include "ingest/csv_records.h"
+#include "ingest/encoding.h"
 #include "ingest/json_records.h"
 #include "ingest/read_rows.h"
 
 namespace th {
 namespace {
 
-// No row is this long, so the reader can say what is wrong with it.
-constexpr std::size_t kMaxUncutBytes = 16_MiB;
+// JSON is cut only between two whole rows. The rest is for the header and for white space.
+constexpr std::size_t kMaxUncutBytes = 3 * kMaxRowBytes;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ Result<std::optional<Piece>> Cutter::add(std::string_view bytes) {
   if (!std::exchange(started_, true)) TH_TRY(read_start());
   const Cut cut = format_ == Format::csv ? cut_csv() : cut_json();
   if (cut.size == 0 && pending_.size() < kMaxUncutBytes) return std::nullopt;
-  if (cut.size == 0) return finish();
+  if (cut.size == 0) return uncut_fault();
 
   Piece piece{std::move(pending_), skipped_lines_};
   skipped_lines_ += count_line_ends(std::string_view(piece.body).substr(opening_bytes_, cut.next - opening_bytes_));
@@ -38,6 +40,14 @@ Result<std::optional<Piece>> Cutter::add(std::string_view bytes) {
   piece.body.resize(cut.size);
   if (format_ == Format::json && opening_bytes_ > 0) piece.body += ']';
   return piece;
+}
+
+// Nothing after it may be sent, since that would start in the middle of a row.
+std::unexpected<Error> Cutter::uncut_fault() const {
+  ReadOptions options = options_;
+  options.skipped_lines = skipped_lines_;
+  const Result<Survey> read = survey_rows(schema_, format_, options, pending_);
+  return read ? at_place(skipped_lines_ + 1, "", row_too_long()) : std::unexpected(read.error());
 }
 
 Piece Cutter::finish(std::string_view bytes) {
@@ -51,7 +61,7 @@ Cutter::Cut Cutter::cut_csv() const {
   const auto starts_row = [rows](std::size_t at) { return at < rows.size() && rows[at] != '\n'; };
   std::size_t size = 0;
   if (rows.contains('"')) {
-    for (CsvRecords records(rows, delimiter_); records.next().value_or(false);) {
+    for (CsvRecords records(rows, delimiter_, options_.quotes); records.next().value_or(false);) {
       if (starts_row(records.offset())) size = records.offset();
     }
   } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingest/read_options.h"
+#include "ingest/row_numbers.h"
 #include "rows/schema.h"
 
 namespace th {
@@ -12,12 +13,12 @@ struct Piece {
 };
 
 // Cuts a file of any size into pieces. Each repeats the header, or the brackets of an array. What cannot be cut
-// because it is malformed is passed on, for the reader to name the fault.
+// because it is malformed goes to the reader, which names the fault.
 class Cutter {
  public:
-  // The schema and options outlive the cutter.
+  // The options outlive the cutter.
   Cutter(const Schema& schema, Format format, const ReadOptions& options)
-      : schema_(schema), format_(format), options_(options) {}
+      : schema_(as_in_files(schema)), format_(format), options_(options) {}
 
   // Takes the next bytes, which at first must reach past the header. Gives nothing while no row is complete.
   Result<std::optional<Piece>> add(std::string_view bytes);
@@ -32,10 +33,11 @@ class Cutter {
   };
 
   Result<> read_start();
+  std::unexpected<Error> uncut_fault() const;
   Cut cut_csv() const;
   Cut cut_json() const;
 
-  const Schema& schema_;
+  Schema schema_;
   Format format_;
   const ReadOptions& options_;
   bool started_ = false;

@@ -6,7 +6,6 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMaxDepth = 64;
-constexpr std::size_t kMaxObjectBytes = 8_MiB;
 
 }  // namespace
 
@@ -62,8 +61,7 @@ Result<bool> JsonRecords::read_object() {
     }
     if ((c != '}' && c != ']') || --depth > 0) continue;
     object_ = text_.substr(start, ++at_ - start);
-    if (object_.size() > kMaxObjectBytes)
-      return at_place(line_, "", bad_value("a row may have up to {} bytes", kMaxObjectBytes));
+    if (object_.size() > kMaxRowBytes) return at_place(line_, "", row_too_long());
     return true;
   }
   if (at_ < text_.size()) return at_place(next_line_, "", bad_value("a string does not close on this line"));

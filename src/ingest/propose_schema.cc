@@ -1,39 +1,33 @@
 #include "ingest/propose_schema.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <map>
 
-#include "base/hash.h"
+#include "base/contains.h"
 #include "ingest/bad_input.h"
-#include "ingest/cells.h"
 #include "ingest/csv_header.h"
-#include "ingest/csv_records.h"
-#include "ingest/json_fields.h"
+#include "ingest/encoding.h"
 #include "ingest/json_records.h"
-#include "ingest/read_rows.h"
+#include "ingest/row_numbers.h"
 
 namespace th {
 namespace {
 
-struct Sample {
-  struct Values {
-    std::string name;
-    std::vector<std::string> texts;  // Without the nulls.
-  };
-  std::vector<Values> columns;
-  std::size_t rows = 0;
-};
+using Written = ColumnProfile::Written;
+
+// A column whose first values repeat more often than this would fill only a few hundred partitions.
+constexpr std::size_t kMostRowsPerValue = 100;
 
 // The header is the first line that is as wide as most lines, under the delimiter that makes the most fields agree.
-std::pair<char, std::size_t> guess_layout(std::string_view text, char given) {
+std::pair<char, std::size_t> guess_layout(std::string_view text, const ReadOptions& options) {
+  const char given = options.delimiter;
   std::pair<char, std::size_t> best{given != 0 ? given : ',', 1};
   std::size_t best_score = 0;
   for (const char delimiter : given != 0 ? std::string_view(&given, 1) : kDelimiters) {
     std::map<std::size_t, std::size_t> lines_by_width;
-    for (CsvRecords records(text, delimiter); records.line() < 2 * kMaxHeaderLine && records.next().value_or(false);) {
+    for (CsvRecords records(text, delimiter, options.quotes == Quotes::text ? Quotes::text : Quotes::enclose);
+         records.line() < 2 * kMaxHeaderLine && records.next().value_or(false);) {
       const std::size_t width = records.fields().size();
       const std::size_t score = records.blank() ? 0 : ++lines_by_width[width] * (width - 1);
       if (score > best_score) best = {delimiter, width};
@@ -50,127 +44,174 @@ std::string column_name(std::string_view written) {
   return name;
 }
 
-Result<Sample> sample_csv(std::string_view text, const ReadOptions& options, bool whole) {
-  const auto [delimiter, width] = guess_layout(text, options.delimiter);
-  Sample sample;
-  for (CsvRecords records(text, delimiter);
-       records.next().value_or(false) && (whole || records.offset() < text.size());) {
-    const auto fields = records.fields();
-    if (fields.size() != width || records.blank()) continue;
-    if (sample.columns.empty()) {
-      const auto named = std::ranges::count_if(fields, [](const CsvField& field) { return !field.text.empty(); });
-      if (static_cast<std::size_t>(named) * 2 <= width) continue;  // A title, padded by a spreadsheet.
-      for (const CsvField& field : fields) sample.columns.push_back({column_name(field.text)});
-      continue;
-    }
-    ++sample.rows;
-    for (std::size_t at = 0; at < width; ++at) {
-      const std::string_view cell = trimmed(fields[at].text);
-      if (!cell.empty() && cell != options.null_text && !usually_means_null(cell))
-        sample.columns[at].texts.emplace_back(cell);
-    }
-  }
-  std::erase_if(sample.columns, [](const Sample::Values& column) { return column.name.empty(); });
-  return sample;
+bool is_id(std::string_view name) {
+  return name == "id" || name == "uuid" || name.ends_with("_id") || name.ends_with("Id") || name.ends_with("ID");
 }
 
-Result<Sample> sample_json(std::string_view text, bool whole) {
-  Sample sample;
-  JsonFields parser;
-  for (JsonRecords records(text);; ++sample.rows) {
-    const Result<bool> more = records.next();
-    if (!more && (whole || more.error().reason != "unfinished")) return std::unexpected(more.error());
-    if (!more.value_or(false)) return sample;
-    for (const JsonField& field : TH_TRY(parser.parse(records.object(), records.line()))) {
-      if (field.kind == JsonField::Kind::nested || sample.columns.size() > kMaxColumns) continue;
-      auto column = std::ranges::find(sample.columns, field.name, &Sample::Values::name);
-      if (column == sample.columns.end()) column = sample.columns.insert(column, {std::string(field.name)});
-      if (field.kind != JsonField::Kind::null) column->texts.emplace_back(field.text);
-    }
-  }
-}
+// An error is the end of what can be taken for now if more bytes may mend it.
+bool awaits_more(const Error& error, bool last) { return !last && error.reason == "unfinished"; }
 
-// Such as 007 or +4420: as a number it would lose something.
-bool is_code(std::string_view text) {
-  return text.size() > 1 && (text[0] == '0' || text[0] == '+') &&
-         text.find_first_not_of("0123456789", 1) == std::string_view::npos;
-}
-
-Column guess_type(const Sample::Values& values, ReadOptions options) {
-  using enum ColumnType;
-  // Which reading is meant makes no difference to the type; the load will ask.
-  if (!options.timezone) options.timezone = absl::UTCTimeZone();
-  options.truncate_nanoseconds = true;
-  options.epoch_exponent.reset();
-  const auto fits = [&](const Column& column) {
-    CellReader reader(options);
-    return std::ranges::all_of(values.texts, [&](const std::string& text) {
-      const Result<Value> value = reader.read(column, text);
-      if (value || value.error().reason != "ambiguous") return value.has_value();
-      return column.type == timestamp ? text.find_first_of("/-", 1) != std::string::npos
-                                      : column.type == float64 || column.scale >= 3;
-    });
-  };
-  const auto any = [&](auto test) { return std::ranges::any_of(values.texts, test); };
-  if (values.texts.empty() || any(is_code)) return {.type = string};
-  const bool marks = any([](const std::string& text) { return text.contains('.') || text.contains(','); });
-  if (const Column whole{.type = int64}; !marks && fits(whole)) return whole;
-  for (const Column& column :
-       {Column{.type = boolean}, Column{.type = timestamp}, Column{.type = decimal, .precision = 18, .scale = 2},
-        Column{.type = decimal, .precision = 18, .scale = 4}, Column{.type = float64}}) {
-    if ((marks || column.type != float64) && fits(column)) return column;
-  }
-  return {.type = string};
-}
-
-std::size_t distinct(const Sample::Values& values) {
-  absl::flat_hash_set<std::uint64_t> seen;
-  for (const std::string& text : values.texts) seen.insert(checksum(text));
-  return seen.size();
-}
-
-// The partition column is an id that repeats and has many values. The primary key adds a column that never repeats, or
-// failing that, all that it can.
-Result<> guess_keys(const Sample& sample, Schema& schema) {
-  std::vector<ColumnId> usable;
-  ColumnId unique;
-  std::size_t most_values = 1;
-  for (const Column& column : schema.columns) {
-    if (column.nullable || column.type == ColumnType::float64) continue;
-    usable.push_back(column.id);
-    if (column.type == ColumnType::timestamp && !schema.order_by) schema.order_by = column.id;
-    if (column.type != ColumnType::int64 && column.type != ColumnType::string) continue;
-    const std::size_t values = distinct(sample.columns[column.id.value - 1]);
-    if (values == sample.rows && !unique) unique = column.id;
-    const bool is_id = column.name.ends_with("_id") || column.name.ends_with("Id");
-    if (is_id && column.id != unique && values > most_values) {
-      schema.partition_by = column.id;
-      most_values = values;
-    }
-  }
-  if (usable.empty()) return fail(Code::bad_request, "no_key", "no column can be a key: each has nulls or floats");
-  if (!schema.partition_by) schema.partition_by = unique ? unique : usable.front();
-  schema.primary_key = {schema.partition_by};
-  for (const ColumnId id : unique ? std::vector{unique} : usable) {
-    if (id != schema.partition_by) schema.primary_key.push_back(id);
-  }
-  return {};
+ColumnId add_key_column(Schema& schema, std::string_view name) {
+  if (const Column* there = schema.find(name)) return there->id;
+  const ColumnId id(static_cast<std::uint32_t>(schema.columns.size() + 1));
+  return schema.columns.emplace_back(Column{.id = id, .name = std::string(name)}).id;
 }
 
 }  // namespace
 
-Result<Schema> propose_schema(Format format, const ReadOptions& options, std::string_view bytes, bool whole) {
-  const std::string_view text = TH_TRY(text_of(bytes));
-  const Sample sample = TH_TRY(format == Format::csv ? sample_csv(text, options, whole) : sample_json(text, whole));
-  if (sample.rows == 0) return fail(Code::bad_request, "no_rows", "there are no rows to guess from");
-  Schema schema;
-  for (const Sample::Values& values : sample.columns) {
-    Column& column = schema.columns.emplace_back(guess_type(values, options));
-    column.id = ColumnId(static_cast<std::uint32_t>(schema.columns.size()));
-    column.name = values.name;
-    column.nullable = values.texts.size() < sample.rows;
+Result<> SchemaProposer::add_file(Format format, const DeclaredTypes& declared, ReadMore read_more) {
+  File file{declared};
+  const Bytes start = TH_TRY(read_more());
+  Bytes pending(TH_TRY(text_of(start)));
+  if (format == Format::csv) std::tie(file.delimiter, file.width) = guess_layout(pending, options_);
+  for (bool last = false; !last;) {
+    const Bytes more = TH_TRY(read_more());
+    last = more.empty();
+    pending.erase(0, TH_TRY(format == Format::csv ? take_csv(file, pending, last) : take_json(file, pending, last)));
+    if (pending.size() > 2 * kMaxRowBytes) return at_place(file.line, "", row_too_long());
+    pending += more;
   }
-  TH_TRY(guess_keys(sample, schema));
+  return {};
+}
+
+Result<std::size_t> SchemaProposer::take_csv(File& file, std::string_view text, bool last) {
+  // A line that is cut short could seem to be wrong, and a CR may be half of a line's end.
+  if (!last) text = text.substr(0, text.find_last_of("\r\n") + 1);
+  CsvRecords records(text, file.delimiter, options_.quotes, file.line);
+  for (std::size_t taken = 0;; taken = records.offset(), file.line = records.next_line()) {
+    const Result<bool> more = records.next();
+    if (!more && !awaits_more(more.error(), last)) return std::unexpected(more.error());
+    if (!more.value_or(false) || (!last && records.offset() == text.size())) return taken;
+    if (records.fields().size() != file.width || records.blank()) continue;
+    if (file.columns.empty()) {
+      TH_TRY(take_header(file, records));
+    } else {
+      take_row(file, records.fields());
+    }
+  }
+}
+
+Result<> SchemaProposer::take_header(File& file, const CsvRecords& records) {
+  const auto fields = records.fields();
+  const auto named = std::ranges::count_if(fields, [](const CsvField& field) { return !field.text.empty(); });
+  // A title, padded by a spreadsheet. A header may lack the name of an index column before its only other one.
+  if (static_cast<std::size_t>(named) * 2 <= fields.size() && (fields.size() > 2 || fields.back().text.empty()))
+    return {};
+  for (const CsvField& field : fields) {
+    TH_TRY(check_name(field.text, records.line()));
+    const std::string name = column_name(field.text);
+    const auto column = name.empty() ? std::nullopt : std::optional(TH_TRY(column_named(file, name)));
+    if (column && contains(file.columns, column))
+      return at_place(records.line(), quoted_text(name), bad_value("the header names it twice"));
+    file.columns.push_back(column);
+  }
+  return {};
+}
+
+void SchemaProposer::take_row(const File& file, std::span<const CsvField> fields) {
+  ++rows_;
+  for (std::size_t at = 0; at < fields.size(); ++at) {
+    const std::string_view cell = trimmed(fields[at].text);
+    const bool null_word = options_.null_text ? cell == options_.null_text : usually_means_null(cell);
+    if (const auto column = file.columns[at]; column && !cell.empty() && (fields[at].quoted || !null_word))
+      add_value(columns_[*column], cell, Written::csv_field);
+  }
+}
+
+// What is left of an array is made to start with a bracket again, in place of the comma before its first object.
+Result<std::size_t> SchemaProposer::take_json(File& file, Bytes& text, bool last) {
+  JsonFields parser;
+  JsonRecords records(text, file.line);
+  const bool array = text[text.find_first_not_of(" \t\r\n")] == '[';
+  // Each object is taken once the next has been found, so that one is always left to start with.
+  std::string_view object;
+  while (true) {
+    const Result<bool> more = records.next();
+    if (!more && !awaits_more(more.error(), last)) return std::unexpected(more.error());
+    if (!more.value_or(false) && !last) break;
+    if (!object.empty()) TH_TRY(take_object(file, TH_TRY(parser.parse(object, file.line))));
+    if (!*more) return text.size();
+    object = records.object();
+    file.line = records.line();
+  }
+  if (object.empty()) return 0;
+  auto taken = static_cast<std::size_t>(object.data() - text.data());
+  if (array) text[--taken] = '[';
+  return taken;
+}
+
+Result<> SchemaProposer::take_object(const File& file, std::span<const JsonField> fields) {
+  using enum JsonField::Kind;
+  ++rows_;
+  for (std::size_t at = 0; at < fields.size(); ++at) {
+    const JsonField& field = fields[at];
+    const bool usual = at < columns_.size() && columns_[at].name == field.name;
+    Seen& column = columns_[usual ? at : TH_TRY(column_named(file, field.name))];
+    column.nested = column.nested || field.kind == nested;
+    if (field.kind != null && field.kind != nested && (field.text.empty() || field.text != options_.null_text))
+      add_value(column, field.text, field.kind == string ? Written::json_string : Written::json_literal);
+  }
+  return {};
+}
+
+Result<std::size_t> SchemaProposer::column_named(const File& file, std::string_view name) {
+  const auto at = static_cast<std::size_t>(std::ranges::find(columns_, name, &Seen::name) - columns_.begin());
+  if (at < columns_.size()) return at;
+  if (at == kMaxColumns) return at_place(file.line, "", bad_value("a table may have up to {} columns", kMaxColumns));
+  // Any other column that happens not to repeat, such as an amount or a note, would repeat in the next file.
+  Seen& column = columns_.emplace_back(Seen{std::string(name), KeyProfile(at == 0 || is_id(name))});
+  if (const auto declared = file.declared.find(column.name); declared != file.declared.end())
+    column.declared = declared->second;
+  return at;
+}
+
+void SchemaProposer::add_value(Seen& column, std::string_view text, Written written) {
+  ++column.values;
+  column.profile.add(text, written, options_);
+  column.key.add(trimmed(text), key_room_);
+}
+
+// The partition column is an id that repeats and has many values. The primary key adds a column that never repeats, or
+// failing that, the numbers of the rows.
+void SchemaProposer::choose_keys(Schema& schema) {
+  ColumnId unique;
+  ColumnId varied;
+  std::size_t most_variety = 1;
+  for (const Column& column : schema.columns) {
+    using enum ColumnType;
+    if (column.nullable) continue;
+    if (column.type == timestamp && !schema.order_by) schema.order_by = column.id;
+    if (column.type != int64 && column.type != int32 && column.type != string) continue;
+    KeyProfile& key = columns_[column.id.value - 1].key;
+    const std::size_t variety = key.variety();
+    if (!varied && variety * kMostRowsPerValue >= std::min(rows_, KeyProfile::kFirstValues)) varied = column.id;
+    if (!unique && (column.type == string || key.plain_integers()) && key.unique()) unique = column.id;
+    if (is_id(column.name) && column.id != unique && variety > most_variety) {
+      schema.partition_by = column.id;
+      most_variety = variety;
+    }
+  }
+  const std::vector<ColumnId> identity =
+      unique ? std::vector{unique}
+             : std::vector{add_key_column(schema, kRowColumn), add_key_column(schema, kDigestColumn)};
+  if (!schema.partition_by) schema.partition_by = !unique && varied ? varied : identity.back();
+  schema.primary_key = {schema.partition_by};
+  std::ranges::remove_copy(identity, std::back_inserter(schema.primary_key), schema.partition_by);
+}
+
+Result<Schema> SchemaProposer::finish() {
+  if (rows_ == 0) return fail(Code::bad_request, "no_rows", "there are no rows to guess from");
+  std::erase_if(columns_, [](const Seen& seen) { return seen.nested; });
+  if (columns_.empty()) return fail(Code::bad_request, "no_columns", "no column has values that a table can hold");
+  Schema schema;
+  for (const Seen& seen : columns_) {
+    Column& column =
+        schema.columns.emplace_back(seen.declared ? seen.profile.keep(*seen.declared) : seen.profile.guess());
+    column.id = ColumnId(static_cast<std::uint32_t>(schema.columns.size()));
+    column.name = seen.name;
+    column.nullable = seen.values < rows_;
+  }
+  choose_keys(schema);
   TH_TRY(validate(schema));
   return schema;
 }

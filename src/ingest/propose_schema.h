@@ -1,12 +1,64 @@
 #pragma once
 
+#include <map>
+
+#include "ingest/column_profile.h"
+#include "ingest/csv_records.h"
+#include "ingest/json_fields.h"
+#include "ingest/key_profile.h"
 #include "ingest/read_options.h"
 #include "rows/schema.h"
 
 namespace th {
 
-// Guesses a table from the start of a file, of which the last row may be cut short unless `whole`. Every value of the
-// sample fits its column. The keys are guesses for a person to check.
-Result<Schema> propose_schema(Format format, const ReadOptions& options, std::string_view bytes, bool whole);
+// The types that a file itself gives its columns, by name.
+using DeclaredTypes = std::map<std::string, std::string>;
+
+// Proposes a table that keeps every row and every value of some files. It reads all of them, since any row can be the
+// one that repeats a key or is not a number. Rows that cannot be split into the columns are left for the load to name.
+class SchemaProposer {
+ public:
+  explicit SchemaProposer(ReadOptions options) : options_(std::move(options)) {}
+
+  // Gives the next bytes of a file, and nothing at its end. The first must reach past the header.
+  using ReadMore = Fn<Result<Bytes>()>;
+  Result<> add_file(Format format, const DeclaredTypes& declared, ReadMore read_more);
+
+  Result<Schema> finish();
+
+ private:
+  struct Seen {
+    std::string name;
+    KeyProfile key;
+    ColumnProfile profile;
+    std::optional<std::string> declared;
+    std::uint64_t values = 0;
+    bool nested = false;
+  };
+
+  // The state of one file.
+  struct File {
+    const DeclaredTypes& declared;
+    std::uint64_t line = 1;
+    char delimiter = 0;
+    std::size_t width = 0;
+    std::vector<std::optional<std::size_t>> columns;  // For each field of a CSV row, once the header is found.
+  };
+
+  // These take the whole rows at the start of the text, and say how many bytes those were.
+  Result<std::size_t> take_csv(File& file, std::string_view text, bool last);
+  Result<std::size_t> take_json(File& file, Bytes& text, bool last);
+  Result<> take_header(File& file, const CsvRecords& records);
+  void take_row(const File& file, std::span<const CsvField> fields);
+  Result<> take_object(const File& file, std::span<const JsonField> fields);
+  Result<std::size_t> column_named(const File& file, std::string_view name);
+  void add_value(Seen& column, std::string_view text, ColumnProfile::Written written);
+  void choose_keys(Schema& schema);
+
+  ReadOptions options_;
+  std::vector<Seen> columns_;
+  std::uint64_t rows_ = 0;
+  std::size_t key_room_ = 512_MiB / sizeof(std::uint64_t);  // Past this, rows are numbered instead.
+};
 
 }  // namespace th

@@ -30,7 +30,11 @@ class CsvRows {
   }
 
   // Files with semicolons mostly come from where the decimal mark is a comma.
-  Result<> finish() const { return cells_.finish(/*expect_commas=*/header_.delimiter == ';'); }
+  DecimalMarks marks() const {
+    DecimalMarks marks = cells_.marks();
+    marks.expect_commas = header_.delimiter == ';';
+    return marks;
+  }
 
  private:
   Result<Value> read_field(const Column& column, const CsvField& field, std::uint64_t line) {
@@ -70,11 +74,11 @@ class CsvRows {
 };
 
 // What stands above the header is left out, so none of it may be a row.
-Result<> check_title(CsvRows rows, std::string_view title, char delimiter) {
+Result<> check_title(CsvRows rows, std::string_view title, char delimiter, Quotes quotes) {
   std::uint64_t line = 1;
   for (std::size_t start = 0; start < title.size(); start = next_line_start(title, start)) {
-    CsvRecords records(title.substr(start), delimiter, line++);
-    if (records.next() && !records.blank() && rows.read(records)) {
+    CsvRecords records(title.substr(start), delimiter, quotes, line++);
+    if (records.next() && !records.empty() && rows.read(records)) {
       return at_place(records.line(), "", bad_value("a row stands above the header; move the header to the top"));
     }
   }
@@ -83,15 +87,20 @@ Result<> check_title(CsvRows rows, std::string_view title, char delimiter) {
 
 }  // namespace
 
-Result<> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+Result<DecimalMarks> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   const CsvHeader header = TH_TRY(find_header(schema, options, text));
   CsvRows rows(schema, options, header);
-  if (header.start > 0) TH_TRY(check_title(rows, text.substr(0, header.start), header.delimiter));
-  CsvRecords records(text.substr(header.end), header.delimiter, header.next_line + options.skipped_lines);
+  if (header.start > 0) TH_TRY(check_title(rows, text.substr(0, header.start), header.delimiter, options.quotes));
+  CsvRecords records(text.substr(header.end), header.delimiter, options.quotes,
+                     header.next_line + options.skipped_lines);
   while (TH_TRY(records.next())) {
-    if (!records.blank()) sink(TH_TRY(rows.read(records)), records.line());
+    if (records.blank()) continue;
+    Result<std::span<const Value>> row = rows.read(records);
+    // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
+    if (!row && records.empty() && records.fields().size() > 1) continue;
+    sink(TH_TRY(std::move(row)), records.line());
   }
-  return rows.finish();
+  return rows.marks();
 }
 
 }  // namespace th

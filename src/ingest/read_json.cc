@@ -46,7 +46,7 @@ class JsonRows {
     return row_;
   }
 
-  Result<> finish() const { return cells_.finish(/*expect_commas=*/false); }
+  const DecimalMarks& marks() const { return cells_.marks(); }
 
  private:
   // Rows nearly always repeat the names of the row before, in order.
@@ -60,7 +60,7 @@ class JsonRows {
   Result<Value> read_field(const Column& column, const JsonField& field, std::uint64_t line) {
     using enum JsonField::Kind;
     const bool empty_text = column.type == ColumnType::string && field.text.empty();  // Also under an empty `null=`.
-    if (field.kind == null || (field.kind == string && field.text == options_.null_text && !empty_text)) return Value();
+    if (field.kind == null || (field.kind != nested && field.text == options_.null_text && !empty_text)) return Value();
     if (field.kind == string) return cells_.read(column, field.text, line);
     if (field.kind == nested) return bad_value("an object or array cannot be stored as {}", spell_type(column));
     if (column.type == ColumnType::string)
@@ -80,11 +80,11 @@ class JsonRows {
 
 }  // namespace
 
-Result<> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+Result<DecimalMarks> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   JsonRecords records(text, 1 + options.skipped_lines);
   JsonRows rows(schema, options);
   while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())), records.line());
-  return rows.finish();
+  return rows.marks();
 }
 
 }  // namespace th

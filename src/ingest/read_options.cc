@@ -12,10 +12,12 @@
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 9> kNames{{
+constexpr std::array<ReadOptionName, 11> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
+    {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
-    {"date_order", "dmy|mdy", "Settles 03/04/2026"},
+    {"date_order", "dmy|mdy|ymd", "Settles 03/04/2026 and 03/04/26"},
+    {"century_start", "YEAR", "The first year that two digits can mean: with 1950, 50 is 1950 and 49 is 2049"},
     {"timezone", "UTC|+05:30|Europe/Paris", "The zone of times without an offset"},
     {"epoch", "s|ms|us|ns", "What numbers in timestamp columns count since 1970"},
     {"nanoseconds", "reject|truncate", "For times finer than a microsecond"},
@@ -53,9 +55,18 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
   if (name == "decimal_mark")
     return choose<char, char>(options.decimal_mark, value, {{"point", '.'}, {"comma", ','}, {".", '.'}, {",", ','}});
   if (name == "date_order") {
-    return choose<DateOrder, DateOrder>(options.date_order, value,
-                                        {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}});
+    return choose<DateOrder, DateOrder>(
+        options.date_order, value,
+        {{"dmy", DateOrder::day_first}, {"mdy", DateOrder::month_first}, {"ymd", DateOrder::year_first}});
   }
+  if (name == "century_start") {
+    int& year = options.century_start.emplace();
+    return absl::SimpleAtoi(value, &year) && year >= 1000 && year <= 9900;  // All hundred have four digits.
+  }
+  if (name == "quotes")
+    return choose<Quotes, Quotes>(options.quotes, value, {{"enclose", Quotes::enclose}, {"text", Quotes::text}});
+  if (name == "skipped_rows") return absl::SimpleAtoi(value, &options.skipped_rows);
+  if (name == "skipped_digest") return absl::SimpleAtoi(value, &options.skipped_digest);
   if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});

@@ -12,7 +12,9 @@
 namespace th {
 
 enum class Format : std::uint8_t { csv, json };
-enum class DateOrder : std::uint8_t { unknown, day_first, month_first };
+enum class DateOrder : std::uint8_t { unknown, day_first, month_first, year_first };
+// Whether a quote at the start of a field encloses it. If unknown it does, unless it seems to swallow rows.
+enum class Quotes : std::uint8_t { unknown, enclose, text };
 
 // Settles what a file cannot say for itself. With the defaults, whatever could mean two things is refused.
 struct ReadOptions {
@@ -22,10 +24,14 @@ struct ReadOptions {
   std::optional<absl::TimeZone> timezone;  // Of times without an offset.
   std::optional<int> epoch_exponent;       // A number in a timestamp column counts 10^this microseconds.
   bool truncate_nanoseconds = false;
+  std::optional<int> century_start;  // The first of the hundred years that two digits can name.
+  Quotes quotes = Quotes::unknown;
   std::optional<std::string> null_text;
   bool trim_spaces = false;
   bool ignore_unknown_columns = false;
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
+  std::uint64_t skipped_rows = 0;   // The RowRun of those lines, for a table that numbers its rows.
+  std::uint64_t skipped_digest = 0;
 };
 
 // An option as the query of a write and the flags of `load` both name it.

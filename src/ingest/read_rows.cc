@@ -1,35 +1,42 @@
 #include "ingest/read_rows.h"
 
-#include <array>
-
-#include "ingest/bad_input.h"
+#include "ingest/encoding.h"
 
 namespace th {
+namespace {
 
-Result<std::string_view> text_of(std::string_view body) {
-  constexpr std::string_view kUtf16 = "this is UTF-16; save it as UTF-8";
-  constexpr std::string_view kCompressed = "this is compressed; unpack it, or use `tallyhost load`";
-  constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kSignatures{{
-      {"\xff\xfe", kUtf16},
-      {"\xfe\xff", kUtf16},
-      {"\x1f\x8b", kCompressed},
-      {"\x28\xb5\x2f\xfd", kCompressed},
-      {"PK\x03\x04", "this is a workbook or a zip file; save the sheet as CSV"},
-      {"PAR1\x15", "this is Parquet; give `tallyhost load` the file itself"},
-  }};
-  for (const auto& [signature, advice] : kSignatures) {
-    if (body.starts_with(signature)) return at_place(1, "", bad_value("{}", advice));
-  }
-  if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
-  if (body.find_first_not_of(" \t\r\n") == std::string_view::npos)
-    return at_place(1, "", bad_value("the input is empty"));
-  return body;
+// The survey's run of rows goes on from `run`.
+Result<Survey> read_body(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
+                         RowRun run, RowSink& sink) {
+  const std::string_view text = TH_TRY(text_of(body));
+  const auto read = format == Format::csv ? read_csv : read_json;
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  if (!numbering) return Survey{TH_TRY(read(schema, options, text, sink))};
+
+  std::vector<Value> numbered;
+  RowSink number = [&](std::span<const Value> row, std::uint64_t line) {
+    run.append(schema, row);
+    numbered.assign(row.begin(), row.end());
+    for (const auto& [at, value] : {std::pair(numbering->row, run.rows), std::pair(numbering->digest, run.digest)}) {
+      if (std::holds_alternative<std::monostate>(row[at])) numbered[at] = static_cast<std::int64_t>(value);
+    }
+    sink(numbered, line);
+  };
+  DecimalMarks marks = TH_TRY(read(as_in_files(schema), options, text, number));
+  return Survey{std::move(marks), run};
 }
+
+}  // namespace
 
 Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
                    RowSink& sink) {
-  const std::string_view text = TH_TRY(text_of(body));
-  return format == Format::csv ? read_csv(schema, options, text, sink) : read_json(schema, options, text, sink);
+  const RowRun skipped{options.skipped_rows, options.skipped_digest};
+  return TH_TRY(read_body(schema, format, options, body, skipped, sink)).marks.verdict();
+}
+
+Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body) {
+  RowSink discard = [](std::span<const Value> /*row*/, std::uint64_t /*line*/) {};
+  return read_body(schema, format, options, body, {}, discard);
 }
 
 }  // namespace th

@@ -2,7 +2,9 @@
 
 #include <span>
 
+#include "ingest/cells.h"
 #include "ingest/read_options.h"
+#include "ingest/row_numbers.h"
 #include "rows/schema.h"
 
 namespace th {
@@ -15,11 +17,15 @@ using RowSink = Fn<void(std::span<const Value> row, std::uint64_t line)>;
 Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
                    RowSink& sink);
 
-// Drops a byte-order mark. Refuses what is empty or plainly not UTF-8 text, saying what it is.
-Result<std::string_view> text_of(std::string_view body);
+// The two formats, from text. The caller judges the decimal marks.
+Result<DecimalMarks> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
+Result<DecimalMarks> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
 
-// The two formats, from text.
-Result<> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
-Result<> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink);
+// All that the reading of one piece of a file can pass to the reading of another.
+struct Survey {
+  DecimalMarks marks;
+  RowRun run;  // Empty unless the table numbers its rows.
+};
+Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body);
 
 }  // namespace th

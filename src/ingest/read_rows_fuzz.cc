@@ -1,7 +1,6 @@
 // No input crashes a reader, a row that is accepted reads back the same from JSON, and cutting changes no row or line.
 
 #include "base/check.h"
-#include "ingest/propose_schema.h"
 #include "ingest/test_reading.h"
 
 namespace th {
@@ -23,7 +22,7 @@ void check_cell(const Column& column, const ReadOptions& options, std::string_vi
   std::erase(json, '"');
   const ReadOptions plain;
   const Result<Value> again = CellReader(plain).read_number(column, json);
-  // Only `epoch` can spell a year of more than four digits.
+  // Only an offset can move a time out of the years of four digits.
   TH_CHECK(again ? *again == *value : column.type == ColumnType::timestamp && json.find('-') != 4);
 }
 
@@ -56,7 +55,7 @@ void check(std::uint8_t choice, std::string_view text) {
   check_file(Format::json, options, "{\"k\":1}", text, step);
   for (const Format format : {Format::csv, Format::json}) {
     std::ignore = reading::whole(schema(), format, options, text);
-    std::ignore = propose_schema(format, options, text, step % 2 == 0);
+    std::ignore = reading::propose(format, options, text, step, step);
   }
   if (const Result<Schema> parsed = parse_schema(text))
     TH_CHECK(parse_schema(schema_to_json(*parsed)).value() == *parsed);

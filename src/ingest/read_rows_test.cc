@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "ingest/propose_schema.h"
 #include "ingest/test_reading.h"
 
 namespace th {
@@ -144,8 +143,8 @@ TEST(ProposeSchema, FitsTheFile) {
   const std::string body =
       "Export;;;;;;\nTxn ID;Account ID;When;Amount;Zip;Paid;Note\n"
       "1;7;03/04/2026 10:00;12,50;01234;yes;\n2;7;03/04/2026 11:00;3;99999;no;a\n3;8;03/04/2026 "
-      "12:00;-1,25;12345;no;b\n4;";
-  const Schema proposed = propose_schema(Format::csv, {}, body, /*whole=*/false).value();
+      "12:00;-1,25;12345;no;b\n";
+  const Schema proposed = reading::propose(Format::csv, {}, body, body.size(), 1).value();
   EXPECT_EQ(
       schema_to_json(proposed),
       R"json({"columns":[{"name":"txn_id","type":"int64"},{"name":"account_id","type":"int64"},{"name":"when","type":"timestamp"},)json"

@@ -124,6 +124,12 @@ std::string schema_to_json(const Schema& schema) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+Result<Column> parse_type(const std::string& spelled) {
+  Column column;
+  TH_TRY(read_type(spelled, column));
+  return column;
+}
+
 std::string spell_type(const Column& column) {
   if (column.type != ColumnType::decimal) return type_name(column.type);
   return fmt::format("decimal({},{})", column.precision, column.scale);

@@ -4,6 +4,7 @@
 
 #include "ingest/cells.h"
 #include "ingest/cutter.h"
+#include "ingest/propose_schema.h"
 #include "ingest/read_rows.h"
 #include "ingest/schema_json.h"
 
@@ -42,6 +43,17 @@ inline Result<Rows> in_pieces(const Schema& schema, Format format, ReadOptions o
   }
   TH_TRY(read(cutter.finish(body)));
   return rows;
+}
+
+inline Result<Schema> propose(Format format, const ReadOptions& options, std::string_view body, std::size_t first,
+                              std::size_t step) {
+  SchemaProposer proposer(options);
+  TH_TRY(proposer.add_file(format, {}, [&]() -> Result<Bytes> {
+    Bytes bytes(body.substr(0, std::exchange(first, step)));
+    body.remove_prefix(bytes.size());
+    return bytes;
+  }));
+  return proposer.finish();
 }
 
 }  // namespace th::reading

@@ -82,30 +82,34 @@ struct Clock {
 
 std::unexpected<Error> not_a_time() { return bad_value("is not a date or time like 2026-01-31T09:30:00Z"); }
 
-Result<Date> with_year(Cursor& cursor, int month, int day) {
-  const Digits year = cursor.digits(4);
-  if (year.count == 2) return bad_value("has a year of two digits; write all four");
-  if (year.count != 4) return not_a_time();
-  return Date{year.value, month, day};
+Result<Date> with_year(Digits year, int month, int day, const ReadOptions& options) {
+  if (year.count == 4) return Date{year.value, month, day};
+  if (year.count != 2) return not_a_time();
+  if (!options.century_start)
+    return ambiguous("has a year of two digits; set century_start=1950, or another first year that they can mean");
+  const int first = *options.century_start;
+  return Date{first + (year.value + 100 - first % 100) % 100, month, day};
 }
 
 // 31/01/2026, 1/31/2026 or 31.01.2026. No country puts the month first with points.
 Result<Date> order_date(Date read, char separator, DateOrder order) {
   const Date swapped{read.year, read.day, read.month};
-  if (order != DateOrder::unknown) return order == DateOrder::month_first ? read : swapped;
+  if (order == DateOrder::day_first || order == DateOrder::month_first)
+    return order == DateOrder::month_first ? read : swapped;
   if (separator == '.' || read.month > 12) return swapped;
   if (read.day > 12 || read.day == read.month) return read;
   return ambiguous("could have the day or the month first; set date_order=dmy or date_order=mdy");
 }
 
-Result<Date> read_date(Cursor& cursor, DateOrder order) {
+Result<Date> read_date(Cursor& cursor, const ReadOptions& options) {
+  const DateOrder order = options.date_order;
   if (cursor.name(kWeekdays) != 0) cursor.skip(", ");
   if (const int month = cursor.name(kMonths)) {
     cursor.skip(". ");
     const int day = cursor.digits(2).value;
     if (cursor.take(", ") == 0) return not_a_time();
     cursor.skip(" ");
-    return with_year(cursor, month, day);
+    return with_year(cursor.digits(4), month, day, options);
   }
   const Digits first = cursor.digits(8);
   if (first.count == 8) return Date{first.value / 10000, first.value / 100 % 100, first.value % 100};
@@ -115,8 +119,13 @@ Result<Date> read_date(Cursor& cursor, DateOrder order) {
   if (separator == 0 || first.count == 0 || cursor.take({&separator, 1}) == 0) return not_a_time();
   if (first.count == 4) return Date{first.value, second, cursor.digits(2).value};
   if (first.count > 2) return not_a_time();
-  if (named != 0) return with_year(cursor, named, first.value);
-  return order_date(TH_TRY(with_year(cursor, first.value, second)), separator, order);
+  const Digits last = cursor.digits(4);
+  if (order == DateOrder::year_first && last.count <= 2) return with_year(first, second, last.value, options);
+  if (named != 0) return with_year(last, named, first.value, options);
+  const Date read = TH_TRY(with_year(last, first.value, second, options));
+  if (last.count == 2 && order == DateOrder::unknown)
+    return ambiguous("could have its year first or last; set date_order=dmy, date_order=mdy or date_order=ymd");
+  return order_date(read, separator, order);
 }
 
 Result<int> read_micros(Cursor& cursor, bool truncate) {
@@ -182,7 +191,7 @@ std::optional<int> parse_offset(std::string_view text) {
 Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& options) {
   namespace chrono = std::chrono;
   Cursor cursor{text};
-  const Date date = TH_TRY(read_date(cursor, options.date_order));
+  const Date date = TH_TRY(read_date(cursor, options));
   const bool whole_day = cursor.rest.empty();
   if (!whole_day && cursor.take("Tt, ") == 0) return not_a_time();
   cursor.skip(" ");

@@ -1,75 +1,81 @@
-// Writes the Parquet file on standard input as NDJSON, one row a line, for `tallyhost load`. Every value is a string,
-// which loses nothing. The first line is the number of rows.
+// Reads the Parquet file on standard input for `tallyhost load`.
+//
+// Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
+// column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
+// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column.
 
-#include <arrow/array.h>
-#include <arrow/compute/cast.h>
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/utf8.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/arrow/schema.h>
 #include <parquet/file_reader.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <deque>
 #include <future>
+#include <map>
+#include <numeric>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "spelling.h"
+
+namespace th::parquet_text {
 namespace {
+
+using parquet::arrow::FileReader;
 
 constexpr std::int64_t kBatchRows = 4096;
 constexpr std::size_t kBatchesAhead = 4;
 
-struct TextColumn {
-  std::string label;
-  std::shared_ptr<arrow::StringArray> texts;  // Null for a list or a struct.
-  std::string_view closing = "\"";
+struct Column {
+  std::string name;
+  Target target;
+  Meaning meaning = Meaning::plain;
+  std::shared_ptr<parquet::arrow::ColumnReader> nanoseconds;  // For INT96.
 };
 
-bool needs_escape(unsigned char byte) { return byte < ' ' || byte == '"' || byte == '\\'; }
+struct Batch {
+  std::int64_t first_row = 0;
+  std::shared_ptr<arrow::RecordBatch> values;  // Of the columns that are read.
+  std::vector<std::shared_ptr<arrow::Array>> nanoseconds;
+};
 
-void append_escaped(std::string& out, std::string_view text) {
-  constexpr std::string_view kHex = "0123456789abcdef";
-  if (std::ranges::none_of(text, needs_escape)) return void(out += text);
-  for (const unsigned char byte : text) {
-    out += needs_escape(byte) ? std::string("\\u00") + kHex[byte / 16] + kHex[byte % 16]
-                              : std::string(1, static_cast<char>(byte));
-  }
+arrow::Status write_out(std::string_view text) {
+  return std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? arrow::Status::OK()
+                                                                         : arrow::Status::IOError("cannot write");
 }
 
-arrow::Result<TextColumn> as_text(std::shared_ptr<arrow::Array> values) {
-  TextColumn column;
-  if (arrow::is_nested(values->type_id())) return column;
-  // An instant is stored in UTC, whatever zone it is labelled with, and Arrow spells zoned times very slowly.
-  const auto* time = dynamic_cast<const arrow::TimestampType*>(values->type().get());
-  if (time != nullptr && !time->timezone().empty()) {
-    ARROW_ASSIGN_OR_RAISE(values, values->View(arrow::timestamp(time->unit())));
-    column.closing = "Z\"";
-  }
-  ARROW_ASSIGN_OR_RAISE(values, arrow::compute::Cast(*values, arrow::utf8()));
-  column.texts = std::static_pointer_cast<arrow::StringArray>(values);
-  return column;
-}
-
-arrow::Result<std::string> as_lines(const std::shared_ptr<arrow::RecordBatch>& batch) {
-  std::vector<TextColumn> columns;
-  for (int at = 0; at < batch->num_columns(); ++at) {
-    const auto texts = as_text(batch->column(at));
-    if (!texts.ok()) return arrow::Status::Invalid("column ", batch->column_name(at), ": ", texts.status().message());
-    std::string& label = columns.emplace_back(*texts).label = at == 0 ? "{\"" : ",\"";
-    append_escaped(label, batch->column_name(at));
-    label += "\":";
+arrow::Result<std::string> as_lines(const std::vector<Column>& columns, const Batch& batch) {
+  struct Field {
+    std::string label;
+    std::shared_ptr<arrow::Array> values;
+    Speller speller;
+  };
+  std::vector<Field> fields;
+  for (int read = 0; const Column& column : columns) {
+    const std::size_t at = fields.size();
+    Field& field = fields.emplace_back(at == 0 ? "{" : ",");
+    append_json_string(field.label, column.name);
+    field.label += ':';
+    if (column.target.kind == Target::Kind::unread) continue;
+    ARROW_ASSIGN_OR_RAISE(field.values, unwrapped(batch.values->column(read++)));
+    const auto speller = make_speller(field.values, column.target, column.meaning, batch.nanoseconds[at]);
+    if (!speller.ok()) return arrow::Status::Invalid("column ", column.name, ": ", speller.status().message());
+    field.speller = *speller;
   }
   std::string out;
-  for (std::int64_t row = 0; row < batch->num_rows(); ++row) {
-    for (const TextColumn& column : columns) {
-      out += column.label;
-      if (column.texts && column.texts->IsValid(row)) {
-        append_escaped(out += '"', column.texts->GetView(row));
-        out += column.closing;
-      } else {
-        out += column.texts ? "null" : "{}";
+  for (std::int64_t row = 0; row < batch.values->num_rows(); ++row) {
+    for (std::size_t at = 0; at < fields.size(); ++at) {
+      const Field& field = fields[at];
+      out += field.label;
+      if (!field.values || field.values->IsNull(row)) {
+        out += field.values ? "null" : "{}";
+      } else if (const char* fault = field.speller(out, row)) {
+        return arrow::Status::Invalid("row ", batch.first_row + row, ", column ", columns[at].name, ": ", fault);
       }
     }
     out += "}\n";
@@ -77,54 +83,134 @@ arrow::Result<std::string> as_lines(const std::shared_ptr<arrow::RecordBatch>& b
   return out;
 }
 
+arrow::Result<std::unique_ptr<arrow::RecordBatchReader>> read_leaves(FileReader& reader, const std::vector<int>& leaves) {
+  std::vector<int> groups(static_cast<std::size_t>(reader.num_row_groups()));
+  std::iota(groups.begin(), groups.end(), 0);
+  return reader.GetRecordBatchReader(groups, leaves);
+}
+
+// Arrow does not say which column it failed to decode, so this reads each alone, up to the batch after `good_rows`.
+arrow::Status name_column(FileReader& reader, const std::vector<int>& leaves, std::int64_t good_rows, arrow::Status fault) {
+  for (const int leaf : leaves) {
+    ARROW_ASSIGN_OR_RAISE(const auto rows, read_leaves(reader, {leaf}));
+    std::int64_t count = 0;
+    for (const auto& values : *rows) {
+      if (!values.ok())
+        return fault.WithMessage("column ", reader.manifest().descr->Column(leaf)->name(), ": ", values.status().message());
+      if ((count += (*values)->num_rows()) > good_rows + kBatchRows) break;
+    }
+  }
+  return fault;
+}
+
 // Spells several batches at once, and writes them in order.
-arrow::Status write_rows(arrow::RecordBatchReader& rows) {
+arrow::Status write_rows(FileReader& reader, const std::vector<Column>& columns, const std::vector<int>& leaves) {
+  ARROW_ASSIGN_OR_RAISE(const auto rows, read_leaves(reader, leaves));
   std::deque<std::future<arrow::Result<std::string>>> spelling;
   const auto write_until = [&spelling](std::size_t left) {
     for (; spelling.size() > left; spelling.pop_front()) {
-      const arrow::Result<std::string> lines = spelling.front().get();
-      if (!lines.ok()) return lines.status();
-      if (std::fwrite(lines->data(), 1, lines->size(), stdout) != lines->size())
-        return arrow::Status::IOError("cannot write");
+      ARROW_ASSIGN_OR_RAISE(const std::string lines, spelling.front().get());
+      ARROW_RETURN_NOT_OK(write_out(lines));
     }
     return arrow::Status::OK();
   };
-  for (const auto& batch : rows) {
-    ARROW_RETURN_NOT_OK(batch.status());
-    spelling.push_back(std::async(std::launch::async, as_lines, *batch));
+  std::int64_t count = 0;
+  for (const auto& values : *rows) {
+    if (!values.ok()) return name_column(reader, leaves, count, values.status());
+    Batch batch{count + 1, *values};
+    count += batch.values->num_rows();
+    for (const Column& column : columns) {
+      std::shared_ptr<arrow::ChunkedArray> times;
+      if (column.nanoseconds) ARROW_RETURN_NOT_OK(column.nanoseconds->NextBatch(batch.values->num_rows(), &times));
+      if (times && (times->num_chunks() != 1 || times->length() != batch.values->num_rows()))
+        return arrow::Status::IOError("column ", column.name, " ends early");
+      batch.nanoseconds.push_back(times ? times->chunk(0) : nullptr);
+    }
+    spelling.push_back(std::async(std::launch::async, as_lines, std::cref(columns), std::move(batch)));
     ARROW_RETURN_NOT_OK(write_until(kBatchesAhead));
   }
+  const std::int64_t expected = reader.parquet_reader()->metadata()->num_rows();
+  if (count < expected) return arrow::Status::IOError("it has ", count, " of its ", expected, " rows");
   return write_until(0);
 }
 
-arrow::Status convert() {
-  ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(STDIN_FILENO));
+arrow::Result<std::unique_ptr<FileReader>> open_reader(const std::shared_ptr<arrow::io::ReadableFile>& file,
+                                                       arrow::TimeUnit::type int96_unit) {
   parquet::ReaderProperties pages;
   pages.enable_buffered_stream();
   pages.set_page_checksum_verification(true);
   parquet::ArrowReaderProperties batches;
   batches.set_pre_buffer(false);
   batches.set_batch_size(kBatchRows);
-  // Nanoseconds, the default for Spark's old timestamps, wrap around outside the years 1677 to 2262.
-  batches.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
+  batches.set_coerce_int96_timestamp_unit(int96_unit);
   parquet::arrow::FileReaderBuilder builder;
   ARROW_RETURN_NOT_OK(builder.Open(file, pages));
-  ARROW_ASSIGN_OR_RAISE(const auto reader, builder.properties(batches)->Build());
-  std::puts(std::to_string(reader->parquet_reader()->metadata()->num_rows()).c_str());
-  ARROW_ASSIGN_OR_RAISE(const auto rows, reader->GetRecordBatchReader());
-  ARROW_RETURN_NOT_OK(write_rows(*rows));
-  return std::fflush(stdout) == 0 ? arrow::Status::OK() : arrow::Status::IOError("cannot write");
+  return builder.properties(batches)->Build();
+}
+
+arrow::Status describe(FileReader& reader) {
+  std::string out = std::to_string(reader.parquet_reader()->metadata()->num_rows()) + "\n{";
+  for (const parquet::arrow::SchemaField& column : reader.manifest().schema_fields) {
+    if (!out.ends_with('{')) out += ',';
+    append_json_string(out, column.field->name());
+    append_json_string(out += ':', declared_type(*column.field->type()));
+  }
+  return write_out(out + "}");
+}
+
+Target parse_target(const std::string& word) {
+  using enum Target::Kind;
+  const std::map<std::string, Target::Kind> kinds{
+      {"unread", unread}, {"text", text}, {"float64", float64}, {"other", other}, {"unknown", unknown}};
+  return kinds.contains(word) ? Target{kinds.at(word)} : Target{scaled, std::stoi(word)};
+}
+
+Meaning meaning_of(const parquet::LogicalType& type) {
+  if (type.is_UUID()) return Meaning::uuid;
+  return type.is_interval() || type.is_BSON() || type.is_geometry() || type.is_geography() ? Meaning::opaque
+                                                                                           : Meaning::plain;
+}
+
+arrow::Status run(std::span<char*> targets) {
+  ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(STDIN_FILENO));
+  // Spark's old INT96 timestamps fit no 64 bits: nanoseconds wrap around outside the years 1677 to 2262, and
+  // microseconds drop digits. So they are read in both units.
+  ARROW_ASSIGN_OR_RAISE(const auto reader, open_reader(file, arrow::TimeUnit::MICRO));
+  if (targets.empty()) return describe(*reader);
+  std::unique_ptr<FileReader> finer;
+  const parquet::arrow::SchemaManifest& manifest = reader->manifest();
+  if (targets.size() != manifest.schema_fields.size()) return arrow::Status::IOError("its columns have changed");
+  std::vector<Column> columns;
+  std::vector<int> leaves;
+  for (const parquet::arrow::SchemaField& field : manifest.schema_fields) {
+    const std::size_t at = columns.size();
+    Column& column = columns.emplace_back(field.field->name(), field.is_leaf() ? parse_target(targets[at]) : Target{});
+    if (column.target.kind == Target::Kind::unread) continue;
+    const parquet::ColumnDescriptor& stored = *manifest.descr->Column(leaves.emplace_back(field.column_index));
+    column.meaning = meaning_of(*stored.logical_type());
+    if (stored.physical_type() != parquet::Type::INT96) continue;
+    if (!finer) {
+      ARROW_ASSIGN_OR_RAISE(finer, open_reader(file, arrow::TimeUnit::NANO));
+    }
+    std::unique_ptr<parquet::arrow::ColumnReader> nanoseconds;
+    ARROW_RETURN_NOT_OK(finer->GetColumn(static_cast<int>(at), &nanoseconds));
+    column.nanoseconds = std::move(nanoseconds);
+  }
+  return write_rows(*reader, columns, leaves);
 }
 
 }  // namespace
+}  // namespace th::parquet_text
 
-int main() {
+int main(int count, char** arguments) {
   try {
-    const arrow::Status status = convert();
-    if (status.ok()) return 0;
-    std::fprintf(stderr, "tallyhost-parquet: %s\n", status.message().c_str());
+    arrow::util::InitializeUTF8();
+    const arrow::Status status =
+        th::parquet_text::run(std::span(arguments, static_cast<std::size_t>(count)).subspan(1));
+    if (status.ok() && std::fflush(stdout) == 0) return 0;
+    std::fputs(status.message().c_str(), stderr);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "tallyhost-parquet: %s\n", error.what());
+    std::fputs(error.what(), stderr);
   }
   return 1;
 }

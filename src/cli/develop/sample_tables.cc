@@ -14,15 +14,15 @@ class NoReplica final : public StateMachine::Host {
   void report_damage(const Error& /*cause*/) override {}
 };
 
-Result<WriteRequest> read_sample(const std::string& path, const std::map<std::string, std::string>& read_options) {
+Result<WriteRequest> read_sample(const Schema& schema, const std::string& path,
+                                 const std::map<std::string, std::string>& read_options) {
   const std::uint64_t most_bytes = Limits{}.body_bytes;
-  const load::Input input = TH_TRY(load::open_input(path));
+  const load::Input input = TH_TRY(load::open_input(path, &schema));
   WriteRequest request{.options = read_options, .body = TH_TRY(input.source->read(most_bytes + 1))};
   if (request.body.size() > most_bytes) {
     return fail(Code::too_large, "sample_bytes", "a sample holds at most {} MiB; load more into a cluster",
                 most_bytes / 1_MiB);
   }
-  if (input.parquet) request.options["decimal_mark"] = "point";
   const bool json = input.parquet || load::guess_format(path, request.body) == Format::json;
   request.content_type = json ? "application/json" : "text/csv";
   return request;
@@ -49,7 +49,8 @@ Result<> SampleTables::create(const std::string& table, const std::filesystem::p
 
 Result<std::uint64_t> SampleTables::load(const std::string& table, const std::string& path,
                                          const std::map<std::string, std::string>& read_options) {
-  Write write = TH_TRY(Write::open(TH_TRY(read_sample(path, read_options)), WriteId{}));
+  Write write =
+      TH_TRY(Write::open(TH_TRY(read_sample(catalog_.tables.at(table).schema, path, read_options)), WriteId{}));
   std::vector<Result<Bytes>> outcomes;
   for (const Proposal& proposal : TH_TRY(write.split(catalog_.tables.at(table), catalog_.partitions))) {
     outcomes.push_back(apply(partition_of(proposal.group), proposal.command));

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "ingest/read_rows.h"
+#include "ingest/encoding.h"
 #include "os/posix_files.h"
 
 namespace th::load {
@@ -62,7 +62,7 @@ Result<Bytes> Source::read(std::size_t size) {
   return bytes;
 }
 
-Result<Input> open_input(const std::string& path) {
+Result<Input> open_input(const std::string& path, const Schema* table) {
   Descriptor descriptor(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
                                     : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor) return system_failure("open", "it", errno);
@@ -72,9 +72,11 @@ Result<Input> open_input(const std::string& path) {
   // pzstd starts with a skippable frame.
   if (start.starts_with("\x28\xb5\x2f\xfd") || start.starts_with("\x50\x2a\x4d\x18"))
     return Input{unzstd(std::move(file))};
+  if (start.starts_with("PARE") && path.ends_with(".parquet"))
+    return fail(Code::bad_request, "encrypted", "this Parquet file is encrypted; write it again without encryption");
   if (start != "PAR1\x15") return Input{std::move(file)};
   if (!file->seekable()) return fail(Code::bad_request, "usage", "Parquet cannot be read from a pipe; name the file");
-  return Input{TH_TRY(convert_parquet(file->descriptor())), true};
+  return convert_parquet(file->descriptor(), table);
 }
 
 Format guess_format(const std::string& path, std::string_view start) {

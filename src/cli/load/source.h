@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "ingest/propose_schema.h"
 #include "ingest/read_options.h"
 
 namespace th::load {
@@ -23,11 +24,14 @@ class Source {
 
 struct Input {
   std::unique_ptr<Source> source;
-  bool parquet = false;  // Then the source gives NDJSON with decimal points, one line for each row.
+  bool parquet = false;         // Then the source gives NDJSON, one line for each row.
+  bool numbers_in_text = true;  // False if the file has no text that a column could read as 1.234 or as 1234.
+  DeclaredTypes declared;
 };
 
-// "-" is standard input. Gzip, zstd and Parquet are known by their first bytes.
-Result<Input> open_input(const std::string& path);
+// "-" is standard input. Gzip, zstd and Parquet are known by their first bytes. The table that the rows are for, if
+// there is one, decides which columns of a Parquet file are read, and how a float becomes a decimal.
+Result<Input> open_input(const std::string& path, const Schema* table);
 
 // By the file's name, or else by how its text starts.
 Format guess_format(const std::string& path, std::string_view start);
@@ -35,6 +39,6 @@ Format guess_format(const std::string& path, std::string_view start);
 std::unique_ptr<Source> gunzip(std::unique_ptr<Source> packed);
 std::unique_ptr<Source> unzstd(std::unique_ptr<Source> packed);
 // Runs tallyhost-parquet on a descriptor that can seek.
-Result<std::unique_ptr<Source>> convert_parquet(int descriptor);
+Result<Input> convert_parquet(int descriptor, const Schema* table);
 
 }  // namespace th::load

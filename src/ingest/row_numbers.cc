@@ -1,0 +1,65 @@
+#include "ingest/row_numbers.h"
+
+#include <bit>
+
+#include "base/contains.h"
+#include "base/hash.h"
+
+namespace th {
+namespace {
+
+// The digest is a polynomial in the hashes of the rows, modulo 2^64. This is Knuth's multiplier for that modulus.
+constexpr std::uint64_t kMultiplier = 6364136223846793005;
+
+std::uint64_t hash_value(const Value& value, std::uint64_t seed) {
+  static_assert(std::endian::native == std::endian::little);
+  if (const auto* text = std::get_if<std::string_view>(&value)) return checksum(*text, seed);
+  using Word = std::array<char, sizeof(std::int64_t)>;
+  const auto* integer = std::get_if<std::int64_t>(&value);
+  const Word bytes = integer != nullptr ? std::bit_cast<Word>(*integer) : std::bit_cast<Word>(std::get<double>(value));
+  return checksum({bytes.data(), bytes.size()}, seed);
+}
+
+std::optional<std::size_t> key_named(const Schema& schema, std::string_view name) {
+  const Column* column = schema.find(name);
+  if (column == nullptr || column->type != ColumnType::int64 || !contains(schema.primary_key, column->id)) return {};
+  return static_cast<std::size_t>(column - schema.columns.data());
+}
+
+}  // namespace
+
+void RowRun::append(const Schema& schema, std::span<const Value> row) {
+  std::uint64_t hash = 1;
+  // Nulls add nothing, so a column that the table gains later changes no key.
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    if (!std::holds_alternative<std::monostate>(row[at]))
+      hash = hash_value(row[at], hash + schema.columns[at].id.value);
+  }
+  append(RowRun{1, hash});
+}
+
+void RowRun::append(const RowRun& next) {
+  std::uint64_t power = kMultiplier;
+  for (std::uint64_t bits = next.rows; bits != 0; bits >>= 1U, power *= power) {
+    if ((bits & 1U) != 0) digest *= power;
+  }
+  digest += next.digest;
+  rows += next.rows;
+}
+
+std::optional<NumberingColumns> numbering_columns(const Schema& schema) {
+  const auto row = key_named(schema, kRowColumn);
+  const auto digest = row ? key_named(schema, kDigestColumn) : std::nullopt;
+  if (!row || !digest) return std::nullopt;
+  return NumberingColumns{*row, *digest};
+}
+
+Schema as_in_files(Schema schema) {
+  if (const auto columns = numbering_columns(schema)) {
+    schema.columns[columns->row].nullable = true;
+    schema.columns[columns->digest].nullable = true;
+  }
+  return schema;
+}
+
+}  // namespace th
