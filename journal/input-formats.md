@@ -40,13 +40,58 @@ changes no row and no line number. That alternative was not built.
 | an unknown column | refuse | it is lost data, or a misspelt nullable column that would be stored as nulls |
 | spaces around unquoted text | keep | common writers do not quote them, so trimming would change valid files |
 
+## A decimal mark for the whole file
+
+Whether `1.250` is in doubt depends on the other numbers of a body, and a node sees one piece. A TSV with `12,5` early and
+`1.250` late stored 1.25, where a small one was refused. The fuzzer had seen this and been told to excuse it.
+
+| Option | Why not, or its cost |
+|---|---|
+| refuse `1.250` always, or refuse mixed marks | refuses files that released versions document as read |
+| nodes report the marks that they saw | the piece is stored by then |
+| read the file twice | no overlap with sending, and impossible for a pipe |
+| **`load` parses each piece before it sends it, four at once** | only for tables that can hold both readings; see the figures below |
+
+Only the last was built. Pieces in doubt wait on disk until a certain decimal point is seen. A decimal comma after that
+still refuses the load, with earlier pieces stored as after any bad row.
+
+## Files without a key
+
+The proposal used to make a key of all columns, so equal lines counted as "already there": 3 of 5 rows were kept. It also
+trusted the first 8 MiB, beyond which `"007"` became 7. No sample can show that a key is unique, so it now reads every
+row, at 3 M rows of 8 columns a second on one core.
+
+| What tells equal rows apart | The same file again | A grown file | Another file |
+|---|---|---|---|
+| a random id | doubled | doubled | kept |
+| the row's number | left alone | right | conflicts, or loses an equal row in the same place |
+| the number, and a hash of the file | left alone | doubled | kept; needs two passes |
+| a count among equal rows | left alone | right | loses equal rows; memory grows with the file |
+| **the number, and a hash of the rows so far** | left alone | right | kept, but for rows with which both files start |
+
+These were reasoned through, and only the last was built. The hash is over values, so line ends and formats do not change
+it, and it is a polynomial, so pieces are hashed in parallel. The columns are known by name, which changes no stored or
+wire format and works over HTTP.
+
+## Quotes between tabs
+
+`"opening` on one line and `12"` two lines on made one row of three. Treating quotes as text in every TSV would break the
+exports of spreadsheets. So a quoted value is refused as ambiguous if it holds a line end and a delimiter, and its first
+and last lines have equally many delimiters. Commas and semicolons keep RFC 4180: their writers must quote, and an address
+of two lines would otherwise be refused.
+
 ## Variants
 
-Small CSV, TSV, JSON and NDJSON samples were rewritten in 224 ways, as spreadsheets and people save files, and loaded
-through `load`; the 148 that are not TSV also went through HTTP. None was misread. Apart from files whose content had
-been made invalid, what was refused were the cases above, code fences, comments, trailing commas, totals and units rows,
-currency signs and full-width digits. Two messages were wrong: a spreadsheet's day number (46027) was advised to set
-`epoch`, which would have stored a time in 1970, and a trailing comma was not named.
+Small CSV, TSV, JSON and NDJSON samples were rewritten in 264 ways, as spreadsheets and people save files, and sent through
+`load`, HTTP and `--propose-schema`. Apart from files whose content had been made invalid, what was refused were the
+cases above, code fences, comments, trailing commas, totals and units rows, currency signs and full-width digits.
+
+Three variants store something else than the clean file, all as documented. Two put spaces into a text, which is kept byte
+for byte. The third quotes every field, so that a missing text becomes `""`, the empty one. Such a writer spells both
+alike; refusing would stop feeds that rely on the documented reading, so `null=""` was added instead.
+
+Earlier rounds found a spreadsheet's day number (46027) advised to set `epoch`, which would have stored a time in 1970,
+and proposals that made strings of columns with `−5` or `(5)`.
 
 ## Parquet
 
@@ -64,6 +109,22 @@ It was the slowest format by far. A profile showed Arrow spelling zoned timestam
 | NDJSON, cut at the last `}\n{` | 1.96 | 0.7 s |
 | Parquet, first version | 0.53 | 8.9 s |
 | Parquet, without zones and spelling four batches at once | 1.68 | 3.9 s |
+
+The first converter made every value a string for the parser to guess at. The 32-bit float 2^31 became 2147483600, the
+double 2.5e11 was refused as a spreadsheet's rounding, and `--decimal-mark` was overridden for real text. Now the converter
+is told each column's target and writes exact JSON numbers, to which no guess applies. A binary body would save the
+spelling, but is a second write path to check on the nodes; it was not built. INT96 columns are read twice, in
+microseconds and in wrapped nanoseconds, whose difference is the digits that used to be dropped unseen.
+
+| 3 M rows into 3 nodes, median of 3 runs in turn, machine at a load of about 100 | Seconds before; after | CPU of the client |
+|---|---|---|
+| CSV, with a decimal column | 1.19; 1.19 | 0.24 s; 0.32 s |
+| CSV, with a `float64` column, so that `load` parses too | 1.45; 1.21 | 0.28 s; 1.48 s |
+| Parquet, decimals | 2.10; 2.01 | 3.11 s; 2.67 s |
+| Parquet, doubles into a decimal | 2.29; 2.27 | 3.26 s; 2.93 s |
+| Parquet, doubles | 2.31; 2.07 | 3.15 s; 2.90 s |
+
+Runs of one case differed by up to a factor of two, so the times show only that nothing fell by much.
 
 ## Keys of writes
 

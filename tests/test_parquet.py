@@ -148,7 +148,7 @@ def test_every_type_and_encoding_of_pyarrow_loads_exactly(cluster, tmp_path, lay
 
 @pytest.mark.parametrize("options", ["PARQUET_VERSION v1, COMPRESSION lz4_raw", "PARQUET_VERSION v2, COMPRESSION zstd"])
 def test_every_type_of_duckdb_loads_exactly(cluster, tmp_path, options):
-    query = f"""select 1 k, n id, (n % 100)::tinyint a, hash(n) b, (2**32 - 1 - n)::uinteger c, (n / 7)::float d,
+    query = f"""select 1 k, n id, (n % 100)::tinyint a, hash(n) b, (hash(n) >> 34)::uinteger c, (n / 7)::float d,
         n / 7 e, (n / 100)::decimal(4,2) f, (n / 7)::decimal(18,9) g, (n / 7)::decimal(30,5) h, md5(n::text)::uuid i,
         date '1999-12-31' + n::int j, make_timestamp(n * 987654321987) l, make_timestamp(n * 1000000)::timestamp_s m,
         time '01:02:03.5' o, 'b'::enum('a', 'b') p, nullif(n % 3, 0) = 1 q, repeat('é', n % 9) r
@@ -188,7 +188,7 @@ def test_a_damaged_page_is_refused(cluster, tmp_path):
 
 
 def test_wide_deltas_of_duckdb_load_exactly_or_are_refused_by_name(cluster, tmp_path):
-    """DuckDB 1.5 packs the deltas of a 32-bit column into 33 bits, which Arrow does not read."""
+    """DuckDB 1.5 takes the deltas of a 32-bit column in 64 bits, and Arrow refuses those that do not fit 32."""
     query = f"select 1 k, n id, (hash(n) >> 32)::uinteger v from range({ROWS}) rows(n)"
     duckdb.sql(f"copy ({query}) to '{tmp_path / 'a.parquet'}' (PARQUET_VERSION v2)")
     table = create_with(cluster, v="int64")

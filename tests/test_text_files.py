@@ -11,6 +11,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
+from harness import tallyhost
 from small_tables import create, create_with, propose, refusal, stored, types_of, values
 
 # Rows of this many bytes fill one of the pieces that `load` sends.
@@ -59,7 +60,7 @@ def test_L5_row_numbers_do_not_depend_on_the_pieces(cluster, tmp_path):
         ["555 123 456", "555 987 654"],
         ["101,102,103", "7"],
         ["12E3", "7"],
-        ["(12)", "7"],
+        ["(12)", "(7)"],
         ["00.5", "1.5"],
         ["NO", "NO"],
         ["10.11.12", "11.11.12"],
@@ -82,6 +83,16 @@ def test_F5_the_proposal_fits_rows_beyond_the_first_piece(cluster, tmp_path):
     last = next(row for row in stored(cluster, table) if row["id"] == -1)
     expected = ["007", Decimal("1234567890.12345678"), Decimal("1e-30"), None]
     assert [last[name] for name in ("code", "price", "rate", "count")] == expected
+
+
+def test_F5_a_row_is_not_taken_for_the_header(tmp_path):
+    file = write(tmp_path / "a.csv", ["name,age", "1,Ann,31", "2,Bo,45", "3,Cy,27"])
+    assert "line 2: the header has 2 fields" in tallyhost("load", "--propose-schema", file, check=False).stderr
+
+
+@pytest.mark.parametrize("negative", ["-5", "\u22125", "(5)", "5-"])
+def test_a_column_of_numbers_may_spell_its_signs_in_any_way(tmp_path, negative):
+    assert types_of(propose(write(tmp_path / "a.csv", ["id,v", "1,7", f"2,{negative}"])))["v"] == "int64"
 
 
 def test_F5_json_strings_stay_text_and_all_files_count(tmp_path):

@@ -65,7 +65,11 @@ void ColumnProfile::add(std::string_view text, Written written, const ReadOption
 }
 
 bool ColumnProfile::add_number(std::string_view text, char decimal_mark) {
-  const std::string_view digits = text.substr(text.starts_with('-') ? 1 : 0);
+  std::string_view digits = text;
+  const bool negative = take_negative_sign(digits);
+  if (text.starts_with('+')) ornate_ = true;
+  if (!negative) unsigned_ = true;
+  if (negative && (text.ends_with(')') || text.ends_with('-'))) accountants_minus_ = true;
   if (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1])) return false;
   if (!digits.empty() && digits.size() <= std::numeric_limits<double>::digits10 &&
       std::ranges::all_of(digits, absl::ascii_isdigit)) {
@@ -115,9 +119,9 @@ bool ColumnProfile::booleans() const {
 }
 
 std::optional<Column> ColumnProfile::number_type() const {
-  // Brackets and separators make amounts only among numbers with decimals; elsewhere they make telephone numbers.
+  // A plus and separators make amounts only among numbers with decimals; elsewhere they make telephone numbers.
   const bool amounts = comma_fraction_ || (point_fraction_ && !point_groups_);
-  if (!numbers_ || (ornate_ && !amounts)) return std::nullopt;
+  if (!numbers_ || ((ornate_ || (accountants_minus_ && !unsigned_)) && !amounts)) return std::nullopt;
   if (integers_) return Column{.type = ColumnType::int64};
   const auto fits = [this](int scale) {
     return !scientific_ && decimals_ <= scale && whole_digits_ + scale <= kDecimalDigits;

@@ -33,10 +33,12 @@ class ColumnProfile {
   unsigned truth_words_seen_ = 0;  // One bit for each.
 
   // Of the numbers.
-  bool integers_ = true;     // Each fits 64 bits, and has no decimals.
-  bool doubles_ = true;      // Each is how some double is printed.
-  bool scientific_ = false;  // Some has an exponent.
-  bool ornate_ = false;      // Some has more than a minus, digits and a decimal mark.
+  bool integers_ = true;            // Each fits 64 bits, and has no decimals.
+  bool doubles_ = true;             // Each is how some double is printed.
+  bool scientific_ = false;         // Some has an exponent.
+  bool ornate_ = false;             // Some has a plus, or separators of thousands.
+  bool accountants_minus_ = false;  // Some is like (5) or 5-, which is a sign only beside numbers without one.
+  bool unsigned_ = false;
   bool point_fraction_ = false;
   bool comma_fraction_ = false;
   bool point_groups_ = false;

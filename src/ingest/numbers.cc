@@ -22,17 +22,6 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
   return true;
 }
 
-bool take_negative_sign(std::string_view& text) {
-  if (text.size() > 2 && text.starts_with('(') && text.ends_with(')')) {
-    text = text.substr(1, text.size() - 2);
-    return true;
-  }
-  if (take_prefix(text, "-") || take_prefix(text, "\u2212")) return true;
-  if (take_prefix(text, "+") || !text.ends_with('-')) return false;
-  text.remove_suffix(1);
-  return true;
-}
-
 bool take_exponent(std::string_view& text, Numeral& numeral) {
   const std::size_t at = text.find_first_of("eE");
   if (at == std::string_view::npos) return true;
@@ -84,6 +73,17 @@ bool read_whole_part(std::string_view text, std::string& digits) {
 }
 
 }  // namespace
+
+bool take_negative_sign(std::string_view& text) {
+  if (text.size() > 2 && text.starts_with('(') && text.ends_with(')')) {
+    text = text.substr(1, text.size() - 2);
+    return true;
+  }
+  if (take_prefix(text, "-") || take_prefix(text, "\u2212")) return true;
+  if (take_prefix(text, "+") || !text.ends_with('-')) return false;
+  text.remove_suffix(1);
+  return true;
+}
 
 Result<Numeral> parse_numeral(std::string_view text, char decimal_mark) {
   Numeral numeral;

@@ -16,6 +16,9 @@ struct Numeral {
   bool doubtful = false;  // Like 1.234: read with a decimal point, which might instead separate thousands.
 };
 
+// Removes any sign from the text, and says whether it was negative.
+bool take_negative_sign(std::string_view& text);
+
 // Takes signs (+, -, U+2212, a trailing minus, brackets), separators of thousands, either decimal mark and exponents.
 // Without a `decimal_mark`, 1,234 is refused.
 Result<Numeral> parse_numeral(std::string_view text, char decimal_mark);

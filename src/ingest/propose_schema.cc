@@ -9,6 +9,7 @@
 #include "ingest/csv_header.h"
 #include "ingest/encoding.h"
 #include "ingest/json_records.h"
+#include "ingest/numbers.h"
 #include "ingest/row_numbers.h"
 
 namespace th {
@@ -82,8 +83,10 @@ Result<std::size_t> SchemaProposer::take_csv(File& file, std::string_view text, 
     const Result<bool> more = records.next();
     if (!more && !awaits_more(more.error(), last)) return std::unexpected(more.error());
     if (!more.value_or(false) || (!last && records.offset() == text.size())) return taken;
-    if (records.fields().size() != file.width || records.blank()) continue;
-    if (file.columns.empty()) {
+    if (records.blank()) continue;
+    if (records.fields().size() != file.width) {
+      file.width_above = records.fields().size();
+    } else if (file.columns.empty()) {
       TH_TRY(take_header(file, records));
     } else {
       take_row(file, records.fields());
@@ -97,6 +100,13 @@ Result<> SchemaProposer::take_header(File& file, const CsvRecords& records) {
   // A title, padded by a spreadsheet. A header may lack the name of an index column before its only other one.
   if (static_cast<std::size_t>(named) * 2 <= fields.size() && (fields.size() > 2 || fields.back().text.empty()))
     return {};
+  // Some writers leave the row labels out of the header, or end only the header or only the rows with a delimiter.
+  const auto unlike_a_name = [](const CsvField& field) { return parse_numeral(trimmed(field.text), '.').has_value(); };
+  if (file.width_above > 1 && file.width_above + 1 >= file.width &&
+      (fields.back().text.empty() || std::ranges::any_of(fields, unlike_a_name))) {
+    return at_place(records.line(), "",
+                    bad_value("the header has {} fields but this row has {}", file.width_above, file.width));
+  }
   for (const CsvField& field : fields) {
     TH_TRY(check_name(field.text, records.line()));
     const std::string name = column_name(field.text);

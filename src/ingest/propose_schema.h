@@ -42,6 +42,7 @@ class SchemaProposer {
     std::uint64_t line = 1;
     char delimiter = 0;
     std::size_t width = 0;
+    std::size_t width_above = 0;                      // Of the last line that was passed over for having another.
     std::vector<std::optional<std::size_t>> columns;  // For each field of a CSV row, once the header is found.
   };
 

@@ -41,6 +41,7 @@ class CsvRows {
     const bool is_text = column.type == ColumnType::string;
     const bool exact = is_text && (field.quoted || !(options_.trim_spaces || header_.padded));
     const std::string_view text = exact ? field.text : trimmed(field.text);
+    if (field.quoted && text.empty() && column.nullable && options_.null_text == R"("")") return Value();
     if (!(is_text && field.quoted)) {
       if (text.empty() || text == options_.null_text || (!is_text && usually_means_null(text))) {
         if (column.nullable) return Value();

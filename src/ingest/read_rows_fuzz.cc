@@ -32,7 +32,7 @@ void check_file(Format format, const ReadOptions& options, const std::string& op
   const auto rows = reading::whole(schema(), format, options, body);
   const auto cut = reading::in_pieces(schema(), format, options, body, opening.size() + 1, step);
   if (rows && cut) TH_CHECK(*rows == *cut);
-  // Only whether 1.234 is in doubt depends on the rest of a body.
+  // Whether 1.234 is in doubt depends on the rest of a file, which `load` surveys and this does not.
   if (rows.has_value() != cut.has_value()) TH_CHECK((rows ? cut : rows).error().reason == "ambiguous");
 }
 

@@ -1,5 +1,8 @@
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
+#include "ingest/numbers.h"
 #include "ingest/test_reading.h"
 
 namespace th {
@@ -115,6 +118,19 @@ TEST(ReadRows, OptionsSettleWhatIsRefused) {
   EXPECT_THAT(read(Format::csv, "account_id;rate\n1;1.234\n2;0.5\n"), ElementsAre("2: 1 1.234 null", "3: 2 0.5 null"));
 }
 
+TEST(ReadRows, QuotesAroundNothing) {
+  const std::string body = "account_id,rate,note\n\"\",\"\",\"\"\n\"1\",\"2\",\"\"\n";
+  EXPECT_THAT(read(Format::csv, body), ElementsAre("3: 1 2.0 \"\""));
+  EXPECT_THAT(read(Format::csv, body, {{"null", "\"\""}}), ElementsAre("3: 1 2.0 null"));
+}
+
+// Stored keys rest on these numbers.
+TEST(ReadRows, L5_TheDigestOfRowsNeverChanges) {
+  const std::string body = "a,b,c\nx,1.00001,\nx,1.00001,\n,2,7\n";
+  const Schema numbered = reading::propose(Format::csv, {}, body, body.size(), 1).value();
+  EXPECT_THAT(reading::whole(numbered, Format::csv, {}, body).value(), ElementsAre(R"(2: "x" 1.00001 null 1 2356319510322109052)", R"(3: "x" 1.00001 null 2 -2989040821013330360)", "4: null 2.0 7 3 3039892194716720984"));
+}
+
 TEST(Cutter, PiecesOfAnySizeGiveTheRowsAndLinesOfTheFile) {
   const std::string object = R"({"account_id":1,"rate":2,"note":"},\"{"})";
   for (const auto& [format, body] : std::vector<std::pair<Format, std::string>>{
@@ -150,6 +166,52 @@ TEST(ProposeSchema, FitsTheFile) {
       R"json({"columns":[{"name":"txn_id","type":"int64"},{"name":"account_id","type":"int64"},{"name":"when","type":"timestamp"},)json"
       R"json({"name":"amount","type":"decimal(18,2)"},{"name":"zip","type":"string"},{"name":"paid","type":"bool"},)json"
       R"json({"name":"note","type":"string","nullable":true}],"partition_by":"account_id","order_by":"when","primary_key":["account_id","txn_id"]})json");
+}
+
+// Draws columns of mixed spellings. The proposal must not depend on the pieces, and must give back what was written.
+TEST(ProposeSchema, F5_NoValueChangesUnderTheProposal) {
+  // A spelling that is not listed with its number must come back as text.
+  const std::vector<std::pair<std::string, std::string>> spellings{{"7", "7"},
+                                                                   {"-12", "-12"},
+                                                                   {"0.5", "0.5"},
+                                                                   {"12.25", "12.25"},
+                                                                   {"0.00001", "0.00001"},
+                                                                   {"1e-30", "1e-30"},
+                                                                   {"9007199254740993", "9007199254740993"},
+                                                                   {"1234567890.12345678", "1234567890.12345678"},
+                                                                   {"99999999999999999999", "99999999999999999999"},
+                                                                   {"007", ""},
+                                                                   {"12E3", ""},
+                                                                   {"10.200.100.250", ""},
+                                                                   {"F", ""}};
+  const auto canonical = [](const std::string& text) {
+    Numeral numeral = parse_numeral(text, '.').value();
+    for (; numeral.digits.ends_with('0'); numeral.digits.pop_back()) ++numeral.exponent;
+    return std::tuple(numeral.negative, numeral.digits.substr(numeral.digits.find_first_not_of('0')), numeral.exponent);
+  };
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    auto pick = [seed, turn = 0](std::size_t below) mutable { return checksum(std::to_string(++turn), seed) % below; };
+    const Format format = pick(2) == 0 ? Format::csv : Format::json;
+    const bool array = format == Format::json && pick(2) == 0;
+    std::vector<std::size_t> drawn(1 + pick(4));
+    std::string body = format == Format::csv ? "k,v\r\n" : array ? "[" : "";
+    for (std::size_t& one : drawn) {
+      const std::string& text = spellings[one = pick(spellings.size())].first;
+      body += format == Format::csv ? fmt::format("1,{}\r\n", text)
+                                    : fmt::format(R"({{"k":1,"v":"{}"}}{})", text, array ? ",\n" : "\n");
+    }
+    if (array) body.replace(body.size() - 2, 1, "]");
+    const Schema proposed = reading::propose(format, {}, body, body.size(), 1).value();
+    ASSERT_EQ(reading::propose(format, {}, body, 5, 1 + pick(20)).value(), proposed) << body;
+    const reading::Rows rows = reading::whole(proposed, format, {}, body).value();
+    ASSERT_EQ(rows.size(), drawn.size());
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      const auto& [text, number] = spellings[drawn[at]];
+      const std::string got = std::vector<std::string>(absl::StrSplit(rows[at], ' '))[2];
+      EXPECT_TRUE(got == '"' + text + '"' || (!number.empty() && canonical(got) == canonical(number)))
+          << got << " in " << body;
+    }
+  }
 }
 
 TEST(SchemaJson, NamesWhatIsWrong) {

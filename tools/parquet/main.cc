@@ -83,20 +83,23 @@ arrow::Result<std::string> as_lines(const std::vector<Column>& columns, const Ba
   return out;
 }
 
-arrow::Result<std::unique_ptr<arrow::RecordBatchReader>> read_leaves(FileReader& reader, const std::vector<int>& leaves) {
+arrow::Result<std::unique_ptr<arrow::RecordBatchReader>> read_leaves(FileReader& reader,
+                                                                     const std::vector<int>& leaves) {
   std::vector<int> groups(static_cast<std::size_t>(reader.num_row_groups()));
   std::iota(groups.begin(), groups.end(), 0);
   return reader.GetRecordBatchReader(groups, leaves);
 }
 
 // Arrow does not say which column it failed to decode, so this reads each alone, up to the batch after `good_rows`.
-arrow::Status name_column(FileReader& reader, const std::vector<int>& leaves, std::int64_t good_rows, arrow::Status fault) {
+arrow::Status name_column(FileReader& reader, const std::vector<int>& leaves, std::int64_t good_rows,
+                          arrow::Status fault) {
   for (const int leaf : leaves) {
     ARROW_ASSIGN_OR_RAISE(const auto rows, read_leaves(reader, {leaf}));
     std::int64_t count = 0;
     for (const auto& values : *rows) {
       if (!values.ok())
-        return fault.WithMessage("column ", reader.manifest().descr->Column(leaf)->name(), ": ", values.status().message());
+        return fault.WithMessage("column ", reader.manifest().descr->Column(leaf)->name(), ": ",
+                                 values.status().message());
       if ((count += (*values)->num_rows()) > good_rows + kBatchRows) break;
     }
   }
