@@ -36,6 +36,7 @@ def test_L5_a_file_without_a_key_keeps_every_row(cluster, tmp_path):
     # Another file, with equal rows in equal places.
     assert "4 inserted" in cluster.cli("load", table, write(file, [lines[0], "4,salt,1", *lines[2:]])).stdout
     assert len(stored(cluster, table, 4)) == 9
+    assert "4 deleted" in cluster.cli("table", "delete", table, "--rows", file).stdout
 
 
 def test_L5_row_numbers_do_not_depend_on_the_pieces(cluster, tmp_path):

@@ -128,7 +128,9 @@ TEST(ReadRows, QuotesAroundNothing) {
 TEST(ReadRows, L5_TheDigestOfRowsNeverChanges) {
   const std::string body = "a,b,c\nx,1.00001,\nx,1.00001,\n,2,7\n";
   const Schema numbered = reading::propose(Format::csv, {}, body, body.size(), 1).value();
-  EXPECT_THAT(reading::whole(numbered, Format::csv, {}, body).value(), ElementsAre(R"(2: "x" 1.00001 null 1 2356319510322109052)", R"(3: "x" 1.00001 null 2 -2989040821013330360)", "4: null 2.0 7 3 3039892194716720984"));
+  EXPECT_THAT(reading::whole(numbered, Format::csv, {}, body).value(),
+              ElementsAre(R"(2: "x" 1.00001 null 1 2356319510322109052)",
+                          R"(3: "x" 1.00001 null 2 -2989040821013330360)", "4: null 2.0 7 3 3039892194716720984"));
 }
 
 TEST(Cutter, PiecesOfAnySizeGiveTheRowsAndLinesOfTheFile) {

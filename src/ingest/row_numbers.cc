@@ -30,9 +30,10 @@ std::optional<std::size_t> key_named(const Schema& schema, std::string_view name
 
 void RowRun::append(const Schema& schema, std::span<const Value> row) {
   std::uint64_t hash = 1;
-  // Nulls add nothing, so a column that the table gains later changes no key.
+  // Nulls add nothing, so a column that the table gains later changes no key. Nor does the empty text, which is
+  // read as a null where a deletion lets every column but the key be left out.
   for (std::size_t at = 0; at < row.size(); ++at) {
-    if (!std::holds_alternative<std::monostate>(row[at]))
+    if (row[at] != Value() && row[at] != Value(std::string_view()))
       hash = hash_value(row[at], hash + schema.columns[at].id.value);
   }
   append(RowRun{1, hash});
