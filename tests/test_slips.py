@@ -1,7 +1,10 @@
 """A developer's slip fails to compile, is refused with a message that names it, or gives the right answer."""
 
+import random
 import subprocess
+from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import BUILD, ROOT, Cluster, Response, tallyhost
@@ -59,3 +62,57 @@ def test_s5_the_whole_stack_can_be_used_and_its_overflow_is_named(memory: Cluste
         assert NULL in refusal(call("read", 100))
         assert OVERFLOW in refusal(call("frames", 70))
         assert OVERFLOW in refusal(call("frame", 300))
+
+
+def table(key: list[str], **columns: str) -> dict[str, object]:
+    listed = [{"name": name, "type": kind} for name, kind in columns.items()]
+    return {"columns": listed, "partition_by": key[0], "primary_key": key}
+
+
+@pytest.fixture(scope="module")
+def sales(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> list[dict[str, Any]]:
+    """Enough rows for several chunks in a partition, each with a note of its own."""
+    draw = random.Random(4)
+    rows = [
+        {"card": draw.randrange(40), "shop": draw.randrange(30), "note": f"note {i}", "amount": draw.randrange(1000)}
+        for i in range(40_000)
+    ]
+    cluster.create_table("sales", table(["card", "note"], card="int64", shop="int64", note="string", amount="int64"))
+    cluster.create_table("shops", table(["id"], id="int64", kind="int64"))
+    cluster.insert("sales", rows)
+    cluster.insert("shops", ({"id": shop, "kind": shop % 3} for shop in range(30)))
+    deploy(cluster, "rows", tmp_path_factory.mktemp("rows"))
+    return rows
+
+
+@pytest.mark.usefixtures("sales")
+@pytest.mark.parametrize(("route", "named"), [("lookup-join", "Lookup::find() got a key"), ("map-join", "a Map joins")])
+def test_s2_a_join_by_another_column_is_refused(cluster: Cluster, route: str, named: str) -> None:
+    assert named in refusal(cluster.call(f"rows/{route}", {"how": ""}))
+
+
+def test_s3_a_local_top_takes_only_partition_keys(cluster: Cluster, sales: list[dict[str, Any]]) -> None:
+    spent: Counter[str] = Counter()
+    for row in sales:
+        spent[str(row["card"])] += row["amount"]
+    for _ in range(10):  # Later calls reuse the partials of earlier ones.
+        assert cluster.call("rows/best", {"how": "cards"}).ok() == dict(spent.most_common(1))
+        assert "a LocalTop got a key" in refusal(cluster.call("rows/best", {"how": "shops"}))
+
+
+def test_s4_a_kept_view_stays_right_and_a_kept_text_is_refused(cluster: Cluster, sales: list[dict[str, Any]]) -> None:
+    assert cluster.call("rows/distinct-notes", {"how": "view"}).ok() == {"0": len(sales)}
+    assert "a Text was kept past its chunk" in refusal(cluster.call("rows/distinct-notes", {"how": "text"}))
+
+
+def test_s2_s3_s4_slips_that_show_in_the_types_do_not_compile(tmp_path: Path) -> None:
+    source = (SLIPS / "rows.cc").read_text().replace("Rows<card, shop,", "Rows<shop, shop,")
+    source += """
+        const std::int64_t* pointer(Slice<std::int64_t> slice) { return slice.data(); }
+        void iterate(Rows<shop> rows) { auto first = rows.begin(); auto kept = first; }
+    """
+    errors = build(tmp_path, source).stderr
+    assert "a Lookup finds only keys from the PartitionColumn" in errors
+    assert "a LocalTop takes only keys from a PartitionColumn" in errors
+    assert "a pointer into a Slice could outlive its chunk" in errors
+    assert "a copy of an iterator over Rows could outlive its chunk" in errors

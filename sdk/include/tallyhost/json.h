@@ -105,7 +105,7 @@ void write_element(std::string& out, const T& value) {
 template <class T>
 std::string to_text(const T& value) {
   if constexpr (Stringy<T>) {
-    return std::string(std::string_view(value));
+    return std::string(borrow(value));
   } else if constexpr (AnyTime<T>) {
     return format_time(value);
   } else {

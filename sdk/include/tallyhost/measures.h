@@ -44,10 +44,10 @@ class Addable {
     Self& self = static_cast<Self&>(*this);
     if constexpr (!AnySlice<Given>) {
       feed(self, given);
-    } else if constexpr (requires { self.add_all(given); }) {
-      self.add_all(given);
+    } else if constexpr (const auto& cells = SliceAccess::cells(given); requires { self.add_all(cells); }) {
+      self.add_all(cells);
     } else {
-      for (std::size_t row = 0; row < given.size(); ++row) feed(self, given[row]);
+      for (std::size_t row = 0; row < cells.size(); ++row) feed(self, cells[row]);
     }
   }
   template <class Given>
@@ -67,7 +67,7 @@ using Pair = long long __attribute__((vector_size(16), may_alias));
 
 // Whether every value is at least -bound and below bound, which is a power of two.
 template <class T>
-bool all_within(const Slice<T>& values, std::uint64_t bound) {
+bool all_within(const Cells<T>& values, std::uint64_t bound) {
   if (const abi::Extremes* given = values.extremes()) {
     return given->lowest >= -static_cast<std::int64_t>(bound) && given->highest < static_cast<std::int64_t>(bound);
   }
@@ -136,9 +136,9 @@ class Sum : public detail::Addable<Sum<T>> {
     sum_.add(detail::to_int(value));
   }
   template <detail::Fits<T> Given>
-  void add_all(const Slice<Given>& values) {
+  void add_all(const detail::Cells<Given>& values) {
     if (!detail::all_within(values, (std::uint64_t{1} << 62) / abi::kChunkRows)) {
-      for (const Given value : values) add_one(value);
+      for (std::size_t row = 0; row < values.size(); ++row) add_one(values[row]);
       return;
     }
     std::int64_t total = 0;
@@ -171,7 +171,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
     seen_ = true;
   }
   template <Fits<T> Given>
-  void add_all(const Slice<Given>& values) {
+  void add_all(const detail::Cells<Given>& values) {
     if (const abi::Extremes* given = values.extremes(); given != nullptr && !std::floating_point<T>) {
       best_ = better(best_, kLowest ? given->lowest : given->highest);
       seen_ = true;

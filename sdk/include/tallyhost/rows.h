@@ -3,12 +3,14 @@
 // The inputs of a partition function: the rows of one partition that passed the plan's filters. Each can be read once.
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <tuple>
 
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/column.h"
-#include "tallyhost/map.h"
+#include "tallyhost/detail/join_check.h"
+#include "tallyhost/detail/keyed_values.h"
 #include "tallyhost/slice.h"
 
 namespace tallyhost {
@@ -17,13 +19,33 @@ namespace detail {
 template <auto Column>
 using TypeOf = typename decltype(Column)::Type;
 
+enum class InputKind : std::uint8_t { rows, groups, lookup };
+
+inline std::uint64_t next_text_id = 0;
+
 // Pulls the chunks of one input into one buffer, which serves every partition of the instance.
 template <auto... Columns>
 class ChunkReader {
  public:
-  using Chunk = std::tuple<Slice<TypeOf<Columns>>...>;
+  using AllCells = std::tuple<Cells<TypeOf<Columns>>...>;
+  using AllSlices = std::tuple<Slice<TypeOf<Columns>>...>;
+  static constexpr bool kHasPartitionColumn = (Columns.kPartition || ...);
 
-  explicit ChunkReader(std::uint32_t input) : input_(input), buffer_(new Buffer) {}
+  // `notes_keys` says whether PartitionKeys is to learn the keys of every chunk.
+  ChunkReader(std::uint32_t input, bool notes_keys) : input_(input), buffer_(new Buffer) {
+    constexpr std::array kTypes{column_type<typename decltype(Columns)::Value>()...};
+    constexpr std::array kPartition{Columns.kPartition...};
+    for (std::size_t i = 0; i < sizeof...(Columns); ++i) {
+      ColumnState& column = buffer_->columns[i];
+      column.chunk = buffer_->bytes.data();
+      column.layout = array_at<abi::ChunkColumn>(column.chunk, 0) + i;
+      column.type = kTypes[i];
+      column.is_partition = kPartition[i];
+      if (kPartition[i]) key_ = &column;
+    }
+    notes_keys_ = notes_keys && key_ != nullptr && partition_keys != nullptr;
+    if (notes_keys_) partition_keys->watch(*key_);
+  }
 
   static std::string_view table() {
     static_assert(sizeof...(Columns) > 0, "read at least one column");
@@ -38,36 +60,65 @@ class ChunkReader {
     return input;
   }
 
-  void start_partition() { started_ = false; }
+  void start_partition() {
+    started_ = false;
+    had_rows_ = false;
+    if constexpr ((std::is_same_v<typename decltype(Columns)::Value, std::string> || ...)) {
+      for (ColumnState& column : buffer_->columns) column.forget_copies();
+    }
+  }
   void start_reading() {
     if (std::exchange(started_, true)) fail("the rows of a partition can be read only once");
   }
-
-  // The number of rows in the next chunk, or zero at the end.
-  std::uint32_t next() {
-    rows_ = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
-    first_text_id_ = next_text_id;
-    next_text_id += sizeof...(Columns) * kIdsPerColumn;
-    return rows_;
+  // The service's loop over these rows begins.
+  void start_loop(bool has_rows) const {
+    if (has_rows) input_loops.begin(input_ + 1);
   }
 
-  Chunk chunk() const {
-    return [this]<std::size_t... I>(std::index_sequence<I...>) {
-      return Chunk{{buffer_->bytes.data(), I, rows_, first_text_id_ + I * kIdsPerColumn}...};
-    }(std::make_index_sequence<sizeof...(Columns)>{});
+  // The number of rows in the next chunk, or zero at the end. The last chunk then stays in the buffer.
+  std::uint32_t next() {
+    if (kHasPartitionColumn && notes_keys_ && !key_->is_noted) partition_keys->note_chunk(*key_);
+    const std::uint32_t rows = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
+    if (rows == 0) {
+      end();
+      return 0;
+    }
+    for (ColumnState& column : buffer_->columns) {
+      column.rows = rows;
+      column.id = ChunkId{next_text_id += kIdsPerColumn};
+    }
+    if (kHasPartitionColumn && notes_keys_) key_->is_noted = false;
+    had_rows_ = true;
+    return rows;
+  }
+
+  ChunkId chunk_id() const { return buffer_->columns[0].id; }
+
+  template <class Views>
+  Views chunk() const {
+    return std::apply([](auto&... columns) { return Views(columns...); }, buffer_->columns);
   }
 
  private:
   static constexpr std::uint64_t kIdsPerColumn = 1 << 16;
   struct alignas(abi::kChunkAlignment) Buffer {
     std::array<char, abi::chunk_buffer_bytes(sizeof...(Columns))> bytes;
+    std::array<ColumnState, sizeof...(Columns)> columns;
   };
+
+  void end() const {
+    input_loops.end(input_ + 1);
+    if (!kHasPartitionColumn || had_rows_) return;
+    ++input_loops.empty_inputs;
+    input_loops.empty_type = key_->type;
+  }
 
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;
-  std::uint32_t rows_ = 0;
-  std::uint64_t first_text_id_ = 0;
+  ColumnState* key_ = nullptr;
+  bool notes_keys_ = false;
   bool started_ = false;
+  bool had_rows_ = false;
 };
 
 template <class Reader>
@@ -89,17 +140,34 @@ class RowCursor {
   }
   bool operator==(std::default_sentinel_t /*end*/) const { return rows_ == 0; }
 
+  void start_loop() const { reader_->start_loop(rows_ != 0); }
+  // A copy of a cursor is left behind when the original moves to another chunk.
+  void check_chunk() const {
+    if (rows_ != 0 && id_ != reader_->chunk_id()) fail("a copy of Groups was kept past its chunk of rows");
+  }
+
  private:
   [[gnu::always_inline]] void refill() {
     row_ = 0;
     rows_ = reader_->next();
-    if (rows_ != 0) chunk_ = reader_->chunk();
+    if (rows_ != 0) chunk_ = reader_->template chunk<typename Reader::AllCells>();
+    id_ = reader_->chunk_id();
   }
 
   Reader* reader_;
-  typename Reader::Chunk chunk_;
+  typename Reader::AllCells chunk_;
+  ChunkId id_{};
   std::uint32_t row_ = 0;
   std::uint32_t rows_ = 0;
+};
+
+template <class Reader>
+class RowIterator : public RowCursor<Reader> {
+ public:
+  explicit RowIterator(Reader& reader) : RowCursor<Reader>(reader) { this->start_loop(); }
+  RowIterator(const RowIterator&)
+      __attribute__((unavailable("a copy of an iterator over Rows could outlive its chunk: copy the row's values")));
+  RowIterator& operator=(const RowIterator&) = delete;
 };
 
 // A range whose iterator is the range itself. `Self` has done(), current() and advance().
@@ -122,9 +190,10 @@ class Chunks : public OnePass<Chunks<Reader>> {
   explicit Chunks(Reader& reader) : reader_(reader) {
     reader.start_reading();
     advance();
+    reader.start_loop(!done_);
   }
   bool done() const { return done_; }
-  auto current() const { return reader_.chunk(); }
+  auto current() const { return reader_.template chunk<typename Reader::AllSlices>(); }
   void advance() { done_ = reader_.next() == 0; }
 
  private:
@@ -144,10 +213,10 @@ template <auto... Columns>
 class Rows {
  public:
   using Reader = detail::ChunkReader<Columns...>;
-  static constexpr bool kGrouped = false;
+  static constexpr detail::InputKind kKind = detail::InputKind::rows;
   explicit Rows(Reader& reader) : reader_(reader) {}
 
-  detail::RowCursor<Reader> begin() const { return detail::RowCursor<Reader>(reader_); }
+  detail::RowIterator<Reader> begin() const { return detail::RowIterator<Reader>(reader_); }
   std::default_sentinel_t end() const { return {}; }
 
   // The same rows as one Slice a column, up to 2,048 rows at a time. Measures and tallies take slices whole, faster.
@@ -165,7 +234,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
  public:
   using Reader = detail::ChunkReader<Key, Columns...>;
-  static constexpr bool kGrouped = true;
+  static constexpr detail::InputKind kKind = detail::InputKind::groups;
   explicit Groups(Reader& reader) : cursor_(reader) { take_key(); }
 
   class Group : public detail::OnePass<Group> {
@@ -180,19 +249,33 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   };
 
   bool done() const { return cursor_ == std::default_sentinel; }
-  std::pair<detail::TypeOf<Key>, Group> current() { return {key_, Group(*this)}; }
+  auto current() {
+    cursor_.check_chunk();
+    cursor_.start_loop();
+    if constexpr (kStringKey) {
+      return std::pair<detail::TypeOf<Key>&, Group>(given_keys_.emplace_back(key_), Group(*this));
+    } else {
+      return std::pair(key_, Group(*this));
+    }
+  }
   void advance() {
+    cursor_.check_chunk();
     for (Group unread(*this); !unread.done();) unread.advance();
     take_key();
   }
 
  private:
+  static constexpr bool kStringKey = std::is_same_v<typename decltype(Key)::Value, std::string>;
+
   void take_key() {
-    if (!done()) key_ = detail::own<detail::TypeOf<Key>>(std::get<0>(*cursor_));
+    if (done()) return;
+    key_ = detail::own<detail::TypeOf<Key>>(std::get<0>(*cursor_));
+    if (detail::partition_keys != nullptr) detail::partition_keys->note(key_);
   }
 
   detail::RowCursor<Reader> cursor_;
   detail::TypeOf<Key> key_{};
+  std::deque<detail::TypeOf<Key>> given_keys_;  // So that a view of a string key lasts as long as that of a Text.
 };
 
 // The other side of a join: a table with at most one row for each partition key, held in memory.
@@ -203,7 +286,7 @@ class Lookup {
  public:
   using Reader = detail::ChunkReader<Key, Columns...>;
   using Row = std::tuple<detail::TypeOf<Columns>...>;
-  static constexpr bool kGrouped = false;
+  static constexpr detail::InputKind kKind = detail::InputKind::lookup;
 
   explicit Lookup(Reader& reader) {
     for (const auto& row : Rows<Key, Columns...>(reader)) {
@@ -214,7 +297,13 @@ class Lookup {
   // Null if there is no such row. `key` must come from the PartitionColumn of another input.
   template <class Given>
   const Row* find(const Given& key) const {
-    return rows_.find(key);
+    const Row* const row = rows_.find(key);
+    if (row == nullptr && !detail::is_partition_key(key)) {
+      fail(
+          "Lookup::find() got a key that is not from another input's PartitionColumn, so its row may be in another "
+          "partition: tally each side in the Partial and join them in reduce()");
+    }
+    return row;
   }
 
  private:
@@ -225,7 +314,7 @@ class Lookup {
     if (rows_.size() == before) fail("a Lookup met two rows with one key: read such a table as Rows or Groups");
   }
 
-  Map<detail::TypeOf<Key>, Row> rows_;
+  detail::KeyedValues<detail::TypeOf<Key>, Row> rows_;
 };
 
 }  // namespace tallyhost

@@ -5,6 +5,7 @@
 #include "tallyhost/detail/exports.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/json.h"
+#include "tallyhost/map.h"
 #include "tallyhost/route.h"
 #include "tallyhost/rows.h"
 #include "tallyhost/sketches.h"

@@ -192,12 +192,13 @@ class ApproxDistinct : public detail::Addable<ApproxDistinct> {
     if constexpr (detail::Ordered<Given>) {
       hash = mix(static_cast<std::uint64_t>(detail::to_ordered(value)));
     } else {
-      for (std::string_view rest = value; !rest.empty(); rest.remove_prefix(std::min<std::size_t>(8, rest.size()))) {
+      for (std::string_view rest = detail::borrow(value); !rest.empty();
+           rest.remove_prefix(std::min<std::size_t>(8, rest.size()))) {
         std::uint64_t word = 0;
         std::memcpy(&word, rest.data(), std::min<std::size_t>(8, rest.size()));
         hash = mix(hash ^ word);
       }
-      hash = mix(hash ^ std::string_view(value).size());
+      hash = mix(hash ^ detail::borrow(value).size());
     }
     raise(static_cast<std::uint32_t>(hash >> (64 - kBits)), std::countl_zero(hash << kBits | 1) + 1);
   }

@@ -1,116 +1,65 @@
 #pragma once
 
-#include <cstdint>
-#include <optional>
-#include <span>
+#include <cstddef>
 
-#include "tallyhost/abi/chunk.h"
-#include "tallyhost/values.h"
+#include "tallyhost/detail/cells.h"
 
 namespace tallyhost {
-namespace detail {
-
-inline std::uint64_t next_text_id = 1;
 
 template <class T>
-const T* array_at(const char* chunk, std::size_t offset) {
-  return reinterpret_cast<const T*>(chunk + offset);
-}
+class Slice;
 
-template <class Self>
-class Indexed {
- public:
-  struct Iterator {
-    const Self* self;
-    std::size_t row;
-    auto operator*() const { return (*self)[row]; }
-    void operator++() { ++row; }
-    bool operator==(const Iterator&) const = default;
-  };
-  Iterator begin() const { return {static_cast<const Self*>(this), 0}; }
-  Iterator end() const { return {static_cast<const Self*>(this), static_cast<const Self*>(this)->size()}; }
+namespace detail {
+
+// The SDK's way into a Slice.
+struct SliceAccess {
+  template <class T>
+  static const Cells<T>& cells(const Slice<T>& slice) {
+    if (slice.column_ != nullptr && slice.column_->id != slice.id_) [[unlikely]] {
+      fail("a Slice was kept past its chunk of rows: copy its values instead");
+    }
+    return slice.cells_;
+  }
+
+  template <class T>
+  static ColumnState* column(const Slice<T>& slice) {
+    return slice.column_;
+  }
 };
 
 }  // namespace detail
 
-// One column of the current chunk. It is valid until the next chunk is read.
+// One column of the current chunk. Reading it after the next chunk has arrived ends the call.
 template <class T>
-class Slice : public detail::Indexed<Slice<T>> {
+class Slice {
  public:
   Slice() = default;
-  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t /*first_text_id*/)
-      : chunk_(chunk), layout_(detail::array_at<abi::ChunkColumn>(chunk, 0) + column), rows_(rows) {
-    values_ = detail::array_at<T>(chunk, layout_->values);
-  }
+  explicit Slice(detail::ColumnState& column) : cells_(column), column_(&column), id_(column.id) {}
 
-  std::size_t size() const { return rows_; }
-  T operator[](std::size_t row) const { return values_[row]; }
-  const T* data() const { return values_; }
+  std::size_t size() const { return cells_.size(); }
+  auto operator[](std::size_t row) const { return detail::SliceAccess::cells(*this)[row]; }
 
-  // Null unless the runtime gave them. It goes on giving those of 64-bit integers for as long as this is called.
-  const abi::Extremes* extremes() const {
-    if (layout_ == nullptr || !detail::Countable<T> || sizeof(T) != 8) return nullptr;
-    const_cast<abi::ChunkColumn*>(layout_)->codes = 1;
-    return layout_->bounds != 0 ? detail::array_at<abi::Extremes>(chunk_, layout_->bounds) : nullptr;
-  }
+  struct Iterator;
+  Iterator begin() const { return {*this, 0}; }
+  Iterator end() const { return {*this, size()}; }
+
+  const T* data() const __attribute__((unavailable("a pointer into a Slice could outlive its chunk: use slice[row]")));
 
  private:
-  const char* chunk_ = nullptr;
-  const abi::ChunkColumn* layout_ = nullptr;
-  const T* values_ = nullptr;
-  std::uint32_t rows_ = 0;
-};
+  friend detail::SliceAccess;
 
-// Strings come as codes into the chunk's own dictionary.
-template <>
-class Slice<std::string> : public detail::Indexed<Slice<std::string>> {
- public:
-  Slice() = default;
-  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t first_text_id)
-      : chunk_(chunk), rows_(rows), first_text_id_(first_text_id) {
-    const abi::ChunkColumn& layout = detail::array_at<abi::ChunkColumn>(chunk, 0)[column];
-    codes_ = detail::array_at<std::uint16_t>(chunk, layout.values);
-    bounds_ = detail::array_at<std::uint32_t>(chunk, layout.bounds);
-    distinct_ = layout.codes;
-  }
-
-  std::size_t size() const { return rows_; }
-  Text operator[](std::size_t row) const { return text(codes_[row]); }
-
-  // Codes are below distinct(). Some may have no row.
-  std::uint32_t distinct() const { return distinct_; }
-  const std::uint16_t* codes() const { return codes_; }
-  Text text(std::size_t code) const {
-    return {{chunk_ + bounds_[code], bounds_[code + 1] - bounds_[code]}, first_text_id_ + code};
-  }
-
- private:
-  const char* chunk_ = nullptr;
-  const std::uint16_t* codes_ = nullptr;
-  const std::uint32_t* bounds_ = nullptr;
-  std::uint32_t rows_ = 0;
-  std::uint32_t distinct_ = 0;
-  std::uint64_t first_text_id_ = 0;
+  detail::Cells<T> cells_;
+  detail::ColumnState* column_ = nullptr;
+  detail::ChunkId id_{};
 };
 
 template <class T>
-class Slice<std::optional<T>> : public detail::Indexed<Slice<std::optional<T>>> {
- public:
-  Slice() = default;
-  Slice(const char* chunk, std::size_t column, std::uint32_t rows, std::uint64_t first_text_id)
-      : values_(chunk, column, rows, first_text_id) {
-    const std::uint32_t nulls = detail::array_at<abi::ChunkColumn>(chunk, 0)[column].nulls;
-    if (nulls != 0) nulls_ = chunk + nulls;
-  }
-
-  std::size_t size() const { return values_.size(); }
-  auto operator[](std::size_t row) const {
-    return nulls_ != nullptr && nulls_[row] != 0 ? std::nullopt : std::optional(values_[row]);
-  }
-
- private:
-  Slice<T> values_;
-  const char* nulls_ = nullptr;
+struct Slice<T>::Iterator {
+  Slice slice;
+  std::size_t row;
+  auto operator*() const { return slice[row]; }
+  void operator++() { ++row; }
+  bool operator==(const Iterator& other) const { return row == other.row; }
 };
 
 }  // namespace tallyhost

@@ -7,14 +7,14 @@
 #include "tallyhost/detail/code_sums.h"
 #include "tallyhost/detail/columns.h"
 #include "tallyhost/detail/dense_sums.h"
-#include "tallyhost/map.h"
+#include "tallyhost/detail/keyed_values.h"
 
 namespace tallyhost {
 
 // Measures by key, like SQL's GROUP BY. The reducer gets every key, in ascending order.
 template <class Key, class Value, class Front = detail::DenseSums>
-class Tally : protected Map<Key, Value> {
-  using Base = Map<Key, Value>;
+class Tally : protected detail::KeyedValues<Key, Value> {
+  using Base = detail::KeyedValues<Key, Value>;
 
  public:
   using key_type = Key;
@@ -42,19 +42,7 @@ class Tally : protected Map<Key, Value> {
   // Adds each value to every measure of the key in the same row. Much faster than a loop over the rows.
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
-    if constexpr (Tally::kIntegerKey) {
-      if constexpr (kLoneSum && detail::Countable<V>) {
-        if (add_in_front(keys, values)) return;
-      }
-      return add_by_integer(keys, values);
-    } else if constexpr (std::is_same_v<K, std::string> && detail::only_sums<Value>() && detail::Countable<V>) {
-      const auto total = [&](std::size_t code, std::int64_t count, std::int64_t sum) {
-        Value& value = (*this)[keys.text(code).view()];
-        detail::each_measure<Value>([&](auto pick) { pick(value).add_rows(count, sum); });
-      };
-      if (detail::sum_by_code(keys, values, total)) return;
-    }
-    for (std::size_t row = 0; row < keys.size(); ++row) detail::feed((*this)[keys[row]], values[row]);
+    add_cells(detail::SliceAccess::cells(keys), detail::SliceAccess::cells(values));
   }
 
   void write(detail::Writer& out, abi::TallyHeader header) {
@@ -114,7 +102,24 @@ class Tally : protected Map<Key, Value> {
 
  private:
   template <class K, class V>
-  bool add_in_front(const Slice<K> keys, const Slice<V> values) {
+  void add_cells(const detail::Cells<K>& keys, const detail::Cells<V>& values) {
+    if constexpr (Tally::kIntegerKey) {
+      if constexpr (kLoneSum && detail::Countable<V>) {
+        if (add_in_front(keys, values)) return;
+      }
+      return add_by_integer(keys, values);
+    } else if constexpr (std::is_same_v<K, std::string> && detail::only_sums<Value>() && detail::Countable<V>) {
+      const auto total = [&](std::size_t code, std::int64_t count, std::int64_t sum) {
+        Value& value = (*this)[detail::borrow(keys.text(code))];
+        detail::each_measure<Value>([&](auto pick) { pick(value).add_rows(count, sum); });
+      };
+      if (detail::sum_by_code(keys, values, total)) return;
+    }
+    for (std::size_t row = 0; row < keys.size(); ++row) detail::feed((*this)[keys[row]], values[row]);
+  }
+
+  template <class K, class V>
+  bool add_in_front(const detail::Cells<K> keys, const detail::Cells<V> values) {
     const auto amount = [values](std::size_t i) { return amount_of(values[i]); };
     return front_.add(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, amount, spill());
   }
@@ -143,7 +148,7 @@ class Tally : protected Map<Key, Value> {
   }
 
   template <class K, class V>
-  void add_by_integer(const Slice<K> keys, const Slice<V> values) {
+  void add_by_integer(const detail::Cells<K> keys, const detail::Cells<V> values) {
     std::array<std::uint32_t, abi::kChunkRows> rows;
     this->index_.insert_all(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, rows.data());
     this->values_.resize(this->index_.size());

@@ -8,6 +8,7 @@
 
 #include "tallyhost/abi/rank.h"
 #include "tallyhost/detail/int_list.h"
+#include "tallyhost/detail/partition_keys.h"
 #include "tallyhost/detail/partition_sums.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/tally.h"
@@ -41,7 +42,7 @@ class Ranked : public Tally<Key, Value, Front> {
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
     if constexpr (Ranked::kLoneSum && Countable<V>) {
-      if (lists_rows_ && keep_ != abi::kKeepAll) return list_rows(keys, values);
+      if (lists_rows_ && keep_ != abi::kKeepAll) return list_rows(SliceAccess::cells(keys), SliceAccess::cells(values));
     }
     Tally<Key, Value, Front>::add(keys, values);
   }
@@ -100,11 +101,12 @@ class Ranked : public Tally<Key, Value, Front> {
 
   std::uint32_t keep_ = abi::kKeepAll;
   bool lists_rows_ = false;
+  IntList row_keys_;
 
  private:
   // The runtime is about to look each row up among a few leading keys, so a tally of them would be wasted.
   template <class K, class V>
-  void list_rows(const Slice<K> keys, const Slice<V> values) {
+  void list_rows(const Cells<K> keys, const Cells<V> values) {
     std::int64_t* const listed_keys = row_keys_.extend(keys.size());
     std::int64_t* const amounts = row_amounts_.extend(keys.size());
 #pragma clang loop vectorize(assume_safety) interleave_count(4)
@@ -134,7 +136,6 @@ class Ranked : public Tally<Key, Value, Front> {
     return true;
   }
 
-  IntList row_keys_;
   IntList row_amounts_;
 };
 
@@ -149,9 +150,27 @@ using Top = detail::Ranked<Key, Value, abi::Ranking::spanning>;
 template <auto Column, class Value = Sum<>, class Key = typename decltype(Column)::Type>
 class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::PartitionSums> {
   static_assert(Column.kPartition, "LocalTop needs a PartitionColumn: use Top for any other key");
+  using Base = detail::Ranked<Key, Value, abi::Ranking::local, detail::PartitionSums>;
 
  public:
   static constexpr bool kNeedsWholePartitions = !LocalTop::kNative;
+
+  template <class Given>
+  Value& operator[](const Given& key) {
+    check(key);
+    return Base::operator[](key);
+  }
+
+  template <class K, class V>
+  void add(const Slice<K>& keys, const Slice<V>& values) {
+    detail::ColumnState* const column = detail::SliceAccess::column(keys);
+    if (column == nullptr || !column->is_partition) {
+      for (const auto key : keys) check(key);
+    } else if (detail::partition_keys != nullptr) {
+      detail::partition_keys->leave_to_top(*column);
+    }
+    Base::add(keys, values);
+  }
 
   void set_depth(std::uint32_t depth) {
     leaders_.depth = depth;
@@ -184,7 +203,7 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   void write(detail::Writer& out, const abi::TallyHeader& header) {
     if (this->lists_rows_) {
       this->whole();
-      return detail::Ranked<Key, Value, abi::Ranking::local, detail::PartitionSums>::write(out, header);
+      return Base::write(out, header);
     }
     if (lists_all()) {
       out.tally(this->ranked(header), detail::count_columns<Value>(), listed_keys_.size(),
@@ -196,6 +215,22 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   }
 
  private:
+  template <class Given>
+  void check(const Given& key) {
+    if (!detail::is_partition_key(key) && !(note_own_keys() && detail::is_partition_key(key))) [[unlikely]] {
+      fail("a LocalTop got a key that is not from a PartitionColumn, so it may have rows in other partitions: use Top");
+    }
+  }
+
+  [[gnu::noinline]] bool note_own_keys() {
+    if (!detail::partition_keys->take_over_from_top()) return false;
+    for (const auto& [key, value] : *this) detail::partition_keys->note(key);
+    for (const auto& piece : this->row_keys_.pieces().pieces) {
+      for (const std::int64_t key : piece) detail::partition_keys->note(key);
+    }
+    return true;
+  }
+
   // When the runtime wants every key there is nothing to rank, and a list is far quicker than the leaders' index.
   bool lists_all() const { return LocalTop::kIntegerKey && leaders_.depth == abi::kKeepAll; }
 

@@ -15,6 +15,7 @@
 
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/detail/host.h"
+#include "tallyhost/text.h"
 
 namespace tallyhost {
 
@@ -28,23 +29,6 @@ struct Decimal {
   static constexpr int kScale = Scale;
   Units units = 0;
   auto operator<=>(const Decimal&) const = default;
-};
-
-// A cell of a string column. It points into the current chunk: copy it into a std::string to keep it.
-class Text {
- public:
-  Text(std::string_view view, std::uint64_t id) : view_(view), id_(id) {}
-
-  std::string_view view() const { return view_; }
-  operator std::string_view() const { return view_; }
-  bool operator==(std::string_view other) const { return view_ == other; }
-  bool operator==(const Text& other) const { return view_ == other.view_; }
-  // Never zero, and within an invocation equal only for equal strings. Lets a map skip hashing.
-  std::uint64_t id() const { return id_; }
-
- private:
-  std::string_view view_;
-  std::uint64_t id_;
 };
 
 // An integer argument within bounds. It is required unless it has an initial value.
@@ -184,7 +168,7 @@ T own(const Cell& cell) {
   if constexpr (Optional<Cell>) {
     return cell ? T(own<typename T::value_type>(*cell)) : T();
   } else if constexpr (std::is_same_v<Cell, Text>) {
-    return T(cell.view());
+    return T(cell.str());
   } else {
     return cell;
   }

@@ -28,7 +28,7 @@ template <std::size_t Rows, class V>
 // One word holds a count above a sum, so a row costs one addition. Neighbouring rows use different copies of the word,
 // so that a run of one string does not wait on its own stores.
 template <class V, class Total>
-bool sum_by_code(const Slice<std::string> keys, const Slice<V> values, Total total) {
+bool sum_by_code(const Cells<std::string> keys, const Cells<V> values, Total total) {
   constexpr std::size_t kMostCodes = 256;
   constexpr std::size_t kBatch = 32;
   if (keys.distinct() > kMostCodes || !all_within(values, kOneRow / 2 / abi::kChunkRows / 2)) return false;

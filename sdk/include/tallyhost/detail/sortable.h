@@ -30,7 +30,7 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
     const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
     out.append(std::bit_cast<std::array<char, 8>>(bits).data(), 8);
   } else if constexpr (std::is_same_v<T, std::string>) {
-    const std::string_view text = value;
+    const std::string_view text = borrow(value);
     std::size_t at = out.size();
     out.resize(at + text.size() + static_cast<std::size_t>(std::ranges::count(text, '\0')) + 2);
     char* const bytes = out.data();

@@ -69,6 +69,37 @@ constexpr bool needs_whole_partitions(std::type_identity<std::tuple<Members&...>
   return (requires { requires Members::kNeedsWholePartitions; } || ...);
 }
 
+template <class... Members>
+constexpr std::size_t count_local_tops(std::type_identity<std::tuple<Members&...>> /*members*/) {
+  return (0 + ... + (requires { Members::kNeedsWholePartitions; } ? 1 : 0));
+}
+
+// Turns on the checks of partition keys for as long as it lives.
+class KeyChecks {
+ public:
+  KeyChecks(std::size_t inputs, std::size_t local_tops) : keys_(inputs == 1 && local_tops == 1), inputs_(inputs) {
+    partition_keys = &keys_;
+  }
+  KeyChecks(const KeyChecks&) = delete;
+  KeyChecks& operator=(const KeyChecks&) = delete;
+  ~KeyChecks() {
+    partition_keys = nullptr;
+    input_loops = {};
+  }
+
+  void start_partition() {
+    keys_.start_partition();
+    input_loops = {.several_inputs = inputs_ > 1};
+  }
+  static void end_partition() {
+    if (input_loops.unfilled_maps > 0) fail_join();
+  }
+
+ private:
+  PartitionKeys keys_;
+  std::size_t inputs_;
+};
+
 template <class T>
 concept AnyInput = requires { typename T::Reader; };
 
@@ -159,16 +190,26 @@ template <class Stage, class... Inputs>
 struct StageAdapter<Stage, std::tuple<Inputs...>> {
   using Args = typename Stage::Args;
   using Partial = typename Stage::Partial;
+  using Members = std::type_identity<decltype(std::declval<Partial&>().th_fields())>;
+
+  static constexpr std::size_t kLocalTops = count_local_tops(Members{});
+  static constexpr bool kReadsKeys =
+      ((Inputs::kKind != InputKind::lookup && Inputs::Reader::kHasPartitionColumn) || ...);
+  static constexpr bool kHasLookup = ((Inputs::kKind == InputKind::lookup) || ...);
+  static_assert(kReadsKeys || !kHasLookup,
+                "a Lookup finds only keys from the PartitionColumn of another input, and this stage reads none: to "
+                "join by any other column, tally each side in the Partial and join them in reduce()");
+  static_assert(kReadsKeys || kLocalTops == 0,
+                "a LocalTop takes only keys from a PartitionColumn, and this stage reads none: use Top");
 
   static abi::Stage describe() {
     constexpr bool kCombine = requires { requires Stage::combine; };
     constexpr bool kAdditive = requires { requires Stage::additive; };
-    static_assert(!kAdditive || (sizeof...(Inputs) == 1 && !(Inputs::kGrouped || ...)),
+    static_assert(!kAdditive || (sizeof...(Inputs) == 1 && ((Inputs::kKind == InputKind::rows) && ...)),
                   "an additive stage has one input, of Rows");
-    constexpr bool kWhole =
-        needs_whole_partitions(std::type_identity<decltype(std::declval<Partial&>().th_fields())>{});
+    constexpr bool kWhole = needs_whole_partitions(Members{});
     return {std::string(type_name<Stage>()),
-            {Inputs::Reader::describe(Inputs::kGrouped)...},
+            {Inputs::Reader::describe(Inputs::kKind == InputKind::groups)...},
             kCombine || kAdditive,
             kAdditive && !kWhole,
             kAdditive};
@@ -182,9 +223,13 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     [[maybe_unused]] const auto args = from_sortable<PartitionArgs<Stage>>(encoded);
     const auto partial = std::make_unique<Partial>();  // The stack is small.
     set_depth(*partial, depth);
+    std::optional<KeyChecks> checks;
+    if constexpr (kLocalTops != 0 || sizeof...(Inputs) > 1) checks.emplace(sizeof...(Inputs), kLocalTops);
     std::uint32_t input = 0;
-    std::tuple<typename Inputs::Reader...> readers{typename Inputs::Reader(input++)...};
+    std::tuple<typename Inputs::Reader...> readers{
+        typename Inputs::Reader(input++, Inputs::kKind == InputKind::rows)...};
     do {
+      if (checks) checks->start_partition();
       std::apply(
           [&](auto&... reader) {
             (reader.start_partition(), ...);
@@ -195,6 +240,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
             }
           },
           readers);
+      if (checks) KeyChecks::end_partition();
       end_partition(*partial);
     } while (host::next_partition() != 0);
     write_partial(*partial);
