@@ -71,7 +71,6 @@ struct Program::Parts {
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
     stages.resize(manifest.stages.size());
-    if (image.guard.size_bytes == kReservedGuard.size_bytes) return {};
     return start_heap(*TH_TRY(Instance::create()));
   }
 
