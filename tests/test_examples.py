@@ -292,7 +292,7 @@ def test_days_of_a_device_have_exact_float_sums(twin, devices):
 
 
 def test_sites_have_histograms_and_close_distinct_counts(twin, devices):
-    answer = twin.get("sensors/sites?" + urlencode({"sites": "roof,yard", "on_battery": "true"})).ok()
+    answer = twin.get("sensors/sites?" + urlencode({"sites": "roof,yard", "on_battery": "true"}, safe=",")).ok()
     assert list(answer) == ["roof", "yard"]
     for site, measures in answer.items():
         rows = f"FROM readings WHERE site = '{site}' AND on_battery"
