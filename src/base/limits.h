@@ -141,6 +141,8 @@ struct Limits {
   OrZero<std::uint64_t> table_copy_bytes = 256_MiB;     // Zero turns them off.
   std::uint32_t table_copy_price = 8;                   // A copy is made once scans have read its rows this many times.
   std::uint32_t whole_tally_keys = 24576;               // Beyond this, a cached top holds only its leaders.
+  std::uint32_t trial_rows = 256;       // A stage runs plainly until its shortcuts have held up on this many rows.
+  std::uint32_t audited_rows = 131072;  // An audit of reuse scans about this many, which takes a few milliseconds.
 
   // After one of `senders` has reached `hosts` with `messages`.
   Duration wave_gap(std::int64_t hosts, std::int64_t messages, std::int64_t senders) const {

@@ -88,6 +88,8 @@ void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
 }
 void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
 
+void Cluster::on_inspection(Fn<void(NodeReport&)> fill_in) { parts_->reporter.on_inspection(std::move(fill_in)); }
+
 void Cluster::report(Fn<void(ClusterReport)> done) { parts_->reporter.report(std::move(done)); }
 
 }  // namespace th

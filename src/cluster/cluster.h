@@ -54,6 +54,8 @@ class Cluster {
   // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
   // a while if it returns true.
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);
+  // `fill_in` adds what higher modules know to this node's report.
+  void on_inspection(Fn<void(NodeReport&)> fill_in);
   // Hands over every leadership before a stop, and calls `done` within a few seconds.
   void step_aside(Task done);
 

@@ -49,6 +49,7 @@ class Examiner {
     unreachable();
     strained();
     thin();
+    demoted();
     in_progress();
     return std::move(problems_);
   }
@@ -153,6 +154,22 @@ class Examiner {
     if (!behind.empty()) {
       add("warning", "A replica is missing or behind for " + name_groups(behind),
           "Running nodes catch up by themselves. Stop no other node until they have.");
+    }
+  }
+
+  void demoted() {
+    for (const auto& [name, service] : catalog_.services) {
+      std::map<std::string, std::vector<NodeId>> nodes_by_cause;
+      for (const NodeReport& node : report_.nodes) {
+        for (const DemotedStage& stage : node.demoted) {
+          if (stage.native == service.versions.back().native) nodes_by_cause[stage.why].push_back(node.id);
+        }
+      }
+      for (const auto& [why, nodes] : nodes_by_cause) {
+        add("warning",
+            fmt::format("A stage of service {} runs without shortcuts on {}. {}", name, listed("node", nodes), why),
+            "Its answers are right, but slower. Run tallyhost test on it, and mend the function or remove the mark.");
+      }
     }
   }
 

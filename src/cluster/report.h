@@ -1,7 +1,9 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/ids.h"
 
 namespace th {
@@ -16,6 +18,12 @@ struct GroupReport {
   NodeId preferred;  // Who should lead.
 };
 
+// A stage that a host runs plainly, because its shortcuts gave another result. See shard/reuse_audit.h.
+struct DemotedStage {
+  Digest native{};
+  std::string why;  // A sentence that starts with the stage's name.
+};
+
 struct NodeReport {
   NodeId id;
   bool reachable = false;
@@ -23,6 +31,7 @@ struct NodeReport {
   std::uint64_t free_bytes = 0;
   bool slow = false;    // It lags behind the others, and so avoids leading.
   bool joined = false;  // The catalog knows its present disk.
+  std::vector<DemotedStage> demoted;
 };
 
 struct ClusterReport {

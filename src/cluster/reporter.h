@@ -15,6 +15,7 @@ class Reporter {
   void set_stocked(bool stocked) { stocked_ = stocked; }
   // Callers that arrive while the nodes are being asked share the next round.
   void report(Fn<void(ClusterReport)> done);
+  void on_inspection(Fn<void(NodeReport&)> fill_in) { fill_in_ = std::move(fill_in); }
 
  private:
   void measure_disk();
@@ -31,6 +32,7 @@ class Reporter {
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;
   std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
+  Fn<void(NodeReport&)> fill_in_;
   bool asking_ = false;
   bool stocked_ = true;
   Timer disk_timer_;

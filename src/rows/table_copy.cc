@@ -270,6 +270,7 @@ std::optional<CopyVersion> TableCopy::catch_up(Sources sources) {
   LooseRows fresh;
   std::vector<Hole> holes;
   End end = End::none;
+  version_.ahead = !std::ranges::equal(sources, marks_, std::ranges::greater_equal(), &Source::index, &Mark::index);
   for (std::size_t at = 0; at < sources.size() && end == End::none; ++at) {
     const Source& source = sources[at];
     if (source.table == nullptr || !source.table->history.same_table(marks_[at].rows)) {

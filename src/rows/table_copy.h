@@ -33,6 +33,7 @@ struct CopyVersion {
   Range order;            // Contains every row.
   Removals removals;
   std::shared_ptr<const std::vector<float>> shares;  // By source: about what part of the rows it gave.
+  bool ahead = false;                                // Of some source that catch_up() was given.
 };
 
 // The recent rows of one table in several partitions, together and in about the order of the order column, so that a

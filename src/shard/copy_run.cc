@@ -195,6 +195,7 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan
                    {.rows = feed.other_rows()[at], .run_us = run_us});
   }
 
+  const bool newer = ground.copy.ahead;
   Abridgement abridgement;
   if (sum.abridged()) {
     abridgement = sum.abridgement();
@@ -202,7 +203,7 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan
   }
   return CopyOutcome{
       TH_TRY(sum.listed().disclose(setup.order.sources, job.budget, job.forecast, std::move(abridgement))),
-      std::move(details), std::move(made)};
+      std::move(details), std::move(made), newer};
 }
 
 }  // namespace th

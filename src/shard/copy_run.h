@@ -9,6 +9,7 @@ struct CopyOutcome {
   Disclosure disclosure;
   std::vector<CoveredDetail> details;  // By shard. The sum of the rows is exact, and the rest a guess.
   std::shared_ptr<const CopyPartial> made;
+  bool newer = false;  // The copy was ahead of the order's versions.
 };
 
 // Runs an order on a table copy, as if that were one partition, and on those that it lacks, on this thread. An error of

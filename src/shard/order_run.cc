@@ -102,7 +102,7 @@ class OrderRun::Slice final : RowSource {
     } else if (!fresh) {
       close_shard();
       price_closed();
-      if (!stage().combine || !claim()) return false;
+      if (!stage().combine || setup_.plain || !claim()) return false;
     }
     first_fed_ = last_fed_ = shard_;
     prefetch();
@@ -126,7 +126,7 @@ class OrderRun::Slice final : RowSource {
   // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
     const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
-    if (!stage().additive || setup_.reuse.base || !quick) return false;
+    if (!stage().additive || !stage().combine || setup_.plain || setup_.reuse.base || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();

@@ -31,6 +31,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Reuse reuse;
     bool fell_back = false;  // From a way of using the cache that did not work out.
     bool guessed = false;    // `expected` rests on no measurement.
+    bool plain = false;      // Each partition gets a fresh instance and all its rows, whatever the stage allows.
   };
 
   struct Outcome {
@@ -43,6 +44,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
     bool on_copy = false;
+    bool reused = false;  // Some of it came from a cache, and not from the shards' rows.
+    bool newer = false;   // It may hold later changes than the shards' versions do.
   };
 
   // Calls `done` on the loop.

@@ -29,7 +29,7 @@ void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
 }
 
 void OrderRunner::choose_way(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (stage_of(setup).additive && stage_of(setup).combine) {
+  if (stage_of(setup).additive && stage_of(setup).combine && !setup.plain) {
     if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
       if (!plan->copy.coming) return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
       return waiting_.push_back({std::move(setup), *std::move(plan), std::move(done)});
@@ -68,10 +68,15 @@ Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
 }
 
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (stage_of(setup).additive) setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
-  const Way way = setup.order.targets.keys ? Way::keys : setup.reuse.base ? Way::beside_partial : Way::all_rows;
+  if (stage_of(setup).additive && !setup.plain)
+    setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
+  const Way way = setup.plain                ? Way::plain
+                  : setup.order.targets.keys ? Way::keys
+                  : setup.reuse.base         ? Way::beside_partial
+                                             : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
-  setup.expected = setup.guessed && way == Way::keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
+  setup.expected =
+      setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   auto on_outcome = [this, flow = setup.job.flow, way, reuse = setup.reuse,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
@@ -83,7 +88,8 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
       std::uint64_t rows = 0;
       for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
       partials_.learn(reuse, outcome.fell_back, rows, std::move(outcome.made));
-      if (reuse.base && !outcome.fell_back) outcome.cached_rows = reuse.base->rows;
+      outcome.reused = reuse.base && !outcome.fell_back;
+      if (outcome.reused) outcome.cached_rows = reuse.base->rows;
     }
     done(std::move(outcome));
   };
@@ -113,7 +119,9 @@ void OrderRunner::start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(Or
                   .details = std::move(result->details),
                   .worked = attempt.worked,
                   .cached_rows = attempt.plan.base ? attempt.plan.base->rows : 0,
-                  .on_copy = true});
+                  .on_copy = true,
+                  .reused = true,
+                  .newer = result->newer});
   };
   const FlowId flow = setup.job.flow;
   const Duration cost = expected(setup, Way::on_copy);

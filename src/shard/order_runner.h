@@ -22,7 +22,7 @@ class OrderRunner {
   CopyKeeper& copy_keeper() { return copies_.keeper(); }
 
  private:
-  enum class Way : std::uint8_t { all_rows, keys, beside_partial, on_copy };
+  enum class Way : std::uint8_t { all_rows, keys, beside_partial, on_copy, plain };
 
   struct Waiting {
     OrderRun::Setup setup;

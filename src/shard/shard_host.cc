@@ -43,6 +43,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       scheduler_(env, Pool::scan),
       kept_(env, bus),
       runner_(env, scheduler_),
+      audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -169,14 +170,14 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     complete(report, std::move(outcome), deadline, wants_receipt);
     reply(coordinator, std::move(report));
   };
-  runner_.run({.order = std::move(accepted.order),
-               .job = std::move(accepted.job),
-               .program = std::move(program),
-               .shards = std::move(shards),
-               .pinned = std::move(accepted.wave),
-               .deadline = deadline,
-               .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
-              std::move(on_outcome));
+  audit_.run({.order = std::move(accepted.order),
+              .job = std::move(accepted.job),
+              .program = std::move(program),
+              .shards = std::move(shards),
+              .pinned = std::move(accepted.wave),
+              .deadline = deadline,
+              .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
+             std::move(on_outcome));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {

@@ -7,6 +7,7 @@
 #include "shard/kept_store.h"
 #include "shard/order_runner.h"
 #include "shard/reply_box.h"
+#include "shard/reuse_audit.h"
 
 namespace prometheus {
 class Counter;
@@ -35,6 +36,7 @@ class ShardHost {
   // For the partitions, ascending, that this host is about to lead. Returns whether it is still at work.
   bool prepare_to_lead(std::vector<PartitionId> partitions);
   KeptStore& kept() { return kept_; }
+  const ReuseAudit& audit() const { return audit_; }
 
  private:
   // What a wave's fence found, and the versions taken after it.
@@ -62,6 +64,7 @@ class ShardHost {
   Scheduler scheduler_;
   KeptStore kept_;
   OrderRunner runner_;
+  ReuseAudit audit_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;

@@ -1,11 +1,10 @@
 #include "cli/develop/rehearsal.h"
 
-#include <numeric>
-
 #include "base/codec.h"
 #include "cli/printing.h"
 #include "partial/settle.h"
-#include "shard/feed.h"
+#include "shard/plain_run.h"
+#include "shard/stage_check.h"
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/show.h"
 
@@ -13,35 +12,6 @@ namespace th::develop {
 namespace {
 
 constexpr std::size_t kPartitionsShown = 16;
-
-// The partitions at some positions of a plan's targets.
-class SampleSource final : public RowSource {
- public:
-  SampleSource(const SampleTables& tables, const Job& job, const Targets& targets, std::size_t first, std::size_t end,
-               std::uint32_t depth = 1)
-      : tables_(tables), targets_(targets), feed_(job), next_(first), end_(end), depth_(depth) {}
-
-  Result<bool> next_partition() override {
-    if (next_ == end_) return false;
-    version_ = tables_.version(targets_.partitions[next_]);
-    TH_TRY(feed_.open(*version_, targets_, next_++));
-    return true;
-  }
-  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
-    return version_ ? feed_.next_chunk(input, buffer) : 0;
-  }
-  std::uint32_t depth() const override { return depth_; }
-  std::uint64_t rows() const { return feed_.rows(); }
-
- private:
-  const SampleTables& tables_;
-  const Targets& targets_;
-  std::shared_ptr<const PartitionVersion> version_;
-  Feed feed_;
-  std::size_t next_;
-  std::size_t end_;
-  std::uint32_t depth_;
-};
 
 Result<Disclosure> disclose(Bytes output, std::size_t sources, const abi::Budget& budget) {
   Partial partial;
@@ -77,63 +47,44 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
   const abi::Stage& stage = scope_.program->manifest().stages[bound.stage];
   fmt::print(stderr, "{} runs on {} of {} partitions\n", printable(stage.name), bound.targets.partitions.size(),
              scope_.catalog->partitions);
-  const Bytes merged = TH_TRY(run_apart(bound, job));
+  std::vector<std::shared_ptr<const PartitionVersion>> versions;
+  std::vector<Feed::Shard> shards;
+  for (const PartitionId partition : bound.targets.partitions) {
+    shards.push_back({shards.size(), versions.emplace_back(tables_.version(partition)).get()});
+  }
+  const Bytes merged = TH_TRY(run_apart(bound, job, shards));
   fmt::print(stderr, "  merged: {}\n", TH_TRY(show(bound.stage, merged)));
-  if (stage.combine && TH_TRY(run_together(bound, job)) != merged) {
-    return fail(Code::failed, "cannot_combine",
-                "{} sets combine, but gives another partial when one instance takes all the partitions", stage.name);
-  }
-  if (const auto halves = stage.additive ? TH_TRY(run_halves(bound, job)) : std::nullopt; halves && halves != merged) {
-    return fail(Code::failed, "not_additive",
-                "{} sets additive, but gives another partial when it takes a partition's rows in two parts",
-                stage.name);
-  }
+  if (stage.combine || stage.additive) TH_TRY(check_shortcuts(bound, job, shards));
   return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
 }
 
 // Each partition has an instance and a host of its own.
-Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job) {
+Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const {
   const std::vector<PartitionId>& partitions = plan.targets.partitions;
   std::vector<Disclosure> hosts;
   for (std::size_t i = 0; i < partitions.size(); ++i) {
-    SampleSource source(tables_, job, plan.targets, i, i + 1);
-    const Result<Bytes> output = scope_.program->run_partitions(plan.stage, job.args, source, allowance());
+    const auto output = run_plainly(*scope_.program, job, plan.targets, shards[i], limits_.longest_deadline);
     if (!output) {
       return fail(output.error().code, output.error().reason, "partition {}: {}", partitions[i], output.error().detail);
     }
-    hosts.push_back(TH_TRY(disclose(*output, partitions.size(), scope_.budget)));
+    hosts.push_back(TH_TRY(disclose(output->partial, partitions.size(), scope_.budget)));
     if (i >= kPartitionsShown) continue;
-    fmt::print(stderr, "  partition {}, {} rows, {} bytes: {}\n", partitions[i], source.rows(), output->size(),
-               TH_TRY(show(plan.stage, *output)));
+    fmt::print(stderr, "  partition {}, {} rows, {} bytes: {}\n", partitions[i], output->rows, output->partial.size(),
+               TH_TRY(show(plan.stage, output->partial)));
   }
   return TH_TRY(settle(hosts, scope_.budget)).partial;
 }
 
-Result<Bytes> Rehearsal::run_together(const BoundPlan& plan, const Job& job) {
-  SampleSource source(tables_, job, plan.targets, 0, plan.targets.partitions.size());
-  Bytes output = TH_TRY(scope_.program->run_partitions(plan.stage, job.args, source, allowance()));
-  const Disclosure host = TH_TRY(disclose(std::move(output), 1, scope_.budget));
-  return TH_TRY(settle({&host, 1}, scope_.budget)).partial;
-}
-
-// The earlier and the later rows of each partition have an instance each. Nothing if the table has no order.
-Result<std::optional<Bytes>> Rehearsal::run_halves(const BoundPlan& plan, const Job& job) {
-  Partial sum(abi::kKeepAll);
-  for (std::size_t i = 0; i < plan.targets.partitions.size(); ++i) {
-    const auto version = tables_.version(plan.targets.partitions[i]);
-    const rows::TableVersion& table = *version->find(job.inputs[0].table);
-    const rows::Shape& shape = *table.layout->shape;
-    if (!shape.order) return std::nullopt;
-    const std::vector middle{std::midpoint(table.history.orders().min, table.history.orders().max)};
-    for (const abi::Compare side : {abi::Compare::le, abi::Compare::gt}) {
-      Job half = job;
-      half.inputs[0].filters.push_back({shape.schema.columns[*shape.order].id, side, middle});
-      SampleSource source(tables_, half, plan.targets, i, i + 1, abi::kKeepAll);
-      TH_TRY(sum.add(TH_TRY(scope_.program->run_partitions(plan.stage, job.args, source, allowance())), scope_.budget));
-    }
+Result<> Rehearsal::check_shortcuts(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const {
+  const RowSample sample = TH_TRY(
+      RowSample::take(*scope_.program, job, plan.targets, shards, SIZE_MAX, [](const RowSample&) { return false; }));
+  const StageFinding finding = TH_TRY(check_stage(sample, [this] { return limits_.longest_deadline; }));
+  const abi::Stage& stage = sample.stage();
+  if (finding.slip) return fail(Code::failed, stage.additive ? "not_additive" : "cannot_combine", "{}", *finding.slip);
+  if (finding.rows == 0) {
+    fmt::print(stderr, "  these rows do not show whether it may set {}\n", stage.additive ? "additive" : "combine");
   }
-  const Disclosure host = TH_TRY(std::move(sum).disclose(1, scope_.budget));
-  return TH_TRY(settle({&host, 1}, scope_.budget)).partial;
+  return {};
 }
 
 Result<std::string> Rehearsal::show(std::uint32_t stage, Bytes partial) const {

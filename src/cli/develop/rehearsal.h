@@ -4,6 +4,7 @@
 
 #include "call/bound_plan.h"
 #include "cli/develop/sample_tables.h"
+#include "shard/feed.h"
 
 namespace th::develop {
 
@@ -18,9 +19,8 @@ class Rehearsal {
 
  private:
   Result<abi::Decision> follow(abi::Plan plan);
-  Result<Bytes> run_apart(const BoundPlan& plan, const Job& job);
-  Result<Bytes> run_together(const BoundPlan& plan, const Job& job);
-  Result<std::optional<Bytes>> run_halves(const BoundPlan& plan, const Job& job);
+  Result<Bytes> run_apart(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const;
+  Result<> check_shortcuts(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const;
   Result<std::string> show(std::uint32_t stage, Bytes partial) const;
   Allowance allowance() const { return {scope_.budget, limits_.longest_deadline}; }
 

@@ -64,6 +64,24 @@ struct ReadsBack : Counting {
 };
 TH_ROUTE("POST /reads-back", ReadsBack);
 
+// A slip that shows only for some arguments.
+struct RowsOrDevices {
+  struct Args {
+    bool devices = false;
+    TH_FIELDS(devices)
+  };
+  using Partial = Counting::Partial;
+
+  static constexpr bool additive = true;
+  static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
+  static void partition(const Args& args, Rows<readings::device> rows, Partial& out) {
+    if (args.devices) return DistinctDevices::partition({}, rows, out);
+    for (auto [devices] : rows.chunks()) out.count += static_cast<std::int64_t>(devices.size());
+  }
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.count); }
+};
+TH_ROUTE("POST /rows-or-devices", RowsOrDevices);
+
 // Takes pages for itself before the heap is first used, as the dense sums of an earlier SDK do.
 struct OwnPages {
   struct Args {
@@ -106,6 +124,9 @@ using SitesByMin = Levels<Top<std::string, Min<>>, readings::site>;
 using SitesByMax = Levels<Top<std::string, Max<>>, readings::site>;
 using DevicesByMin = Levels<LocalTop<readings::device, Min<>>, readings::device>;
 using DevicesByMax = Levels<LocalTop<readings::device, Max<>>, readings::device>;
+// Each instance drops its losers, and only the reducer can rank the rest.
+using DevicesByFloatSum = Levels<LocalTop<readings::device, Sum<double>>, readings::device>;
+TH_ROUTE("POST /device/float-sum", DevicesByFloatSum);
 TH_ROUTE("POST /site/min", SitesByMin);
 TH_ROUTE("POST /site/max", SitesByMax);
 TH_ROUTE("POST /device/min", DevicesByMin);
