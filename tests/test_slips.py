@@ -1,6 +1,7 @@
 """A developer's slip fails to compile, is refused with a message that names it, or gives the right answer."""
 
 import random
+import shutil
 import subprocess
 from collections import Counter
 from pathlib import Path
@@ -89,6 +90,13 @@ def sales(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> list[di
 @pytest.mark.parametrize(("route", "named"), [("lookup-join", "Lookup::find() got a key"), ("map-join", "a Map joins")])
 def test_s2_a_join_by_another_column_is_refused(cluster: Cluster, route: str, named: str) -> None:
     assert named in refusal(cluster.call(f"rows/{route}", {"how": ""}))
+
+
+def test_s2_the_test_command_notices_a_join_that_the_sdk_cannot_see(tmp_path: Path) -> None:
+    shutil.copytree(ROOT / "examples" / "payments" / "tables", tmp_path / "tables")
+    (tmp_path / "service.cc").write_text((SLIPS / "standard_join.cc").read_text())
+    assert tallyhost("test", tmp_path, "pairs?offset=0").stdout.strip() != "0"
+    assert "a join by a key without the partition" in tallyhost("test", tmp_path, "pairs?offset=1", check=False).stderr
 
 
 def test_s3_a_local_top_takes_only_partition_keys(cluster: Cluster, sales: list[dict[str, Any]]) -> None:

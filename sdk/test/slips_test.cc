@@ -240,7 +240,7 @@ TEST(Slips, S4_AViewOfATextLastsUntilPartitionReturns) {
   }
 }
 
-TEST(Slips, S4_AViewOfAGroupsKeyLastsAsLong) {
+TEST(Slips, S4_AViewOfAGroupsKeyLastsAsLongButItsRowsDoNot) {
   using Names = Tally<std::string, Sum<>>;
   using Cards = Groups<card<std::string>, shop<std::string>>;
   World<std::string> world(1);
@@ -251,6 +251,23 @@ TEST(Slips, S4_AViewOfAGroupsKeyLastsAsLong) {
     for (const std::string_view payer : kept) out[payer] += 1;
   };
   EXPECT_EQ((world.run<Names, Cards>(body)), R"([{"key":"a","sum":1},{"key":"b","sum":1},{"key":"c","sum":1}])");
+
+  const auto read = [](auto& rows, Names& out) {
+    for (auto [payee] : rows) out[payee] += 1;
+  };
+  const auto kept = [&](Cards& cards, Names& out) {
+    std::vector<Cards::Group> groups;
+    for (auto [payer, rows] : cards) groups.push_back(rows);
+    read(groups[0], out);
+  };
+  const auto twice = [&](Cards& cards, Names& out) {
+    for (auto [payer, rows] : cards) {
+      read(rows, out);
+      read(rows, out);
+    }
+  };
+  EXPECT_THAT((world.run<Names, Cards>(kept)), HasSubstr("kept past their group"));
+  EXPECT_THAT((world.run<Names, Cards>(twice)), HasSubstr("only once"));
 }
 
 TEST(Slips, S4_EveryUseOfAKeptTextOrSliceIsRefusedOnceItsChunkIsGone) {

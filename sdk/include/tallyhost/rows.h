@@ -239,15 +239,26 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
   class Group : public detail::OnePass<Group> {
    public:
-    explicit Group(Groups& groups) : groups_(groups) {}
+    explicit Group(Groups& groups) : groups_(groups), number_(groups.number_) {}
+
+    auto begin() {
+      if (number_ != groups_.number_) fail("the rows of a group were kept past their group: copy their values instead");
+      if (std::exchange(groups_.group_begun_, true) && done()) fail("the rows of a group can be read only once");
+      return detail::OnePass<Group>::begin();
+    }
     bool done() const { return groups_.done() || !(std::get<0>(*groups_.cursor_) == groups_.key_); }
     auto current() const { return detail::without_first(*groups_.cursor_); }
     void advance() { ++groups_.cursor_; }
 
    private:
     Groups& groups_;
+    std::uint64_t number_;
   };
 
+  auto begin() {
+    if (std::exchange(begun_, true) && done()) fail("the rows of a partition can be read only once");
+    return detail::OnePass<Groups>::begin();
+  }
   bool done() const { return cursor_ == std::default_sentinel; }
   auto current() {
     cursor_.check_chunk();
@@ -268,6 +279,8 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   static constexpr bool kStringKey = std::is_same_v<typename decltype(Key)::Value, std::string>;
 
   void take_key() {
+    ++number_;
+    group_begun_ = false;
     if (done()) return;
     key_ = detail::own<detail::TypeOf<Key>>(std::get<0>(*cursor_));
     if (detail::partition_keys != nullptr) detail::partition_keys->note(key_);
@@ -275,6 +288,9 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
   detail::RowCursor<Reader> cursor_;
   detail::TypeOf<Key> key_{};
+  std::uint64_t number_ = 0;  // Of the current group.
+  bool begun_ = false;
+  bool group_begun_ = false;
   std::deque<detail::TypeOf<Key>> given_keys_;  // So that a view of a string key lasts as long as that of a Text.
 };
 

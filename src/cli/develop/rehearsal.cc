@@ -1,6 +1,7 @@
 #include "cli/develop/rehearsal.h"
 
 #include "base/codec.h"
+#include "cli/develop/unpartitioned.h"
 #include "cli/printing.h"
 #include "partial/settle.h"
 #include "shard/plain_run.h"
@@ -55,7 +56,28 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
   const Bytes merged = TH_TRY(run_apart(bound, job, shards));
   fmt::print(stderr, "  merged: {}\n", TH_TRY(show(bound.stage, merged)));
   if (stage.combine || stage.additive) TH_TRY(check_shortcuts(bound, job, shards));
-  return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
+  abi::Decision decision = TH_TRY(scope_.program->reduce(bound.stage, {bound.state, merged}, allowance()));
+  // Two inputs of Groups may be walked in step, which needs them in one order. That holds only within a partition.
+  if (stage.inputs.size() > 1 && shards.size() > 1 &&
+      std::ranges::count(stage.inputs, true, &abi::Input::grouped) < 2) {
+    // All the rows at once may pass a cap, which shows nothing.
+    const Result<abi::Decision> whole = decide_unpartitioned(bound, job, shards);
+    if (whole && encode(*whole) != encode(decision)) {
+      return fail(Code::failed, "wrong_join",
+                  "{} gives another answer when all rows are in one partition: a join by a key without the partition "
+                  "column misses rows. If the answer is meant to depend on the partitions, pass --partitions 1",
+                  stage.name);
+    }
+  }
+  return decision;
+}
+
+Result<abi::Decision> Rehearsal::decide_unpartitioned(const BoundPlan& plan, const Job& job,
+                                                      std::span<const Feed::Shard> shards) const {
+  Bytes output = TH_TRY(run_unpartitioned(*scope_.program, job, plan.targets, shards, limits_.longest_deadline));
+  const Disclosure host = TH_TRY(disclose(std::move(output), 1, scope_.budget));
+  return scope_.program->reduce(plan.stage, {plan.state, TH_TRY(settle({&host, 1}, scope_.budget)).partial},
+                                allowance());
 }
 
 // Each partition has an instance and a host of its own.
