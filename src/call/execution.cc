@@ -1,6 +1,8 @@
 #include "call/execution.h"
 
 #include "base/check.h"
+#include "base/log.h"
+#include "base/metrics.h"
 #include "catalog/restore.h"
 
 namespace th {
@@ -267,6 +269,10 @@ void Execution::finish(Result<StoredResult> result) {
     outcome_.replayed = result->id != setup_.id;
     outcome_.id = result->id;
     result->receipt.reset();
+  } else if (result.error().code == Code::internal) {
+    env_.metrics.counter("broken_assertions_total", "Calls refused because their answer rested on something false")
+        .Increment();
+    log::error("a call of {} {} was refused: {}", setup_.call.request.service, outcome_.route, result.error().detail);
   }
   outcome_.result = std::move(result);
   gather_.reset();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ensure.h"
 #include "base/planted.h"
 
 namespace th {
@@ -52,5 +53,23 @@ void Gate::evict(std::span<const Covered> covered) {
 }
 
 bool Gate::complete() const { return missing_ <= (planted(PlantedFault::missing_slot) ? 1U : 0U); }
+
+Result<> check_coverage(std::span<const PartitionId> expected, std::span<const std::shared_ptr<const Report>> reports) {
+  // These faults are planted to show that the checkers of answers catch them.
+  if (planted(PlantedFault::slot_filled_twice) || planted(PlantedFault::missing_slot)) return {};
+  std::vector<bool> due(expected.empty() ? 0 : std::ranges::max(expected).value + 1);
+  for (const PartitionId partition : expected) due[partition.value] = true;
+  std::size_t covered = 0;
+  for (const std::shared_ptr<const Report>& report : reports) {
+    TH_ENSURE(report->partial.has_value(), "each reply that is merged has a partial");
+    for (const auto& [partition, epoch] : report->covered) {
+      TH_ENSURE(partition.value < due.size() && due[partition.value], "each partition is of the plan, and merged once");
+      due[partition.value] = false;
+    }
+    covered += report->covered.size();
+  }
+  TH_ENSURE(covered == expected.size(), "every partition of the plan is merged");
+  return {};
+}
 
 }  // namespace th

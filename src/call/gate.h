@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -37,5 +38,8 @@ class Gate {
   std::map<PartitionId, Term> evicted_epochs_;  // A slot never goes back to an epoch older than one that it has had.
   std::size_t missing_;
 };
+
+// Counts again, apart from any Gate, that the replies about to be merged cover each expected partition once.
+Result<> check_coverage(std::span<const PartitionId> expected, std::span<const std::shared_ptr<const Report>> reports);
 
 }  // namespace th

@@ -19,6 +19,20 @@ std::vector<Covered> at_epoch(std::uint64_t epoch, std::initializer_list<std::ui
   return all;
 }
 
+TEST(Gate, CoverageThatIsNotExactBreaksAnAssertion) {
+  const auto reason_for = [](std::initializer_list<std::vector<Covered>> replies) {
+    std::vector<std::shared_ptr<const Report>> reports;
+    for (const auto& covered : replies) reports.push_back(std::make_shared<Report>(Report{.covered = covered}));
+    const Result<> checked = check_coverage(ids({1, 2, 4}), reports);
+    return checked ? "none" : checked.error().reason;
+  };
+  EXPECT_EQ(reason_for({at_epoch(1, {4}), at_epoch(1, {1, 2})}), "none");
+  EXPECT_EQ(reason_for({at_epoch(1, {1, 2})}), "broken_assertion");
+  EXPECT_EQ(reason_for({at_epoch(1, {1, 2}), at_epoch(2, {2})}), "broken_assertion");
+  EXPECT_EQ(reason_for({at_epoch(1, {1, 2, 3})}), "broken_assertion");
+  EXPECT_EQ(reason_for({at_epoch(1, {1, 2, 9})}), "broken_assertion");
+}
+
 TEST(Gate, G1_OldLeadersMergedReplyAfterTheNewOnesIsDroppedWhole) {
   Gate gate(ids({1, 2}), 4);
   EXPECT_EQ(gate.offer(ids({2}), at_epoch(2, {2})), taken);

@@ -1,6 +1,7 @@
 #include "call/gather.h"
 
 #include "base/check.h"
+#include "base/ensure.h"
 
 namespace th {
 
@@ -20,7 +21,8 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
     parts_.push_back(part);
     work_->reports.push_back(scatter.parts()[part].report);
   }
-  step([forecast = std::move(forecast)](Work& work) {
+  step([forecast = std::move(forecast), expected = scatter.partitions()](Work& work) -> Result<Combiner::Step> {
+    TH_TRY(check_coverage(expected, work.reports));
     std::vector<std::string_view> replies;
     replies.reserve(work.reports.size());
     for (const auto& report : work.reports) replies.emplace_back(*report->partial);
@@ -52,7 +54,7 @@ void Gather::on_step(Result<Combiner::Step> step) {
   } else {
     ask_round(std::get<Combiner::Round>(*std::move(step)));
   }
-  TH_CHECK(!asked_.empty());
+  if (asked_.empty()) return done_(broken_assertion("a top that is not yet proved has a host to ask"));
   unanswered_ = asked_.size();
   work_->answers.assign(asked_.size(), {});
 }
@@ -91,7 +93,8 @@ void Gather::cancel_asks() {
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
   if (!answer) {
     const Code code = answer.error().code;
-    if (code == Code::budget || code == Code::failed) return done_(std::unexpected(std::move(answer).error()));
+    if (code == Code::budget || code == Code::failed || code == Code::internal)
+      return done_(std::unexpected(std::move(answer).error()));
     return on_lost(tag);
   }
   network_bytes_ += answer->size();

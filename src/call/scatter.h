@@ -34,6 +34,7 @@ class Scatter final : Waves::Asker {
   ~Scatter() override;
 
   const std::deque<Part>& parts() const { return parts_; }
+  const std::vector<PartitionId>& partitions() const { return plan_.targets.partitions; }
   // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
   void evict(std::uint32_t number);
 

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "partial/forecast.h"
 #include "partial/intake.h"
 #include "partial/partial.h"
@@ -30,7 +31,7 @@ struct Combiner::State {
   Result<Step> advance();
   Round ask_round();
   Shuffle ask_slices();
-  Finished finish();
+  Result<Step> finish();
 
   Intake intake;
   Bytes forecast;
@@ -42,7 +43,12 @@ struct Combiner::State {
 Result<> Combiner::State::take_slice(std::string_view bytes) {
   const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(bytes));
   if (tallies.size() != shuffled.size()) return bad_answer();
-  for (std::size_t i = 0; i < tallies.size(); ++i) TH_TRY(intake.merged().tallies()[shuffled[i]].add(tallies[i]));
+  for (std::size_t i = 0; i < tallies.size(); ++i) {
+    MergedTally& winners = intake.merged().tallies()[shuffled[i]];
+    const std::size_t keys = winners.keys().size() + tallies[i].size();
+    TH_TRY(winners.add(tallies[i]));
+    TH_ENSURE(winners.keys().size() == keys, "no key is in two slices of a shuffle");
+  }
   return intake.merged().check(intake.budget());
 }
 
@@ -94,19 +100,22 @@ Combiner::Shuffle Combiner::State::ask_slices() {
   return shuffle;
 }
 
-Combiner::Finished Combiner::State::finish() {
+Result<Combiner::Step> Combiner::State::finish() {
   asked = Finished{};
   Forecaster forecaster(forecast, intake.budget());
+  Result<> sound;
   Bytes partial = intake.merged().write([&](std::uint32_t position, const MergedTally& tally) {
     const auto ranked = spanning.find(position);
     if (ranked == spanning.end() || ranked->second.next != TopK::Next::proved)
       return tally.final_rows(tally.all_rows());
     const TopK& proof = ranked->second.proof;
     TallyRows winners = tally.final_rows(proof.bounds().exact);
+    if (sound) sound = proof.check_winners(winners);
     forecaster.add(position, intake.spanning().at(position), proof, winners);
     return winners;
   });
-  return {std::move(partial), forecaster.encode()};
+  TH_TRY(std::move(sound));
+  return Finished{std::move(partial), forecaster.encode()};
 }
 
 Combiner::Combiner(const abi::Budget& budget) : state_(std::make_unique<State>(Intake(budget))) {}

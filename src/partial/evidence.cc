@@ -1,13 +1,19 @@
 #include "partial/evidence.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "base/ensure.h"
 
 namespace th {
 
 Result<> Evidence::learn(std::size_t source, const abi::TallyView& told, const disclosure::Rest& rest) {
   Source& from = sources_[source];
   TallyRows rows = TH_TRY(known_.locate(told));
+  if (from.hosts != 0) TH_TRY(check_news(from, told, rows));
   if (from.hosts == 0) {
+    TH_ENSURE(!rest.as_before, "a source's first reply says what it holds back");
     from.hosts = std::max(rest.hosts, 1U);
     told_forecast_ &= rest.told_forecast || rest.keys == 0;
     unsure_.insert(unsure_.end(), rest.unsure.begin(), rest.unsure.end());
@@ -32,8 +38,27 @@ Result<std::vector<Evidence::Hint>> Evidence::read_hints(std::string_view bytes)
   hints.reserve(rows.size());
   for (std::size_t i = 0; i < rows.size(); ++i) {
     hints.emplace_back(rows[i], list->columns[0].values.wide(i).value(), list->columns[1].values.wide(i).value());
+    TH_ENSURE(hints.back().slack >= 0, "a hint's bound is at least its sum");
   }
   return hints;
+}
+
+// The proof has already used what this source said before, so an answer must bear that out.
+Result<> Evidence::check_news(const Source& from, const abi::TallyView& told, const TallyRows& rows) const {
+  if (rows.empty()) return {};
+  std::vector<bool> repeated(known_.keys().size());
+  for (const std::uint32_t row : from.told) repeated[row] = true;
+  absl::flat_hash_map<std::uint32_t, Int128> hinted;
+  for (const Hint& hint : from.hints) hinted[hint.row] = hint.sum + hint.slack;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (repeated[rows[at]]) continue;
+    TH_ENSURE(from.held_keys != 0, "a source that has told everything has no more keys");
+    TH_ENSURE(rows[at] >= looked_up_.size() || !looked_up_[rows[at]], "a key that was looked up has its whole total");
+    const auto hint = hinted.find(rows[at]);
+    TH_ENSURE(told.columns[0].values.wide(at).value() <= (hint != hinted.end() ? hint->second : from.next),
+              "a key that a source held back is within the bound that it gave");
+  }
+  return {};
 }
 
 // A lower threshold uncovers keys that were already given by name.

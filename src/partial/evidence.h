@@ -66,6 +66,7 @@ class Evidence {
 
  private:
   Result<std::vector<Hint>> read_hints(std::string_view bytes);
+  Result<> check_news(const Source& from, const abi::TallyView& told, const TallyRows& rows) const;
   void drop_repeats(Source& from, TallyRows& rows);
 
   MergedTally& known_;

@@ -3,11 +3,25 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "partial/forecast.h"
 
 namespace th {
 
 using disclosure::bad_answer;
+
+namespace {
+
+// Each reply is of other partitions, so a key that comes again is not a value of the partition column.
+Result<> add_reply(MergedTally& known, const abi::TallyView& tally) {
+  if (tally.header.ranking != abi::Ranking::local) return known.add(tally);
+  TH_TRY(known.expect(tally));
+  if (known.keys().find(tally).rows.empty()) return known.add(tally);
+  return fail(Code::failed, "function_trapped",
+              "a LocalTop met one key in two partitions: use Top unless the key is the partition column");
+}
+
+}  // namespace
 
 Combiner::Round round_of(std::vector<std::vector<disclosure::Ask>> by_source) {
   Combiner::Round round;
@@ -42,23 +56,26 @@ Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vec
   TH_TRY(read_tallies(reply.partial, tallies));
   TH_TRY(Footprint::of(tallies).check(budget_));
   TH_TRY(merged_.expect(tallies));
+  std::size_t rests_taken = 0;
   for (std::uint32_t i = 0; i < tallies.size(); ++i) {
     MergedTally& known = merged_.tallies()[i];
     const auto rest = std::ranges::find(reply.rests, i, &disclosure::Rest::tally);
     if (rest == reply.rests.end()) {
       if (tallies[i].size() != 0 && tallies[i].header.ranking == abi::Ranking::spanning) return bad_answer();
-      TH_TRY(known.add(tallies[i]));
+      TH_TRY(add_reply(known, tallies[i]));
       continue;
     }
+    ++rests_taken;
     if (tallies[i].header.ranking == abi::Ranking::none) return bad_answer();
     TH_TRY(known.expect(tallies[i]));
     if (tallies[i].header.ranking == abi::Ranking::local) {
-      TH_TRY(known.add(tallies[i]));
+      TH_TRY(add_reply(known, tallies[i]));
       gaps_.try_emplace(i, known, sources_).first->second.note(source, rest->next.value());
     } else {
       TH_TRY(spanning_.try_emplace(i, known, sources_).first->second.learn(source, tallies[i], *rest));
     }
   }
+  TH_ENSURE(rests_taken == reply.rests.size(), "all that a source holds back belongs to one of its tallies");
   return merged_.check(budget_);
 }
 
@@ -76,6 +93,8 @@ Result<> Intake::take_answer(const Combiner::Round::Question& question, std::str
   TH_TRY(Footprint::of(tallies).check(budget_));
   for (std::size_t i = 0; i < asks.size(); ++i) {
     const auto gaps = gaps_.find(asks[i].tally);
+    TH_ENSURE(reply.rests[i].tally == asks[i].tally && (gaps != gaps_.end() || spanning_.contains(asks[i].tally)),
+              "an answer is about the ranked tally that was asked about");
     TH_TRY(gaps != gaps_.end() ? gaps->second.learn(question.reply, asks[i], tallies[i], reply.rests[i])
                                : spanning_.at(asks[i].tally).learn(question.reply, tallies[i], reply.rests[i]));
   }

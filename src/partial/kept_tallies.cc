@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "base/hash.h"
 #include "partial/merged.h"
 #include "partial/partial.h"
@@ -103,6 +104,7 @@ bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement&
 
 Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgement& /*abridgement*/,
                         const disclosure::Slice& slice) {
+  if (slice.index >= slice.count) return bad_question();
   Bytes told;
   TallyWriter out(slice.tallies.size(), {&told});
   for (const std::uint32_t position : slice.tallies) {
@@ -119,6 +121,30 @@ Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgeme
   return told;
 }
 
+// The coordinator was told the leaders and their ceiling, and the whole tallies must bear those out.
+Result<> check_leaders(std::span<const abi::TallyView> listed, const Abridgement& abridgement,
+                       std::span<const abi::TallyView> whole) {
+  TH_ENSURE(whole.size() == listed.size(), "a whole partial has the tallies of the abridged one");
+  for (std::uint32_t position = 0; position < listed.size(); ++position) {
+    const Abridgement::Unlisted* const unlisted = abridgement.of(position);
+    if (unlisted == nullptr || listed[position].header.ranking != abi::Ranking::spanning) continue;
+    MergedTally leaders(listed[position]);
+    TH_TRY(leaders.add(listed[position]));
+    TH_TRY(leaders.expect(whole[position]));
+    const KeySet::Matches found = leaders.keys().find(whole[position]);
+    TH_ENSURE(found.rows.size() >= leaders.keys().size(), "every leader is in the whole tally");
+    for (std::uint32_t row = 0, next = 0; row < whole[position].size(); ++row) {
+      const Int128 sum = whole[position].columns[0].values.wide(row).value();
+      if (next < found.rows.size() && found.rows[next] == row) {
+        TH_ENSURE(sum == leaders.scores()[found.numbers[next++]], "the sum of each leader is exact");
+      } else {
+        TH_ENSURE(sum <= unlisted->ceiling, "no key but the leaders is above their ceiling");
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Bytes> KeptTallies::answer(std::string_view question) const {
@@ -126,8 +152,11 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
     if (!needs_whole(tallies_->views(), abridgement_, asked)) return answer_to(tallies_->views(), abridgement_, asked);
     TH_PROBE("top_k.needs_whole");
     std::call_once(made_whole_, [this] {
-      Result<Partial> partial = abridgement_.whole();
-      whole_ = partial ? partial->freeze() : std::unexpected(std::move(partial).error());
+      whole_ = [this]() -> Result<std::shared_ptr<const Tallies>> {
+        std::shared_ptr<const Tallies> whole = TH_TRY(TH_TRY(abridgement_.whole()).freeze());
+        TH_TRY(check_leaders(tallies_->views(), abridgement_, whole->views()));
+        return whole;
+      }();
     });
     if (!whole_) return std::unexpected(whole_.error());
     return answer_to((*whole_)->views(), {}, asked);

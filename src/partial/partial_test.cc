@@ -35,6 +35,46 @@ std::string refusal_of(const std::vector<Bytes>& outputs, const abi::Budget& bud
   return refusal(added);
 }
 
+Disclosure disclosed(const Sums& sums, Abridgement abridgement = {}) {
+  Partial partial;
+  EXPECT_TRUE(partial.add(output_of(sums, abi::Ranking::spanning, 1), kBudget));
+  return std::move(partial).disclose(1, kBudget, {}, std::move(abridgement)).value();
+}
+
+TEST(Partial, AHostThatContradictsItsBoundBreaksAnAssertion) {
+  Disclosure host = disclosed(ones(0, 5000));
+  EXPECT_EQ(refusal(settle({&host, 1}, kBudget)), "none");
+  Sums others = ones(0, 5000);
+  others[0].second = 50;
+  Combiner combiner(kBudget);
+  const auto round = std::get<Combiner::Round>(combiner.start(std::array{std::string_view(host.reply)}).value());
+  const Bytes told = output_of(others, abi::Ranking::spanning, 1);
+  ASSERT_EQ(round.questions.size(), 1);
+  EXPECT_EQ(refusal(combiner.resume(std::array{encode(disclosure::Reply{told, {{}}})})), "failed broken_assertion");
+}
+
+TEST(Partial, LeadersThatTheWholeTallyContradictsBreakAnAssertion) {
+  const auto outcome_with = [](const Sums& whole) {
+    const auto make_whole = [&]() -> Result<Partial> {
+      Partial partial;
+      TH_TRY(partial.add(output_of(whole, abi::Ranking::spanning, 1), kBudget));
+      return partial;
+    };
+    const Disclosure host = disclosed({{1, 5}}, {{Abridgement::Unlisted{.ceiling = 10}}, make_whole});
+    return refusal(settle({&host, 1}, kBudget));
+  };
+  EXPECT_EQ(outcome_with({{1, 5}, {2, 10}}), "none");
+  EXPECT_EQ(outcome_with({{1, 5}, {2, 11}}), "failed broken_assertion");
+  EXPECT_EQ(outcome_with({{1, 6}, {2, 10}}), "failed broken_assertion");
+  EXPECT_EQ(outcome_with({{2, 10}}), "failed broken_assertion");
+}
+
+TEST(Partial, ALocalTopWithOneKeyOnTwoHostsIsRefused) {
+  const auto local = [](const Sums& sums) { return output_of(sums, abi::Ranking::local, 2); };
+  EXPECT_EQ(refusal(settle_outputs(std::array{local(ones(0, 2)), local(ones(2, 2))})), "none");
+  EXPECT_EQ(refusal(settle_outputs(std::array{local(ones(0, 2)), local(ones(1, 2))})), "failed function_trapped");
+}
+
 TEST(Partial, N3_ExactlyTheCapOfKeysPassesAndOneMoreIsRefused) {
   abi::Budget budget = kBudget;
   budget.keys = 100;

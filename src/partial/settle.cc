@@ -1,6 +1,6 @@
 #include "partial/settle.h"
 
-#include "base/check.h"
+#include "base/ensure.h"
 
 namespace th {
 namespace {
@@ -9,7 +9,7 @@ Result<std::vector<Bytes>> answer(const Combiner::Round& round, std::span<const 
   ++settled.rounds;
   std::vector<Bytes> answers;
   for (const auto& [host, question] : round.questions) {
-    TH_CHECK(hosts[host].kept != nullptr);
+    TH_ENSURE(hosts[host].kept != nullptr, "a host that holds keys back has kept them");
     settled.coordinator_bytes += question.size();
     answers.push_back(TH_TRY(hosts[host].kept->answer(question)));
   }

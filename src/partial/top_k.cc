@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ensure.h"
 
 namespace th {
 namespace {
@@ -65,6 +66,26 @@ TopK::Next TopK::start_round(const TallyRows& named, Int128 threshold) {
 
 std::optional<disclosure::Ask> TopK::ask(std::size_t source) const {
   return evidence_.ask(source, bounds_, threshold_, allowed_keys_, named_);
+}
+
+Result<> TopK::check_winners(const TallyRows& winners) const {
+  const MergedTally& known = evidence_.known();
+  const bool all_told = bounds_.open_hosts == 0;
+  const std::size_t keep = known.header().keep;
+  TH_ENSURE(winners.size() == (all_told ? std::min<std::size_t>(keep, known.keys().size()) : keep),
+            "a top has as many keys as were asked for, or all that there are");
+  Int128 last = kAboveAll;
+  for (const std::uint32_t row : winners) {
+    TH_ENSURE(std::ranges::binary_search(bounds_.exact, row), "the total of each winner is exact");
+    last = std::min(last, known.scores()[row]);
+  }
+  const auto beats_last = [&](std::uint32_t row) { return known.scores()[row] > last; };
+  TH_ENSURE(std::ranges::count_if(bounds_.exact, beats_last) == std::ranges::count_if(winners, beats_last),
+            "no loser has a higher total than a winner");
+  TH_ENSURE(std::ranges::all_of(bounds_.inexact, [&](std::uint32_t row) { return bounds_.upper[row] < last; }),
+            "no key whose total is open can reach a winner");
+  TH_ENSURE(all_told || bounds_.untold < last, "no key that nobody has told can reach a winner");
+  return {};
 }
 
 std::optional<Int128> TopK::kth_guess(TallyRows rows) const {

@@ -27,6 +27,9 @@ class TopK {
   // As of the last plan(). After Next::proved, the winners are the best of its exact keys.
   const Evidence::Bounds& bounds() const { return bounds_; }
 
+  // After Next::proved: goes over the proof again, from its definition, for the rows that are to be published.
+  Result<> check_winners(const TallyRows& winners) const;
+
   std::uint32_t rounds() const { return rounds_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ensure.h"
 #include "base/limits.h"
 #include "shard/feed.h"
 
@@ -66,6 +67,7 @@ class OrderRun::Slice final : RowSource {
   void close_shard() {
     if (!std::exchange(open_, false)) return;
     run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows()};
+    ++run_.shards_run_;
     unpriced_.push_back(&run_.details_[shard_]);
   }
 
@@ -223,6 +225,7 @@ std::uint32_t OrderRun::depth() const {
 // Nothing if the base did not suffice.
 Result<std::optional<Disclosure>> OrderRun::conclude(std::shared_ptr<const CachedPartial>& made) {
   if (error_) return std::unexpected(*error_);
+  TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
   const Job& job = setup_.job;
   Partial all(depth());
   for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));

@@ -69,6 +69,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   Fn<void(Outcome)> done_;
 
   std::atomic<std::size_t> next_shard_ = 0;
+  std::atomic<std::size_t> shards_run_ = 0;
   std::atomic<unsigned> slices_ = 0;  // Queued or running. The last to end finishes the order.
   std::vector<CoveredDetail> details_;
 

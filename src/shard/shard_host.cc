@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
 
@@ -181,6 +182,10 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {
+  if (outcome.details.size() != report.covered.size()) {
+    report.partial = broken_assertion("a host ran as many partitions as it reports");
+    return;
+  }
   for (std::size_t shard = 0; shard < outcome.details.size(); ++shard) {
     const CoveredDetail& detail = outcome.details[shard];
     report.rows += detail.rows;
