@@ -239,10 +239,12 @@ class Cluster:
         return send(self.url(node), method, path, body, {**authorization, **(headers or {})}, self._file().get("ca"))
 
     @contextlib.contextmanager
-    def queued(self, node: int, method: str, path: str, body: Any = None) -> Iterator[Callable[[], Response]]:
+    def queued(
+        self, node: int, method: str, path: str, body: Any = None, headers: Mapping[str, str] | None = None
+    ) -> Iterator[Callable[[], Response]]:
         """Sends a request, even to a paused node, and gives a function that waits for its answer."""
         with contextlib.closing(connect(self.url(node), self._file().get("ca"))) as connection:
-            headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+            headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json", **(headers or {})}
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             yield lambda: receive(connection)
 

@@ -139,13 +139,13 @@ def test_a_node_that_was_away_lists_the_tokens_made_meanwhile(start_cluster):
     away = next(node for node in cluster.ids if node not in cluster.status()["catalog"]["replicas"])
     cluster.stop(away)
     made = make_token(cluster, "meanwhile")
-    keepers = cluster.status()["catalog"]["replicas"]
-    for node in keepers:
+    others = [node for node in cluster.ids if node != away]
+    for node in others:
         cluster.pause(node)
     cluster.start(away)
-    assert made["id"] not in str(cluster.request("GET", "/v1/principals", node=away).ok()), "it lists what it has"
+    assert cluster.request("GET", "/v1/principals", node=away).status == 503, "it cannot know whom to trust"
     cluster.pause(away)
-    for node in keepers:
+    for node in others:
         cluster.resume(node)
     cluster.retrying("PUT", "/v1/principals/later", {}).ok()
     with cluster.queued(away, "GET", "/v1/principals") as answer:

@@ -43,7 +43,8 @@ Result<Caller> Access::authorize(const std::shared_ptr<const Catalog>& catalog, 
     indexed_ = catalog;
     callers_.clear();
     for (const auto& [name, principal] : catalog->principals) {
-      for (const TokenInfo& token : principal.tokens) callers_.emplace(token.hash, Caller{catalog, name, &principal});
+      for (const TokenInfo& token : principal.tokens)
+        callers_.emplace(token.hash, Caller{catalog, name, &principal, token.hash});
     }
   }
   const auto caller = callers_.find(hash);

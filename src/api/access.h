@@ -18,6 +18,7 @@ struct Caller {
   std::shared_ptr<const Catalog> catalog;  // Owns what the other two point to.
   std::string_view name;
   const PrincipalInfo* principal = nullptr;
+  Digest token{};  // Its hash.
 
   bool may(Need need, std::string_view subject) const;
 };

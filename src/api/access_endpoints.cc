@@ -29,6 +29,10 @@ Result<Rights> parse_rights(std::string_view text) {
   return rights;
 }
 
+std::string token_from(const std::string& seed, std::int64_t created_us) {
+  return to_hex(sha256(seed + encode(created_us)));
+}
+
 }  // namespace
 
 Result<> list_principals(ApiParts& /*parts*/, Exchange& exchange) {
@@ -57,14 +61,22 @@ Result<> remove_principal(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> make_token(ApiParts& parts, Exchange& exchange) {
-  std::string token;
-  for (int word = 0; word < 4; ++word) token += fmt::format("{:016x}", parts.env.loop.random());
-  const Digest hash = sha256(token);
-  parts.cluster.change(
-      AddToken{exchange.parameters[0], {hash, parts.env.loop.wall_us()}},
-      [token, hash, respond = std::move(exchange.respond)](Result<Unheard> added) mutable {
-        respond(added ? json_response({{"id", token_id(hash)}, {"token", token}}) : problem(added.error()));
-      });
+  const ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  // A repeat must give the first token, of which only the hash is stored. So under a key it is made of the nodes'
+  // secret, the key and its time of creation.
+  std::string seed = encode(std::pair(parts.formation_token, TH_TRY(exchange.idempotency_key()))) + encode(origin.key);
+  for (int word = 0; !origin.key && word < 4; ++word) seed += encode(parts.env.loop.random());
+  const std::int64_t now_us = parts.env.loop.wall_us();
+  const TokenInfo asked{sha256(token_from(seed, now_us)), now_us};
+  const auto render = [&parts, seed, asked, key = origin.key](const Unheard& /*unheard*/) {
+    const KeyedChange* first = key ? parts.cluster.catalog()->find(*key) : nullptr;
+    const TokenInfo made = first != nullptr ? decode<TokenInfo>(first->made).value_or(TokenInfo{}) : asked;
+    const std::string token = token_from(seed, made.created_us);
+    if (sha256(token) == made.hash) return json_response({{"id", token_id(made.hash)}, {"token", token}});
+    return problem(
+        {Code::expired, "secret_changed", "the token of this key was made with another secret of the nodes"});
+  };
+  parts.cluster.change(AddToken{exchange.parameters[0], asked}, exchange.answer<Unheard>(render), origin);
   return {};
 }
 
@@ -76,7 +88,8 @@ Result<> revoke_token(ApiParts& parts, Exchange& exchange) {
       return change_catalog(parts, exchange, RevokeToken{principal->first, token.hash});
     }
   }
-  return fail(Code::not_found, "unknown_token", "{} has no token with this id", exchange.parameters[0]);
+  // An earlier try may have revoked it, so the catalog gives the answer, and that waits for the other nodes.
+  return change_catalog(parts, exchange, RevokeToken{exchange.parameters[0], sha256(exchange.parameters[1] + " id")});
 }
 
 }  // namespace th

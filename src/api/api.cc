@@ -75,9 +75,17 @@ bool needs_fresh_rights(const Endpoint& endpoint) {
                                       endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node);
 }
 
-// People and commands act on these lists: which version to go back to, which tokens to revoke.
-bool shows_catalog(const Endpoint& endpoint) {
-  return contains(std::array{list_tables, get_table, list_services, get_service, list_principals}, endpoint.handler);
+// An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
+bool needs_lease(const Endpoint& endpoint) {
+  return endpoint.need != Need::nothing && endpoint.need != Need::formation_token &&
+         !contains(std::array{get_cluster, get_metrics}, endpoint.handler);
+}
+
+// People and commands act on these lists: which version to go back to, which tokens to revoke. A loss is announced
+// before it is committed, so its key is looked up in the copy.
+bool prefers_fresh_catalog(const Endpoint& endpoint) {
+  return contains(std::array{list_tables, get_table, list_services, get_service, list_principals, lose_node},
+                  endpoint.handler);
 }
 
 HttpResponse turn_away(ApiParts& parts, const HttpRequest& request, const Error& error) {
@@ -123,54 +131,75 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
 }
 
 void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
-  dispatch(std::move(request), std::move(respond), Copy::unchecked);
+  const Instant now = parts_->shared.env.loop.now();
+  const Instant arrived = request.arrived.value_or(now);
+  request.arrived = arrived;
+  dispatch({.request = std::move(request), .respond = std::move(respond), .unread = now - arrived}, Copy::unchecked);
 }
 
-void Api::retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout) {
-  parts_->shared.cluster.refresh(
-      timeout, [this, request = std::move(request), respond = std::move(respond)](Result<> fresh) mutable {
-        fresh ? dispatch(std::move(request), std::move(respond), Copy::fresh)
-              : respond(turn_away(parts_->shared, request, fresh.error()));
-      });
+void Api::retry_when_fresh(Exchange exchange, Duration timeout) {
+  parts_->shared.cluster.refresh(timeout, [this, exchange = std::move(exchange)](Result<> fresh) mutable {
+    fresh ? dispatch(std::move(exchange), Copy::fresh)
+          : exchange.respond(turn_away(parts_->shared, exchange.request, fresh.error()));
+  });
 }
 
-void Api::dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, Copy copy) {
+void Api::retry_if_fresh_or_not(Exchange exchange) {
+  parts_->shared.cluster.refresh(kRefreshTimeout,
+                                 [this, exchange = std::move(exchange)](const Result<>& fresh) mutable {
+                                   dispatch(std::move(exchange), fresh ? Copy::fresh : Copy::unconfirmed);
+                                 });
+}
+
+// Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one.
+void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy) {
+  if (copy == Copy::unchecked) return retry_if_fresh_or_not(std::move(exchange));
+  auto go_on = [this, exchange = std::move(exchange)](bool consulted) mutable {
+    if (consulted) return dispatch(std::move(exchange), Copy::consulted);
+    exchange.respond(turn_away(parts_->shared, exchange.request,
+                               {Code::unavailable, "no_leader",
+                                "this node has no recent word of the catalog's leader, so it cannot tell whether the "
+                                "token has been revoked"}));
+  };
+  endpoint.handler == lose_node ? parts_->shared.cluster.consult(std::move(go_on))
+                                : parts_->shared.cluster.stand_in(std::move(go_on));
+}
+
+void Api::dispatch(Exchange exchange, Copy copy) {
   const bool catalog_is_fresh = copy == Copy::fresh;
   ApiParts& parts = parts_->shared;
+  const HttpRequest& request = exchange.request;
   auto found = match(request);
-  if (!found) return respond(std::move(found).error());
+  if (!found) return exchange.respond(std::move(found).error());
   const Endpoint& endpoint = *found->endpoint;
   if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
-    return respond(turn_away(parts, request, open.error()));
+    return exchange.respond(turn_away(parts, request, open.error()));
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
     if (!catalog_is_fresh && may_be_stale(caller.error()))
-      return retry_when_fresh(std::move(request), std::move(respond), kRefreshTimeout);
+      return retry_when_fresh(std::move(exchange), kRefreshTimeout);
     if (caller.error().code == Code::forbidden)
       log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
-    return respond(turn_away(parts, request, caller.error()));
+    return exchange.respond(turn_away(parts, request, caller.error()));
   }
-  if (!catalog_is_fresh && needs_fresh_rights(endpoint)) {
-    return retry_when_fresh(std::move(request), std::move(respond), kRefreshTimeoutForChanges);
-  }
-  if (copy == Copy::unchecked && shows_catalog(endpoint)) {
-    return parts.cluster.refresh(kRefreshTimeout, [this, request = std::move(request),
-                                                   respond = std::move(respond)](const Result<>& fresh) mutable {
-      dispatch(std::move(request), std::move(respond), fresh ? Copy::fresh : Copy::unconfirmed);
-    });
-  }
+  if (!catalog_is_fresh && needs_fresh_rights(endpoint))
+    return retry_when_fresh(std::move(exchange), kRefreshTimeoutForChanges);
+  if (copy < Copy::consulted && !parts.cluster.holds_lease() && needs_lease(endpoint))
+    return retry_without_lease(std::move(exchange), endpoint, copy);
+  if (copy == Copy::unchecked && prefers_fresh_catalog(endpoint)) return retry_if_fresh_or_not(std::move(exchange));
 
-  Exchange exchange{std::move(request), std::move(found->parameters), std::move(found->query), *std::move(caller),
-                    std::move(respond)};
+  exchange.parameters = std::move(found->parameters);
+  exchange.query = std::move(found->query);
+  exchange.caller = *std::move(caller);
   const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
-  Result<> handled = check_size(exchange.request.body.size(), endpoint, parts.env.limits);
+  Result<> handled = check_size(request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = check_nothing_ignored(exchange, endpoint);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
   if (audit_line) audit_line->clear();  // The second try writes its own.
-  retry_when_fresh(std::move(exchange.request), std::move(exchange.respond), kRefreshTimeout);
+  retry_when_fresh(std::move(exchange), kRefreshTimeout);
 }
 
 }  // namespace th

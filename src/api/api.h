@@ -9,6 +9,9 @@
 
 namespace th {
 
+struct Endpoint;
+struct Exchange;
+
 struct ApiOptions {
   // The hash of the token that may form the cluster, derived from the secret that the nodes share.
   Digest formation_token{};
@@ -26,10 +29,17 @@ class Api final : public HttpHandler {
 
  private:
   // What a request has learnt of this node's copy of the catalog.
-  enum class Copy : std::uint8_t { unchecked, unconfirmed, fresh };
+  enum class Copy : std::uint8_t {
+    unchecked,
+    unconfirmed,  // The catalog's leader did not answer.
+    consulted,    // Nor did it, but other nodes vouch for the copy.
+    fresh,
+  };
 
-  void dispatch(HttpRequest request, Fn<void(HttpResponse)> respond, Copy copy);
-  void retry_when_fresh(HttpRequest request, Fn<void(HttpResponse)> respond, Duration timeout);
+  void dispatch(Exchange exchange, Copy copy);
+  void retry_when_fresh(Exchange exchange, Duration timeout);
+  void retry_if_fresh_or_not(Exchange exchange);
+  void retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy);
 
   struct Parts;
   std::unique_ptr<Parts> parts_;

@@ -6,6 +6,8 @@
 namespace th {
 namespace {
 
+constexpr std::uint64_t kLatestTimeUs = 253'402'300'800'000'000;  // The end of the year 9999.
+
 Json describe(const std::vector<NodeId>& nodes) {
   Json ids = Json::array();
   for (const NodeId node : nodes) ids.push_back(node.value);
@@ -35,6 +37,7 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"ready", node.ready},
           {"slow", node.slow},
           {"joined", node.joined},
+          {"clock_us", node.reachable ? Json(node.wall_us) : Json()},
           {"free_bytes", node.free_bytes}};
 }
 
@@ -57,6 +60,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"node", env.self.value},
           {"version", catalog.version},
           {"replicas", catalog.replicas},
+          {"time_us", catalog.time_us},
           {"problems", std::move(problems)},
           {"nodes", std::move(nodes)},
           {"catalog", describe(0, report.groups.at(kCatalogGroup.value))},
@@ -96,6 +100,15 @@ Result<> form_cluster(ApiParts& parts, Exchange& exchange) {
   }
   parts.cluster.form(formation, exchange.acknowledge());
   return {};
+}
+
+Result<> accept_time(ApiParts& parts, Exchange& exchange) {
+  const Json body = TH_TRY(parse_object(exchange.request.body, {"time_us"}));
+  const Json time_us = body.value("time_us", Json());
+  if (!time_us.is_number_unsigned() || time_us == 0 || time_us.get<std::uint64_t>() > kLatestTimeUs) {
+    return fail(Code::bad_request, "bad_field", "time_us must be the present time, in microseconds since 1970");
+  }
+  return change_catalog(parts, exchange, AcceptTime{time_us.get<std::int64_t>()});
 }
 
 Result<> drain_node(ApiParts& parts, Exchange& exchange) {

@@ -3,6 +3,12 @@
 #include "api/json.h"
 
 namespace th {
+namespace {
+
+// While a node is silent every change waits this long for it, so none can have been made and undone in less.
+constexpr Duration kLongestUnkeyedWait = 1s;
+
+}  // namespace
 
 std::span<const Endpoint> endpoints() {
   static constexpr Endpoint kAll[] = {
@@ -37,6 +43,7 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/activity", Need::any_token, get_activity},
       {"GET", "/v1/cluster", Need::any_token, get_cluster},
       {"POST", "/v1/cluster/init", Need::formation_token, form_cluster},
+      {"POST", "/v1/cluster/time", Need::admin, accept_time},
       {"POST", "/v1/nodes/{id}/drain", Need::admin, drain_node},
       {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
 
@@ -58,12 +65,29 @@ std::span<const Endpoint> endpoints() {
   return kAll;
 }
 
+Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange) {
+  const HttpRequest& request = exchange.request;
+  const Caller& caller = exchange.caller;
+  const std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
+  if (exchange.unread > (key ? parts.env.limits.catalog_change_deadline : kLongestUnkeyedWait))
+    return waited_too_long(exchange.unread);
+  ChangeOrigin origin{.author = Author{caller.token, caller.principal->rights}, .arrived = request.arrived};
+  if (!key) return origin;
+  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  const Digest id = sha256(fmt::format("{} {} {}", caller.principal->id, path, *key));
+  origin.key.emplace().fingerprint = checksum(request.body, checksum(request.method));
+  std::ranges::copy_n(id.begin(), origin.key->id.size(), origin.key->id.begin());
+  return origin;
+}
+
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change) {
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   parts.cluster.change(std::move(change), exchange.answer<Unheard>([](const Unheard& unheard) {
     Json body = Json::object();
     for (const NodeId node : unheard) body["unheard"].push_back(node.value);
     return json_response(body);
-  }));
+  }),
+                       std::move(origin));
   return {};
 }
 

@@ -43,6 +43,8 @@ struct Endpoint {
 
 std::span<const Endpoint> endpoints();
 
+// For a request that changes the catalog. Refuses one that its client may have given up on and sent again elsewhere.
+Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange);
 // Makes the change and acknowledges it, naming any nodes that have not heard.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
 // For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
@@ -60,7 +62,7 @@ Handler list_services, get_service, put_service, roll_back_service, remove_servi
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc
 Handler get_health, get_ready, get_metrics, get_activity;                                 // monitoring_endpoints.cc
 Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
-Handler get_cluster, form_cluster, drain_node, lose_node;                                 // cluster_endpoints.cc
+Handler get_cluster, form_cluster, drain_node, lose_node, accept_time;                    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
 Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc
 

@@ -17,6 +17,7 @@ struct Exchange {
   std::string query;                    // Without the "?", still percent-encoded.
   Caller caller;
   Fn<void(HttpResponse)> respond;
+  Duration unread{};  // For how long the request may have waited before the node first looked at it.
 
   // The query, decoded. A name given twice is an error.
   Result<std::map<std::string, std::string>> options() const;

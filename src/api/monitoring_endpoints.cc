@@ -24,7 +24,8 @@ void update_gauges(ApiParts& parts) {
     lagging += status && status->leading && !status->lagging.empty() ? 1 : 0;
   }
   Metrics& metrics = parts.env.metrics;
-  metrics.gauge("ready", "1 if /readyz succeeds.").Set(parts.cluster.ready() && !parts.cluster.cut_off() ? 1 : 0);
+  metrics.gauge("ready", "1 if /readyz succeeds.")
+      .Set(parts.cluster.ready() && !parts.cluster.cut_off() && parts.cluster.holds_lease() ? 1 : 0);
   metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));
   metrics.gauge("replicas_leading", "Replicas that lead their group.").Set(led);
   metrics.gauge("replicas_leaderless", "Replicas that know of no leader.").Set(leaderless);
@@ -57,6 +58,8 @@ Result<> get_ready(ApiParts& parts, Exchange& exchange) {
     return fail(Code::unavailable, "not_ready", "this node is joining, catching up or leaving");
   if (parts.cluster.cut_off())
     return fail(Code::unavailable, "not_ready", "this node cannot reach most of the cluster");
+  if (!parts.cluster.holds_lease())
+    return fail(Code::unavailable, "not_ready", "this node has no recent word of the catalog's leader");
   exchange.respond(plain_text("ready\n"));
   return {};
 }

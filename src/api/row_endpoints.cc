@@ -32,7 +32,8 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
                        .content_type = std::string(exchange.request.header("content-type").value_or("")),
                        .body = std::move(exchange.request.body),
                        .principal = exchange.caller.principal->id,
-                       .kind = kind};
+                       .kind = kind,
+                       .arrived = exchange.request.arrived};
   request.options = TH_TRY(exchange.options());
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
   request.deadline = TH_TRY(exchange.deadline(parts.env.limits));

@@ -14,11 +14,13 @@ Json describe(const ServiceVersion& version) {
 
 HttpResponse render_version(const ServiceVersion& version) { return json_response(describe(version)); }
 
-Deployment deployment_by(const Exchange& exchange) {
+Result<Deployment> deployment_by(const ApiParts& parts, const Exchange& exchange) {
   const Rights& rights = exchange.caller.principal->rights;
-  return {.service = exchange.parameters[0],
-          .principal = std::string(exchange.caller.name),
-          .grantable_tables = rights.admin ? std::vector<std::string>{"*"} : rights.read};
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  return Deployment{.service = exchange.parameters[0],
+                    .principal = std::string(exchange.caller.name),
+                    .grantable_tables = rights.admin ? std::vector<std::string>{"*"} : rights.read,
+                    .origin = std::move(origin)};
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
 
 Result<> put_service(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  Deployment deployment = deployment_by(exchange);
+  Deployment deployment = TH_TRY(deployment_by(parts, exchange));
   deployment.wasm = std::move(exchange.request.body);
   parts.deployer.deploy(std::move(deployment), exchange.answer<ServiceVersion>(render_version));
   return {};
@@ -60,7 +62,8 @@ Result<> put_service(ApiParts& parts, Exchange& exchange) {
 Result<> roll_back_service(ApiParts& parts, Exchange& exchange) {
   const Json body = TH_TRY(parse_object(exchange.request.body, {"version"}));
   const std::uint32_t number = TH_TRY(count_field(body, "version"));
-  parts.deployer.roll_back(deployment_by(exchange), number, exchange.answer<ServiceVersion>(render_version));
+  Deployment deployment = TH_TRY(deployment_by(parts, exchange));
+  parts.deployer.roll_back(std::move(deployment), number, exchange.answer<ServiceVersion>(render_version));
   return {};
 }
 

@@ -84,6 +84,7 @@ struct Limits {
   std::uint64_t balance_from_rows = 1000;  // In the mean partition: before any calls, this many rows move leaders.
   Duration formation_deadline = 20s;
   Duration catalog_change_deadline = 20s;
+  Duration token_lease = 45s;  // How long a node honours tokens without word of the catalog's leader.
   Duration expire_rows_interval = 10min;
   std::uint64_t moves_per_node = 4;              // Replicas on their way to one node at a time.
   OrZero<std::uint64_t> coordinators = 0;        // Without gateways; zero is about the square root of the nodes.

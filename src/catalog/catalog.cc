@@ -1,5 +1,7 @@
 #include "catalog/catalog.h"
 
+#include <algorithm>
+
 #include "base/contains.h"
 
 namespace th {
@@ -18,6 +20,11 @@ std::string_view to_string(NodeState state) {
       return "dead";
   }
   return "unknown";
+}
+
+const KeyedChange* Catalog::find(const ChangeKey& key) const {
+  const auto found = std::ranges::find(keyed_changes, key.id, [](const KeyedChange& one) { return one.key.id; });
+  return found == keyed_changes.end() ? nullptr : &*found;
 }
 
 const NodeInfo* Catalog::find(NodeId node) const {

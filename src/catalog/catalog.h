@@ -22,6 +22,7 @@ enum class NodeState : std::uint8_t {
 
 std::string_view to_string(NodeState state);
 constexpr bool expected_up(NodeState state) { return state == NodeState::active || state == NodeState::draining; }
+constexpr bool dismissed(NodeState state) { return state == NodeState::removed || state == NodeState::dead; }
 
 // What a node says of itself.
 struct NodeProfile {
@@ -37,6 +38,7 @@ struct NodeInfo {
   NodeProfile profile;
   NodeState state = NodeState::active;
   std::vector<Incarnation> former;  // The latest few.
+  std::uint64_t dismissed_at = 0;   // The version that last made it dead or removed.
 };
 
 struct TableInfo {
@@ -71,6 +73,8 @@ struct Rights {
   std::vector<std::string> write;
   std::vector<std::string> read;  // Debug reads, and granting the table to a service.
   std::vector<std::string> deploy;
+
+  bool operator==(const Rights&) const = default;
 };
 
 struct TokenInfo {
@@ -82,6 +86,7 @@ struct PrincipalInfo {
   PrincipalId id;  // Never reused.
   Rights rights;
   std::vector<TokenInfo> tokens;
+  std::uint64_t narrowed_at = 0;  // The version that last took a right or a token away.
 };
 
 // How a recent change ended, so that a repeat of it gets the same answer.
@@ -89,6 +94,20 @@ struct ChangeOutcome {
   std::uint64_t id = 0;
   std::uint64_t version = 0;
   Result<> outcome;
+};
+
+// A client's Idempotency-Key on a change.
+struct ChangeKey {
+  std::array<std::uint8_t, 16> id{};
+  std::uint64_t fingerprint = 0;  // Of the request. The same id with another fingerprint is Code::key_reused.
+};
+
+// How the change under a key ended, for good.
+struct KeyedChange {
+  ChangeKey key;
+  std::uint64_t version = 0;
+  Result<> outcome;
+  Bytes made;  // The encoded ServiceVersion of a deploy or rollback, or the TokenInfo of a new token.
 };
 
 // A restore that has begun and not finished.
@@ -124,6 +143,12 @@ struct Catalog {
   std::string restored_from;
   Term restored_term;  // Added to the term of each new call id, which so comes after every restored one.
 
+  std::vector<KeyedChange> keyed_changes;  // The latest few thousand, oldest first.
+  std::uint64_t narrowed_at = 0;           // The version that last took a right or a token from any principal.
+  std::int64_t time_us = 0;                // The time by which rows expire; see Timekeeper. Zero until it is first set.
+
+  // Null if no change is remembered under the key's id.
+  const KeyedChange* find(const ChangeKey& key) const;
   // Null if there is no such node.
   const NodeInfo* find(NodeId node) const;
   // Those that have not been removed, whether or not they answer.

@@ -105,11 +105,26 @@ Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
   return fail(Code::conflict, "last_admin", "this would leave the cluster without an admin's token");
 }
 
+bool takes_away(const Rights& before, const Rights& after) {
+  if (after.admin) return false;
+  const auto loses = [&](std::vector<std::string> Rights::* names) {
+    return !contains(after.*names, "*") &&
+           !std::ranges::all_of(before.*names, [&](const std::string& name) { return contains(after.*names, name); });
+  };
+  return before.admin || loses(&Rights::call) || loses(&Rights::write) || loses(&Rights::read) ||
+         loses(&Rights::deploy);
+}
+
+void note_narrowing(Catalog& catalog, const std::string& principal) {
+  catalog.principals.at(principal).narrowed_at = catalog.narrowed_at = catalog.version + 1;
+}
+
 Result<> run(Catalog& catalog, const PutPrincipal& put) {
   TH_TRY(check_room(catalog.principals, put.name, "principals"));
   if (!put.rights.admin) TH_TRY(check_other_admin(catalog, put.name));
   PrincipalInfo& principal = catalog.principals[put.name];
   if (!principal.id) principal.id = catalog.last_principal = catalog.last_principal.next();
+  if (takes_away(principal.rights, put.rights)) note_narrowing(catalog, put.name);
   principal.rights = put.rights;
   return {};
 }
@@ -117,6 +132,7 @@ Result<> run(Catalog& catalog, const PutPrincipal& put) {
 Result<> run(Catalog& catalog, const RemovePrincipal& remove) {
   std::ignore = TH_TRY(find_principal(catalog, remove.name));
   TH_TRY(check_other_admin(catalog, remove.name));
+  note_narrowing(catalog, remove.name);
   catalog.principals.erase(remove.name);
   return {};
 }
@@ -140,6 +156,7 @@ Result<> run(Catalog& catalog, const RevokeToken& revoke) {
   const auto token = std::ranges::find(tokens, revoke.hash, &TokenInfo::hash);
   if (token == tokens.end()) return fail(Code::not_found, "unknown_token", "{} has no such token", revoke.principal);
   if (tokens.size() == 1) TH_TRY(check_other_admin(catalog, revoke.principal));
+  note_narrowing(catalog, revoke.principal);
   tokens.erase(token);
   return {};
 }
@@ -165,13 +182,22 @@ Result<> run(Catalog& catalog, const DrainNode& drain) {
 }
 
 Result<> run(Catalog& catalog, const DeclareLost& declared) {
-  for (const Member& member : TH_TRY(lost_members(catalog, declared))) {
+  const std::vector<Member> members = TH_TRY(lost_members(catalog, declared));
+  const NodeInfo& node = catalog.nodes.at(declared.node);
+  if (declared.on_record && node.incarnation != declared.on_record && node.incarnation != declared.running) {
+    return fail(Code::unavailable, "node_rejoined", "node {} has joined with another disk meanwhile", declared.node);
+  }
+  for (const Member& member : members) {
     if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
   }
-  NodeInfo& node = catalog.nodes[declared.node];
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
-    node.state = NodeState::dead;
+    set_state(catalog, declared.node, NodeState::dead);
   }
+  return {};
+}
+
+Result<> run(Catalog& catalog, const AcceptTime& accept) {
+  catalog.time_us = accept.time_us;
   return {};
 }
 
@@ -180,6 +206,12 @@ constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std
                                         requires(Change change) { change.backup; };
 
 }  // namespace
+
+void set_state(Catalog& catalog, NodeId node, NodeState state) {
+  NodeInfo& info = catalog.nodes.at(node);
+  if (dismissed(state) && !dismissed(info.state)) info.dismissed_at = catalog.version + 1;
+  info.state = state;
+}
 
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared) {
   const NodeInfo* node = catalog.find(declared.node);

@@ -50,7 +50,8 @@ struct DrainNode {
 // The node's disk is gone for good. If the node runs on a new disk, this speaks of its earlier ones.
 struct DeclareLost {
   NodeId node;
-  Incarnation running;  // Filled in by Cluster::change().
+  Incarnation running;    // Filled in by Cluster::change(), as is the next.
+  Incarnation on_record;  // When `running` was found out. A disk that joins afterwards is not declared lost.
 };
 
 // Closes a new cluster to all but the restore of this backup.
@@ -71,9 +72,27 @@ struct FinishRestore {
   Term newest_term;  // Of all the restored call ids.
 };
 
+// An operator's word on what time it is, which lets the expiry of rows jump there.
+struct AcceptTime {
+  std::int64_t time_us = 0;
+};
+
 using CatalogChange =
     std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
-                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore>;
+                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime>;
+
+// Who asks for a change. It is made only if the token still has the rights by which it was allowed.
+struct Author {
+  Digest token{};
+  Rights rights;
+};
+
+// The request that a change comes from. All is empty for one that the cluster makes itself.
+struct ChangeOrigin {
+  std::optional<ChangeKey> key;
+  std::optional<Author> author;
+  std::optional<Instant> arrived;  // On this node's clock. The deadline counts from then.
+};
 
 // The nodes that may not know of an acknowledged change yet.
 using Unheard = std::vector<NodeId>;

@@ -3,17 +3,51 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/contains.h"
 
 namespace th {
 namespace {
 
 constexpr std::size_t kOutcomesKept = 256;
+constexpr std::size_t kKeysKept =
+    4096;  // Each node stores them with every version: 120 KiB, or 600 if all are deploys.
 constexpr std::size_t kFormerIncarnationsKept = 256;  // A disk that is forgotten can no longer be declared lost.
 
 Result<> run(Catalog& catalog, const FoundCatalog& found) {
   if (!catalog.cluster) catalog = found.genesis;
   return {};
+}
+
+Result<> check_author(const Catalog& catalog, const Author& author) {
+  for (const auto& [name, principal] : catalog.principals) {
+    if (principal.rights == author.rights && std::ranges::count(principal.tokens, author.token, &TokenInfo::hash) > 0)
+      return {};
+  }
+  return fail(Code::unavailable, "rights_changed", "the token or its rights changed while the request was under way");
+}
+
+// What the answer to a change that has just been made needs.
+Bytes made_by(const Catalog& catalog, const CatalogChange& change) {
+  if (const auto* activate = std::get_if<ActivateService>(&change))
+    return encode(catalog.services.at(activate->name).versions.back());
+  if (const auto* add = std::get_if<AddToken>(&change)) return encode(add->token);
+  return {};
+}
+
+// A final refusal is remembered too: a drop that found no table must not find one later.
+Result<> apply_once(Catalog& catalog, const RequestChange& request) {
+  if (const KeyedChange* earlier = request.key ? catalog.find(*request.key) : nullptr) {
+    if (earlier->key.fingerprint == request.key->fingerprint) return earlier->outcome;
+    return fail(Code::key_reused, "key_reused", "this idempotency key was used for a different change");
+  }
+  if (request.author) TH_TRY(check_author(catalog, *request.author));
+  Result<> outcome = apply_change(catalog, request.change);
+  if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
+  catalog.keyed_changes.push_back(
+      {*request.key, catalog.version + 1, outcome, outcome ? made_by(catalog, request.change) : Bytes()});
+  if (catalog.keyed_changes.size() > kKeysKept) catalog.keyed_changes.erase(catalog.keyed_changes.begin());
+  return outcome;
 }
 
 Result<> run(Catalog& catalog, const RequestChange& request) {
@@ -25,7 +59,7 @@ Result<> run(Catalog& catalog, const RequestChange& request) {
   if (request.seen_version < catalog.forgotten) {
     return fail(Code::unavailable, "catalog_busy", "too many other changes overtook this one; it may have been made");
   }
-  Result<> outcome = apply_change(catalog, request.change);
+  Result<> outcome = apply_once(catalog, request);
   catalog.outcomes.push_back({request.id, ++catalog.version, outcome});
   if (catalog.outcomes.size() > kOutcomesKept) {
     catalog.forgotten = catalog.outcomes.front().version;
@@ -64,7 +98,8 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
 
 Result<> run(Catalog& catalog, const Govern& govern) {
   if (govern.seen_version != catalog.version) return fail(Code::conflict, "stale", "the catalog has changed since");
-  for (const auto& [node, state] : govern.states) catalog.nodes.at(node).state = state;
+  for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
+  if (govern.time_us) catalog.time_us = *govern.time_us;
   for (const GroupId group : govern.settled) catalog.moving.erase(group);
   for (const auto& [group, nodes] : govern.placed) {
     std::vector<NodeId>& placed = catalog.placement.at(group.value);

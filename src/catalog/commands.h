@@ -15,6 +15,8 @@ struct RequestChange {
   std::uint64_t id = 0;
   std::uint64_t seen_version = 0;  // A version from before the request was first sent.
   CatalogChange change;
+  std::optional<ChangeKey> key;  // The id tells a node's own resends, and this the client's, through any node.
+  std::optional<Author> author;
 };
 
 // Records a new node, a new disk or a new profile.
@@ -32,8 +34,9 @@ struct Govern {
   std::map<NodeId, NodeState> states;
   std::vector<GroupId> settled;
   Moves placed;
+  std::optional<std::int64_t> time_us;
 
-  bool empty() const { return states.empty() && settled.empty() && placed.empty(); }
+  bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
 };
 
 // Every partition has this job in its log.
@@ -49,6 +52,9 @@ Result<> apply_command(Catalog& catalog, const CatalogCommand& command);
 
 // Leaves the catalog as it was if it fails.
 Result<> apply_change(Catalog& catalog, const CatalogChange& change);
+
+// For a command that is about to raise the version.
+void set_state(Catalog& catalog, NodeId node, NodeState state);
 
 // The lives of a node's disk that a declaration is about.
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared);

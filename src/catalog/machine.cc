@@ -6,7 +6,7 @@ namespace th {
 namespace {
 
 struct CatalogFile {
-  std::uint32_t format = 1;
+  std::uint32_t format = 2;
   Catalog catalog;
 };
 

@@ -72,6 +72,10 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   catalog.last_table = saved.last_table;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;
+  catalog.keyed_changes = saved.keyed_changes;
+  // The old cluster's versions mean nothing here.
+  for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
+  for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
   keep_admin_tokens(catalog, tokens);
   catalog.services = std::move(catalog.restoring->services);
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);

@@ -15,14 +15,6 @@ struct AccessOptions {
   std::string path() const { return "/v1/principals/" + url_escape(name); }
 };
 
-Result<> warn_of_unheard(const Json& answer) {
-  if (!answer.contains("unheard")) return {};
-  fmt::print(stderr,
-             "The nodes {} could not be reached. They use the earlier rights until they hear from the cluster.\n",
-             answer.at("unheard").dump());
-  return {};
-}
-
 Result<> list_principals(const AccessOptions& options) {
   std::vector<std::vector<std::string>> rows{{"PRINCIPAL", "ADMIN", "CALL", "WRITE", "READ", "DEPLOY", "TOKENS"}};
   const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}));
@@ -38,15 +30,15 @@ Result<> list_principals(const AccessOptions& options) {
 Result<> put_principal(const AccessOptions& options) {
   Json rights = options.rights;
   rights["admin"] = options.admin;
-  const Json answer = TH_TRY(request_json(options.client, {"PUT", options.path(), {}, rights.dump()}));
+  TH_TRY(send_request(options.client, {"PUT", options.path(), {}, rights.dump()}));
   fmt::print("{} now has exactly these rights.\n", options.name);
-  return warn_of_unheard(answer);
+  return {};
 }
 
 Result<> remove_principal(const AccessOptions& options) {
-  const Json answer = TH_TRY(request_json(options.client, {"DELETE", options.path()}));
+  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
   fmt::print("Removed {} and its tokens.\n", options.name);
-  return warn_of_unheard(answer);
+  return {};
 }
 
 Result<> list_tokens(const AccessOptions& options) {
@@ -70,9 +62,9 @@ Result<> create_token(const AccessOptions& options) {
 Result<> revoke_token(const AccessOptions& options) {
   const bool is_token = options.token_id.size() == 2 * sizeof(Digest);
   const std::string id = is_token ? token_id(sha256(options.token_id)) : options.token_id;
-  const Json answer = TH_TRY(request_json(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(id)}));
+  TH_TRY(send_request(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(id)}));
   fmt::print("Revoked {}.\n", id);
-  return warn_of_unheard(answer);
+  return {};
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 #include "cli/cluster_file.h"
 #include "os/local_files.h"
+#include "os/secret.h"
 
 namespace th {
 namespace {
@@ -141,6 +142,8 @@ Result<HttpResponse> Client::send(HttpRequest request, Duration timeout) {
 
 Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patience, Duration silence) {
   authorize(request);
+  if (request.method != "GET" && !request.header("idempotency-key"))
+    request.headers.emplace_back("idempotency-key", make_secret());
   const auto give_up = Clock::now() + patience;
   auto reached = Clock::now();
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {

@@ -28,8 +28,8 @@ class Client {
   Result<HttpResponse> exchange(HttpRequest request, Duration timeout = 60s);
   // The same, but a status of 400 or above becomes an Error.
   Result<HttpResponse> send(HttpRequest request, Duration timeout = 60s);
-  // For requests that are safe to repeat: sends again after retryable errors, or when a node has been silent for
-  // `silence`, until `patience` has passed. The default outlasts a write's deadline.
+  // Sends again after retryable errors, or when a node has been silent for `silence`, until `patience` has passed. The
+  // default outlasts a write's deadline. All but a GET gets an Idempotency-Key if it has none, so that it acts once.
   Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s, Duration silence = 35s);
 
   // The URL of the node in use.

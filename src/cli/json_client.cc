@@ -1,11 +1,15 @@
 #include "cli/json_client.h"
 
 namespace th {
+namespace {
+
+constexpr Duration kPatience = 90s;  // A revocation may have to outlast a node's lease, of 45 s by default.
+
+}  // namespace
 
 Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request) {
   Client client = TH_TRY(Client::open(options));
-  const bool repeatable = request.method == "GET" || request.method == "PUT" || request.header("idempotency-key");
-  return repeatable ? client.send_retrying(std::move(request)) : client.send(std::move(request));
+  return client.send_retrying(std::move(request), kPatience);
 }
 
 Result<Json> request_json(const ClientOptions& options, HttpRequest request) {

@@ -10,7 +10,7 @@ namespace th {
 
 using Json = nlohmann::ordered_json;
 
-// Retries only GET, PUT and keyed requests: a repeat of another could act twice, or fail because the first succeeded.
+// Both retry, under one key.
 Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request);
 Result<Json> request_json(const ClientOptions& options, HttpRequest request);
 

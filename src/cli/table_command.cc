@@ -2,7 +2,6 @@
 #include "cli/load/source.h"
 #include "cli/printing.h"
 #include "ingest/schema_json.h"
-#include "os/secret.h"
 
 namespace th {
 namespace {
@@ -98,7 +97,6 @@ Result<> erase(const TableOptions& options) {
                                                      ? "text/csv"
                                                      : "application/json");
   }
-  request.headers.emplace_back("idempotency-key", make_secret());
   fmt::print("{}: {} deleted\n", options.name,
              TH_TRY(request_json(options.client, std::move(request))).at("deleted").dump());
   return {};

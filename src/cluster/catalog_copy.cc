@@ -8,7 +8,7 @@
 namespace th::cluster {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr Duration kFencePatience = 1s;
 
 }  // namespace
@@ -78,21 +78,32 @@ void CatalogCopy::fetch(NodeId from, bool fence, Duration timeout, Done<Fetched>
 FetchCatalog CatalogCopy::request(bool fence) const { return {diverged_ ? 0 : shared()->version, fence}; }
 
 Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
-  return [this, done = std::move(done)](Result<Fetched> fetched) mutable {
+  return [this, asked = env_.loop.now(), done = std::move(done)](Result<Fetched> fetched) mutable {
     if (!fetched) return done(std::move(fetched));
     absorb(std::exchange(fetched->update, {}));
     fetched->fenced = fetched->fenced && !diverged_;
+    if (fetched->confirmed_ago_us && !diverged_) confirm(asked - Duration(*fetched->confirmed_ago_us));
     when_stored([done = std::move(done), fetched = *std::move(fetched)]() mutable { done(std::move(fetched)); });
   };
 }
 
+Fetched CatalogCopy::offer(std::uint64_t version) const {
+  Fetched fetched{.update = history_.since(version)};
+  if (confirmed_) fetched.confirmed_ago_us = (env_.loop.now() - *confirmed_).count();
+  return fetched;
+}
+
 void CatalogCopy::serve(FetchCatalog request, Done<Fetched> reply) {
-  if (!request.fence) return reply(Fetched{.update = history_.since(request.version)});
+  if (!request.fence) return reply(offer(request.version));
   replicas_.fence({kCatalogGroup}, kFencePatience,
                   [this, request, reply = std::move(reply)](const std::vector<Fenced>& fences) mutable {
                     absorb_local();
                     const bool passed = fences[0].passed && formed() && replicas_.machine(kCatalogGroup);
-                    reply(Fetched{history_.since(request.version), passed, fences[0].hint});
+                    Fetched fetched = offer(request.version);
+                    fetched.fenced = passed;
+                    fetched.hint = fences[0].hint;
+                    if (passed) fetched.confirmed_ago_us = 0;  // The fence began after the asker asked.
+                    reply(std::move(fetched));
                   });
 }
 

@@ -19,6 +19,10 @@ class CatalogCopy {
   bool formed() const { return static_cast<bool>(shared()->cluster); }
   void on_change(Task listener) { listeners_.push_back(std::move(listener)); }
 
+  // The copy holds every change that was committed before this time. Nothing is known of a copy from the disk.
+  std::optional<Instant> confirmed() const { return confirmed_; }
+  void confirm(Instant time) { confirmed_ = std::max(confirmed_.value_or(time), time); }
+
   void absorb(CatalogUpdate update);
   // Takes what the local replica of the catalog has applied, and returns that replica's version.
   std::uint64_t absorb_local();
@@ -31,6 +35,7 @@ class CatalogCopy {
 
  private:
   void serve(FetchCatalog request, Done<Fetched> reply);
+  Fetched offer(std::uint64_t version) const;
   void store();
 
   Env& env_;
@@ -38,6 +43,7 @@ class CatalogCopy {
   Replicas& replicas_;
   CatalogHistory history_;
   std::vector<Task> listeners_;
+  std::optional<Instant> confirmed_;
   bool was_damaged_ = false;
   bool diverged_ = false;  // An update did not apply, so the next fetch asks for everything.
 

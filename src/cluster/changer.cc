@@ -1,5 +1,7 @@
 #include "cluster/changer.h"
 
+#include <fmt/ranges.h>
+
 #include "base/limits.h"
 #include "base/planted.h"
 #include "results/commands.h"
@@ -21,6 +23,23 @@ bool affects_calls(const CatalogChange& change) {
          std::holds_alternative<RemoveService>(change);
 }
 
+// Whose rights or tokens the change may take away.
+const std::string* principal_of(const CatalogChange& change) {
+  if (const auto* put = std::get_if<PutPrincipal>(&change)) return &put->name;
+  if (const auto* remove = std::get_if<RemovePrincipal>(&change)) return &remove->name;
+  if (const auto* revoke = std::get_if<RevokeToken>(&change)) return &revoke->principal;
+  return nullptr;
+}
+
+// A version that holds all that the change, or an earlier try of it, took away. Zero if it took nothing.
+std::uint64_t narrowed_at(const Catalog& catalog, const std::string& name, const std::optional<ChangeKey>& key) {
+  const auto principal = catalog.principals.find(name);
+  const std::uint64_t latest =
+      principal != catalog.principals.end() ? principal->second.narrowed_at : catalog.narrowed_at;
+  const KeyedChange* first = key ? catalog.find(*key) : nullptr;
+  return first != nullptr ? std::min(first->version, latest) : latest;
+}
+
 }  // namespace
 
 void submit_command(Proposer& proposer, const CatalogCommand& command, Duration timeout, Done<> done) {
@@ -30,15 +49,19 @@ void submit_command(Proposer& proposer, const CatalogCommand& command, Duration 
                   });
 }
 
-Changer::Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper)
-    : context_(context), proposer_(proposer), refresher_(refresher), sweeper_(sweeper) {}
+Changer::Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper, const Lease& lease)
+    : context_(context), proposer_(proposer), refresher_(refresher), sweeper_(sweeper), lease_(lease) {}
 
-void Changer::change(CatalogChange change, Done<Unheard> done) {
-  const Instant deadline = context_.env.loop.now() + context_.env.limits.catalog_change_deadline;
-  auto job = std::make_unique<Job>(std::move(change), deadline, std::move(done));
-  const auto* declared = std::get_if<DeclareLost>(&job->change);
-  if (declared == nullptr || context_.catalog->find(declared->node) == nullptr) return commit(std::move(job));
+void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> done) {
+  const Instant deadline =
+      origin.arrived.value_or(context_.env.loop.now()) + context_.env.limits.catalog_change_deadline;
+  const bool repeated = origin.key && context_.catalog->find(*origin.key) != nullptr;
+  auto job = std::make_unique<Job>(std::move(change), std::move(origin), deadline, std::move(done));
+  auto* declared = std::get_if<DeclareLost>(&job->change);
+  if (declared == nullptr || repeated || context_.catalog->find(declared->node) == nullptr)
+    return commit(std::move(job));
   const NodeId node = declared->node;
+  declared->on_record = context_.catalog->find(node)->incarnation;
   sweeper_.sweep({}, {node}, [this, job = std::move(job)](const Sweeper::Beats& beats) mutable {
     std::get<DeclareLost>(job->change).running = beats.empty() ? Incarnation() : beats.front().member.incarnation;
     spread_loss(std::move(job));
@@ -48,19 +71,24 @@ void Changer::change(CatalogChange change, Done<Unheard> done) {
 // The catalog's own replicas may be waiting for the lost node, so the word cannot wait to be committed.
 void Changer::spread_loss(JobPtr job) {
   const Catalog& catalog = *context_.catalog;
-  const auto lost = lost_members(catalog, std::get<DeclareLost>(job->change));
+  const auto& declared = std::get<DeclareLost>(job->change);
+  if (time_left(*job) == 0ms || catalog.find(declared.node)->incarnation != declared.on_record)
+    return commit(std::move(job));
+  const auto lost = lost_members(catalog, declared);
   if (!lost) return job->done(std::unexpected(lost.error()));
   sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
                  [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
 }
 
 void Changer::commit(JobPtr job) {
-  const RequestChange request{context_.env.loop.random(), context_.catalog->version, job->change};
+  const RequestChange request{context_.env.loop.random(), context_.catalog->version, job->change, job->origin.key,
+                              job->origin.author};
   const Duration timeout = time_left(*job);
   submit_command(proposer_, request, timeout, [this, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
     // "Not found" may answer the repeat of a removal that was cut short, and so is as good as an acknowledgement.
-    if (outcome || (outcome.error().code == Code::not_found && affects_calls(job->change))) {
+    const bool removes = affects_calls(job->change) || principal_of(job->change) != nullptr;
+    if (outcome || (outcome.error().code == Code::not_found && removes)) {
       return await_effect(std::move(job));
     }
     if (outcome.error().reason != "forming" || time_left(*job) == 0ms)
@@ -83,12 +111,29 @@ void Changer::await_effect(JobPtr job) {
       return;
     }
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
+    if (principal_of(job->change) != nullptr) return outlast_leases(std::move(job));
     // A node that the catalog's leader has given up on may still serve the others.
     sweeper_.spread(context_.catalog->current_nodes(),
                     [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
                       if (!affects_calls(job->change)) return job->done(std::move(unheard));
                       raise_floors(std::move(job), version, std::move(unheard));
                     });
+  });
+}
+
+// Most nodes must have heard in any case, so that Lease::consult() finds one of them.
+void Changer::outlast_leases(JobPtr job) {
+  const std::uint64_t version = narrowed_at(*context_.catalog, *principal_of(job->change), job->origin.key);
+  const std::vector<NodeId> holders = lease_.holders();
+  sweeper_.spread(holders, [this, version, asked = holders.size(), job = std::move(job)](Unheard unheard) mutable {
+    const Duration left = lease_.left_before(version);
+    if (version == 0 || unheard.empty() || (left == 0us && 2 * unheard.size() < asked))
+      return job->end(std::move(unheard));
+    job->done(
+        fail(Code::unavailable, "not_everywhere",
+             "the change is recorded, but the nodes [{}] have not heard of it, and may use the earlier rights for "
+             "up to {} s more; send it again",
+             fmt::join(unheard, ", "), std::chrono::ceil<std::chrono::seconds>(left).count()));
   });
 }
 
@@ -107,7 +152,7 @@ void Changer::raise_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
                    "not see it yet; send it again",
                    missed, outcomes.size()));
         }
-        job->outcome ? job->done(unheard) : job->done(std::unexpected(job->outcome.error()));
+        job->end(unheard);
       });
 }
 

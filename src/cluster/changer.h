@@ -1,31 +1,38 @@
 #pragma once
 
 #include "catalog/commands.h"
+#include "cluster/lease.h"
 #include "cluster/refresher.h"
 #include "cluster/sweeper.h"
 
 namespace th::cluster {
 
 // Cluster::change(), on the node that was asked: commit, wait for a table's job, sweep, then raise the result groups'
-// floors. The sweep comes first, so that a coordinator seldom meets a floor above its own catalog. Loop thread only.
+// floors. The sweep comes first, so that a coordinator seldom meets a floor above its own catalog. A change
+// of rights waits for the nodes' leases instead of floors. A repeat under a key takes every step again, though the
+// catalog changes nothing. Loop thread only.
 class Changer {
  public:
-  Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper);
+  Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper, const Lease& lease);
 
-  void change(CatalogChange change, Done<Unheard> done);
+  void change(CatalogChange change, ChangeOrigin origin, Done<Unheard> done);
 
  private:
   struct Job {
     CatalogChange change;
+    ChangeOrigin origin;
     Instant deadline;
     Done<Unheard> done;
     Result<> outcome;
+
+    void end(Unheard unheard) { outcome ? done(std::move(unheard)) : done(std::unexpected(outcome.error())); }
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void spread_loss(JobPtr job);
   void commit(JobPtr job);
   void await_effect(JobPtr job);
+  void outlast_leases(JobPtr job);
   void raise_floors(JobPtr job, std::uint64_t version, Unheard unheard);
   Duration time_left(const Job& job) const { return std::max(job.deadline - context_.env.loop.now(), Duration(0)); }
 
@@ -33,6 +40,7 @@ class Changer {
   Proposer& proposer_;
   Refresher& refresher_;
   Sweeper& sweeper_;
+  const Lease& lease_;
 };
 
 // Commits one command to the catalog's group, and gives its outcome.

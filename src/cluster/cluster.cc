@@ -28,12 +28,14 @@ struct Cluster::Parts {
       joiner.note_sweep();
       contact.note_sweep();
     }
+    lease.hear(news);
     return steward.hear(news);
   }
 
   ClusterOptions options;
   cluster::CatalogCopy catalog;
   cluster::Context context;
+  cluster::Lease lease{context};
   Router router{context};
   Proposer proposer{context, router};
   cluster::ProposalHost proposal_host{context};
@@ -49,7 +51,7 @@ struct Cluster::Parts {
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward};
   cluster::TableJobs table_jobs{context, proposer};
-  cluster::Changer changer{context, proposer, refresher, sweeper};
+  cluster::Changer changer{context, proposer, refresher, sweeper, lease};
   cluster::Reporter reporter{context, joiner, steward};
 };
 
@@ -71,9 +73,12 @@ void Cluster::refresh(Duration timeout, Done<> done) { parts_->refresher.refresh
 void Cluster::catch_up(std::uint64_t version, Duration timeout, Done<> done) {
   parts_->catch_up.reach(version, timeout, std::move(done));
 }
-void Cluster::change(CatalogChange change, Done<Unheard> done) {
-  parts_->changer.change(std::move(change), std::move(done));
+void Cluster::change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin) {
+  parts_->changer.change(std::move(change), std::move(origin), std::move(done));
 }
+bool Cluster::holds_lease() const { return parts_->lease.held(); }
+void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }
+void Cluster::consult(Fn<void(bool)> done) { parts_->lease.consult(std::move(done)); }
 
 Router& Cluster::router() { return parts_->router; }
 Proposer& Cluster::proposer() { return parts_->proposer; }

@@ -36,8 +36,16 @@ class Cluster {
   void catch_up(std::uint64_t version, Duration timeout, Done<> done);
   // Succeeds once the change is committed and has reached the reachable nodes, this one included, and names the others.
   // A change of a table is then in every partition's log. After one of a table or a service, no new call can use an
-  // earlier catalog. It applies at most once.
-  void change(CatalogChange change, Done<Unheard> done);
+  // earlier catalog. After one that takes a right or token away, no node honours it. It applies at most once, also
+  // among all changes under its key, and not after its deadline.
+  void change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin = {});
+  // Whether the copy is recent enough to honour its tokens.
+  bool holds_lease() const;
+  // For when the catalog has no leader: takes the newest copy that any node has, and says whether at least half
+  // answered.
+  void consult(Fn<void(bool)> done);
+  // For a node that is dead or removed: takes the copy of a node that holds a lease now, and says whether it found one.
+  void stand_in(Fn<void(bool)> done);
 
   Router& router();
   Proposer& proposer();

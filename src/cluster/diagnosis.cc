@@ -12,6 +12,14 @@ namespace {
 
 constexpr std::size_t kMostListed = 10;
 constexpr std::uint64_t kLowDiskBytes = 1_GiB;  // Above the reserve.
+constexpr Duration kMostSkew = 30s;             // Far more than the second or two over which a report reads the clocks.
+constexpr Duration kMostExpiryLag = 1h;         // Each stop of the whole cluster adds its length, and up to a minute.
+
+std::string roughly(Duration span) {
+  if (span >= 48h) return fmt::format("{} days", (span + 12h) / 24h);
+  if (span >= 2h) return fmt::format("{} hours", (span + 30min) / 1h);
+  return span >= 2min ? fmt::format("{} minutes", (span + 30s) / 1min) : fmt::format("{} seconds", span / 1s);
+}
 
 template <class Ids>
 std::string listed(std::string_view noun, const Ids& ids) {
@@ -48,6 +56,7 @@ class Examiner {
     leaderless();
     unreachable();
     strained();
+    clocks();
     thin();
     demoted();
     in_progress();
@@ -137,6 +146,32 @@ class Examiner {
     about_nodes("warning", "Much slower than the others, and so not leading",
                 "Check its CPU, disk and network. It leads again once it has kept up for a while.",
                 [](const NodeReport& node, NodeState) { return node.slow; });
+  }
+
+  // The clock nearest to the catalog's time is taken for right, since that time cannot jump.
+  void clocks() {
+    std::vector<NodeReport> running = report_.nodes;
+    std::erase_if(running, [](const NodeReport& node) { return !node.reachable; });
+    if (running.empty()) return;
+    const NodeReport right = std::ranges::min(
+        running, {}, [&](const NodeReport& node) { return std::abs(node.wall_us - catalog_.time_us); });
+    std::map<std::string, std::vector<NodeId>> skewed;
+    for (const NodeReport& node : running) {
+      const Duration skew(node.wall_us - right.wall_us);
+      if (std::chrono::abs(skew) <= kMostSkew) continue;
+      skewed[roughly(std::chrono::abs(skew)) + (skew > 0us ? " ahead of" : " behind")].push_back(node.id);
+    }
+    for (const auto& [how, nodes] : skewed) {
+      add("warning", fmt::format("Clock skew, {} node {}: {}", how, right.id, listed("node", nodes)),
+          "Set the clocks right. Rows expire by the time that most nodes' clocks have reached.");
+    }
+    const Duration lag(right.wall_us - catalog_.time_us);
+    const bool expiring =
+        std::ranges::any_of(catalog_.tables, [](const auto& table) { return table.second.schema.retention_s > 0; });
+    if (expiring && catalog_.time_us != 0 && lag > kMostExpiryLag + limits_.expire_rows_interval) {
+      add("warning", fmt::format("The clocks are {} ahead of the time by which rows expire", roughly(lag)),
+          "The clocks have jumped, or most nodes were stopped. If the clocks are right, run: tallyhost accept-time");
+    }
   }
 
   void thin() {

@@ -47,6 +47,7 @@ Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward)
       sweeper_(sweeper),
       steward_(steward),
       liveness_(context.env.limits),
+      timekeeper_(context),
       leader_planner_(context.env.limits),
       timer_(context.env.loop) {
   context.catalog.on_change([this] { wake(); });
@@ -92,8 +93,13 @@ bool Governor::plan_due() {
 
 void Governor::sweep() {
   const bool wants_samples = plan_due() || context_.env.loop.now() >= sample_at_;
-  const Bulletin bulletin{
-      {context_.env.self, term_}, liveness_.slow(), liveness_.wall_us(), wants_samples, notice_.to_lead()};
+  const Bulletin bulletin{.leader = {context_.env.self, term_},
+                          .slow = liveness_.slow(),
+                          .wall_us = liveness_.wall_us(),
+                          .wants_samples = wants_samples,
+                          .to_lead = notice_.to_lead(),
+                          .round = ++round_,
+                          .missed = liveness_.missed()};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
                    swept(*before, beats, wants_samples);
@@ -108,8 +114,9 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   advance();
   Govern govern = decide(before, beats);
   notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now());
-  if (govern.empty()) return end_round();
-  governed_at_ = context_.env.loop.now();
+  govern.time_us = timekeeper_.next(liveness_.wall_us());
+  if (!govern.concerns_nodes() && !govern.time_us) return end_round();
+  if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
 }

@@ -6,6 +6,7 @@
 #include "cluster/liveness.h"
 #include "cluster/steward.h"
 #include "cluster/sweeper.h"
+#include "cluster/timekeeper.h"
 
 namespace th::cluster {
 
@@ -32,6 +33,8 @@ class Governor {
   Sweeper& sweeper_;
   const Steward& steward_;
   Liveness liveness_;
+  Timekeeper timekeeper_;
+  std::uint64_t round_ = 0;
   LeaderPlanner leader_planner_;
   LeaderNotice notice_;
   Instant sample_at_;

@@ -39,9 +39,8 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
     if (record.missed == 0) record.silent_since = now;
     record.missed = heard.contains(id) ? 0 : record.missed + 1;
   }
-  wall_us_.reset();
+  judge_time(catalog, beats);
   if (beats.size() * 2 <= expected) return;
-  wall_us_ = lower_median(beats, &Beat::wall_us);
   // A busy gateway lags far more than a host does, and taking its calls away would only sink the other gateways.
   std::map<NodeRole, std::vector<Beat>> by_role;
   for (const Beat& beat : beats) {
@@ -49,6 +48,19 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
     by_role[node != nullptr ? node->profile.role : NodeRole::data].push_back(beat);
   }
   for (const auto& [role, alike] : by_role) judge_lag(alike);
+}
+
+void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
+  std::map<NodeId, std::int64_t> shown_us;
+  for (const Beat& beat : beats) shown_us[beat.member.node] = beat.wall_us;
+  const std::vector<NodeId> nodes = catalog.current_nodes();
+  std::vector<std::int64_t> clocks_us;
+  for (const NodeId id : nodes) {
+    if (shown_us.contains(id)) clocks_us.push_back(shown_us[id]);
+  }
+  std::ranges::sort(clocks_us, std::greater());
+  wall_us_.reset();
+  if (clocks_us.size() > nodes.size() / 2) wall_us_ = clocks_us[nodes.size() / 2];
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
@@ -97,6 +109,14 @@ std::map<NodeId, NodeState> Liveness::verdicts(const Catalog& catalog, Instant n
     if (state != node->state) states[id] = state;
   }
   return states;
+}
+
+std::vector<NodeId> Liveness::missed() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, record] : records_) {
+    if (record.missed > 0) nodes.push_back(id);
+  }
+  return nodes;
 }
 
 std::vector<NodeId> Liveness::slow() const {

@@ -17,7 +17,9 @@ class Liveness {
   // The states that should change.
   std::map<NodeId, NodeState> verdicts(const Catalog& catalog, Instant now) const;
   std::vector<NodeId> slow() const;
-  // No clock of a minority can move it ahead. Empty unless most nodes answered.
+  // Those that the last sweep did not hear.
+  std::vector<NodeId> missed() const;
+  // The latest time that the clocks of more than half of the nodes have reached. A silent node's has reached none.
   std::optional<std::int64_t> wall_us() const { return wall_us_; }
 
  private:
@@ -28,6 +30,7 @@ class Liveness {
     bool slow = false;
   };
 
+  void judge_time(const Catalog& catalog, const std::vector<Beat>& beats);
   void judge_lag(const std::vector<Beat>& beats);
 
   const Limits& limits_;

@@ -4,13 +4,19 @@
 
 namespace th::cluster {
 
-ProposalHost::ProposalHost(Context context) : context_(context) {
+ProposalHost::ProposalHost(Context context) : context_(context), run_(context.env.loop.random()) {
   detour::on<Propose>(context.bus, [this](Way from, const Propose& message) { on_propose(from, message); });
+  detour::on<AskTime>(context.bus, [this](Way from, AskTime /*message*/) { answers_to(from); });
 }
 
 void ProposalHost::on_propose(Way from, const Propose& message) {
   for (const Propose::Entry& entry : message.entries) {
-    if (!running_.emplace(from.to, entry.id).second) continue;
+    if (running_.contains({from.to, entry.id})) continue;
+    if (message.run != run_ || entry.deadline_us < now().us) {
+      answer(from, {entry.id, fail(Code::deadline, "late", "the proposal may be past its deadline")});
+      continue;
+    }
+    running_.emplace(from.to, entry.id);
     context_.replicas.propose(
         entry.group, Bytes(entry.command),
         [this, from, id = entry.id, group = entry.group](Result<Bytes> outcome) {
@@ -27,13 +33,16 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
   }
 }
 
-void ProposalHost::answer(Way to, Proposed::Entry entry) {
+Proposed& ProposalHost::answers_to(Way to) {
   if (answers_.empty()) {
     context_.env.loop.at_end_of_turn([this] {
-      for (const auto& [way, proposed] : std::exchange(answers_, {})) detour::send(context_.bus, way, proposed);
+      for (auto& [way, proposed] : std::exchange(answers_, {})) {
+        proposed.now = now();
+        detour::send(context_.bus, way, proposed);
+      }
     });
   }
-  answers_[to].entries.push_back(std::move(entry));
+  return answers_[to];
 }
 
 }  // namespace th::cluster

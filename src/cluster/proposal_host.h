@@ -14,9 +14,13 @@ class ProposalHost {
 
  private:
   void on_propose(Way from, const Propose& message);
-  void answer(Way to, Proposed::Entry entry);
+  void answer(Way to, Proposed::Entry entry) { answers_to(to).entries.push_back(std::move(entry)); }
+  Proposed& answers_to(Way to);
+
+  HostTime now() const { return {run_, context_.env.loop.now().time_since_epoch().count()}; }
 
   Context context_;
+  const std::uint64_t run_;
   std::set<std::pair<NodeId, std::uint64_t>> running_;  // Bounded by what Replicas takes.
   std::map<Way, Proposed> answers_;
 };

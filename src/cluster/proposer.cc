@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "cluster/drift.h"
 #include "cluster/router.h"
 
 namespace th {
@@ -22,6 +23,11 @@ std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
 }
 
 }  // namespace
+
+std::int64_t Proposer::Reading::at(Instant instant) const {
+  const Duration span = instant - received;
+  return shown.us + (span - cluster::most_drift(span)).count();
+}
 
 Proposer::Proposer(cluster::Context context, Router& router)
     : context_(context),
@@ -80,10 +86,15 @@ void Proposer::flush() {
     const auto position = items_.find(attempt);
     if (position == items_.end()) return true;
     Item& item = position->second;
+    if (now >= item.batch->deadline) return true;  // The next tick fails it.
     item.way = router_.way(item.proposal.group);
     item.term = router_.hint(item.proposal.group).term;
     const NodeId host = item.way.to;
     if (!host || unanswered_bytes_[host] >= limits.proposal_window_bytes) return false;
+    if (!readings_.contains(host)) {
+      ask_time(item.way);
+      return false;
+    }
 
     const Bytes& command = item.proposal.command;
     auto& [message, size_bytes] = messages[item.way];
@@ -91,7 +102,10 @@ void Proposer::flush() {
       detour::send(context_.bus, item.way, std::exchange(message, {}));
       size_bytes = 0;
     }
-    message.entries.push_back({attempt, item.proposal.group, command, item.proposal.from_reserve});
+    const Reading& reading = readings_.at(host);
+    message.run = reading.shown.run;
+    message.entries.push_back(
+        {attempt, item.proposal.group, command, item.proposal.from_reserve, reading.at(item.batch->deadline)});
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;
@@ -102,6 +116,15 @@ void Proposer::flush() {
   // Small writes mostly go to different hosts, so waiting saves few messages. It is for a node that cannot keep up.
   budget_.spend(messages.size(), now);
   if (const Duration wait = budget_.wait(now); wait > 0us) pace_timer_.start(wait, [this] { flush(); });
+}
+
+// Once a tick, until the host has answered.
+void Proposer::ask_time(Way way) {
+  const Instant now = context_.env.loop.now();
+  const auto [asked, first] = time_asked_.try_emplace(way, now);
+  if (!first && now - asked->second < kTick) return;
+  asked->second = now;
+  detour::send(context_.bus, way, cluster::AskTime{});
 }
 
 void Proposer::leave_host(Item& item) {
@@ -139,6 +162,8 @@ void Proposer::finish(Items::iterator position, Result<Bytes> outcome) {
 
 void Proposer::on_outcomes(Way from, cluster::Proposed proposed) {
   router_.note_answer(from);
+  readings_[from.to] = {proposed.now, context_.env.loop.now()};
+  time_asked_.erase(from);
   for (auto& [attempt, outcome, hint] : proposed.entries) {
     const auto position = items_.find(attempt);
     if (position == items_.end() || position->second.way.to != from.to) continue;
@@ -146,7 +171,7 @@ void Proposer::on_outcomes(Way from, cluster::Proposed proposed) {
     router_.learn(item.proposal.group, hint);
     if (outcome || outcome.error().code == Code::disk_full || outcome.error().code == Code::too_large) {
       finish(position, std::move(outcome));
-    } else if (router_.leader(item.proposal.group) != from.to) {
+    } else if (outcome.error().code == Code::deadline || router_.leader(item.proposal.group) != from.to) {
       requeue(position);
     } else if (item.stage == Stage::sent) {
       item.overloaded = outcome.error().reason == "overloaded";
@@ -170,6 +195,7 @@ void Proposer::on_router_change() {
 }
 
 void Proposer::on_reset(NodeId host) {
+  readings_.erase(host);  // It may be restarting.
   for (auto& [attempt, item] : items_) {
     if (item.stage != Stage::sent || item.way.first_hop() != host) continue;
     item.overloaded = false;

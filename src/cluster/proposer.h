@@ -22,6 +22,11 @@ struct Proposal {
 // leader, so a command must be harmless to repeat. Loop thread only.
 //
 // A host that is merely slow is not sent a command twice: it is asked whether it still has it.
+//
+// No command enters a log after its timeout, however long it lay in a socket or on a paused node. The clocks need not
+// agree for that: each answer shows the host's clock, and a command carries its deadline on that clock. Say an answer
+// shows 500 s and comes 30 s before the deadline. The host's clock had then reached at least 500 s, so the host is told
+// to refuse the command after 530 s. If that was too strict, the refusal brings a newer reading for the next attempt.
 class Proposer {
  public:
   Proposer(cluster::Context context, Router& router);
@@ -53,8 +58,17 @@ class Proposer {
   };
   using Items = std::map<std::uint64_t, Item>;  // By attempt.
 
+  struct Reading {
+    cluster::HostTime shown;
+    Instant received;
+
+    // What the host's clock shows at least when this node's shows `instant`.
+    std::int64_t at(Instant instant) const;
+  };
+
   void schedule_flush();
   void flush();
+  void ask_time(Way way);
   void leave_host(Item& item);
   void requeue(Items::iterator position);
   void rest(Item& item);
@@ -71,6 +85,8 @@ class Proposer {
   std::uint64_t held_bytes_ = 0;
   std::vector<std::uint64_t> queued_;
   std::map<NodeId, std::uint64_t> unanswered_bytes_;
+  std::map<NodeId, Reading> readings_;
+  std::map<Way, Instant> time_asked_;
   bool flush_scheduled_ = false;
   WriteBudget budget_;
   Timer pace_timer_;

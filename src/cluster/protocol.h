@@ -58,6 +58,7 @@ struct Fetched {
   CatalogUpdate update;
   bool fenced = false;
   LeaderHint hint;
+  std::optional<std::int64_t> confirmed_ago_us;  // See CatalogCopy::confirmed().
 };
 
 struct FetchCatalog {
@@ -71,9 +72,11 @@ struct FetchCatalog {
 struct Bulletin {
   LeaderHint leader;
   std::vector<NodeId> slow;
-  std::optional<std::int64_t> wall_us;  // The median of the nodes' clocks, a sweep ago.
+  std::optional<std::int64_t> wall_us;  // What most nodes' clocks had reached, a sweep ago.
   bool wants_samples = false;
   std::map<NodeId, std::vector<GroupId>> to_lead;  // The placement will say so once these nodes have warmed up.
+  std::uint64_t round = 0;     // Counts the leader's sweeps. Each has its own fence, begun after the last one ended.
+  std::vector<NodeId> missed;  // Those whose beats the last round did not bring.
 };
 
 struct News {
@@ -156,6 +159,12 @@ struct AskHeat {
 
 // ---- Proposals
 
+// A reading of the monotonic clock of one run of a node.
+struct HostTime {
+  std::uint64_t run = 0;  // Random.
+  std::int64_t us = 0;
+};
+
 struct Propose {
   static constexpr MessageKind kKind{230, Lane::bulk};
   struct Entry {
@@ -163,9 +172,11 @@ struct Propose {
     GroupId group;
     std::string_view command;
     bool from_reserve = false;
+    std::int64_t deadline_us = 0;  // On the receiver's clock.
   };
   std::vector<Entry> entries;
   std::vector<std::uint64_t> overdue;  // Sent earlier. The receiver fails those that it is not working on.
+  std::uint64_t run = 0;               // Of the receiver, whose clock the deadlines are on.
 };
 
 struct Proposed {
@@ -176,6 +187,12 @@ struct Proposed {
     LeaderHint hint;
   };
   std::vector<Entry> entries;
+  HostTime now;
+};
+
+// Answered with a Proposed, for the sake of its time.
+struct AskTime {
+  static constexpr MessageKind kKind{232, Lane::bulk};
 };
 
 // ---- Reports

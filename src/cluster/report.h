@@ -32,6 +32,7 @@ struct NodeReport {
   bool slow = false;    // It lags behind the others, and so avoids leading.
   bool joined = false;  // The catalog knows its present disk.
   std::vector<DemotedStage> demoted;
+  std::int64_t wall_us = 0;
 };
 
 struct ClusterReport {

@@ -64,6 +64,7 @@ bool Reporter::ready() {
 Inspection Reporter::inspect() {
   Inspection inspection{.node = {context_.env.self, true, ready(), free_bytes_, steward_.slow(), joiner_.joined()}};
   if (fill_in_) fill_in_(inspection.node);
+  inspection.node.wall_us = context_.env.loop.wall_us();
   for (const GroupId group : context_.replicas.groups()) {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (status && status->leading) {

@@ -23,9 +23,11 @@ void Retention::schedule(Duration delay) {
 
 void Retention::expire() {
   const Bulletin* bulletin = steward_.bulletin();
-  if (bulletin == nullptr || !bulletin->wall_us) return schedule(context_.env.limits.sweep_interval);
+  if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0)
+    return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
-  const std::int64_t now_s = std::min(*bulletin->wall_us, context_.env.loop.wall_us()) / kMicrosASecond;
+  const std::int64_t now_s =
+      std::min({context_.catalog->time_us, *bulletin->wall_us, context_.env.loop.wall_us()}) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;
@@ -34,7 +36,7 @@ void Retention::expire() {
         __builtin_mul_overflow(before_s, kMicrosASecond, &before_us)) {
       continue;
     }
-    const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us}));
+    const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us, table.version}));
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
       // The next round makes up for a failure.

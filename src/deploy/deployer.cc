@@ -38,8 +38,15 @@ Result<ServiceVersion> earlier_version(const Catalog& catalog, const std::string
               versions.front().number, versions.back().number);
 }
 
-// The catalog gives the number.
-ServiceVersion as_listed(const Catalog& catalog, const std::string& name, ServiceVersion version) {
+Bytes history_of(const Catalog& catalog, const std::string& name) {
+  const auto service = catalog.services.find(name);
+  return service == catalog.services.end() ? Bytes() : encode(service->second);
+}
+
+// The catalog gives the number. Under a key, it may be an earlier try that made the version.
+Result<ServiceVersion> as_listed(const Catalog& catalog, const std::string& name, const std::optional<ChangeKey>& key,
+                                 ServiceVersion version) {
+  if (const KeyedChange* first = key ? catalog.find(*key) : nullptr) return decode<ServiceVersion>(first->made);
   if (const auto service = catalog.services.find(name); service != catalog.services.end()) {
     for (const ServiceVersion& listed : service->second.versions) {
       if (listed.native == version.native && listed.deployed_us == version.deployed_us) version.number = listed.number;
@@ -54,6 +61,8 @@ struct Deployer::Job {
   std::string service;
   std::vector<std::string> grantable_tables;
   std::optional<RestoreVersion> restored;
+  ChangeOrigin origin;
+  Bytes history;  // Of the service, when the job began.
   Done<ServiceVersion> done;
   ServiceVersion version;
   Blob wasm;
@@ -91,6 +100,7 @@ Deployer::JobPtr Deployer::admit(Deployment deployment, Done<ServiceVersion> don
   return std::make_shared<Job>(Job{.service = std::move(deployment.service),
                                    .grantable_tables = std::move(deployment.grantable_tables),
                                    .restored = std::move(deployment.restored),
+                                   .origin = std::move(deployment.origin),
                                    .done = std::move(done),
                                    .version = {.deployed_by = std::move(deployment.principal)},
                                    .wasm = std::make_shared<const Bytes>(std::move(deployment.wasm)),
@@ -108,14 +118,23 @@ void Deployer::deploy(Deployment deployment, Done<ServiceVersion> done) {
       env_, Pool::request, [wasm = job->wasm] { return sha256(*wasm); },
       [this, job](const Digest& artifact) {
         job->version.artifact = artifact;
-        cluster_.refresh(kRefreshTimeout, step(job, [this](const JobPtr& fresh) { reuse_or_compile(fresh); }));
+        begin(job, [this](const JobPtr& fresh) { reuse_or_compile(fresh); });
       });
 }
 
 void Deployer::roll_back(Deployment deployment, std::uint32_t number, Done<ServiceVersion> done) {
   const JobPtr job = admit(std::move(deployment), std::move(done));
   if (!job) return;
-  cluster_.refresh(kRefreshTimeout, step(job, [this, number](const JobPtr& fresh) { find_version(fresh, number); }));
+  begin(job, [this, number](const JobPtr& fresh) { find_version(fresh, number); });
+}
+
+// A repeat under a key skips the checks, which might fail by now. The catalog gives it the first outcome.
+void Deployer::begin(const JobPtr& job, Fn<void(const JobPtr&)> next) {
+  job->history = history_of(*cluster_.catalog(), job->service);
+  cluster_.refresh(kRefreshTimeout, step(job, [this, next = std::move(next)](const JobPtr& fresh) mutable {
+                     const std::optional<ChangeKey>& key = fresh->origin.key;
+                     key&& cluster_.catalog()->find(*key) != nullptr ? switch_catalog(fresh) : next(fresh);
+                   }));
 }
 
 void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
@@ -213,11 +232,25 @@ void Deployer::activate(const JobPtr& job) {
       finish(kept, kept->version);
     }));
   }
+  if (env_.loop.now() - job->began < env_.limits.catalog_change_deadline / 2) return switch_catalog(job);
+  // Compiling may take longer than any deadline. Such a deploy starts a new one, unless that would undo a later change.
+  job->origin.arrived = env_.loop.now();
+  cluster_.refresh(kRefreshTimeout, step(job, [this](const JobPtr& slow) {
+                     if (history_of(*cluster_.catalog(), slow->service) == slow->history) return switch_catalog(slow);
+                     finish(slow, fail(Code::unavailable, "overtaken", "service {} was changed while this deploy ran",
+                                       slow->service));
+                   }));
+}
+
+void Deployer::switch_catalog(const JobPtr& job) {
   job->version.deployed_us = env_.loop.wall_us();
-  cluster_.change(ActivateService{job->service, job->version},
-                  step<Unheard>(job, [this](const JobPtr& live, const Unheard& /*unheard*/) {
-                    finish(live, as_listed(*cluster_.catalog(), live->service, live->version));
-                  }));
+  cluster_.change(
+      ActivateService{job->service, job->version},
+      step<Unheard>(job,
+                    [this](const JobPtr& live, const Unheard& /*unheard*/) {
+                      finish(live, as_listed(*cluster_.catalog(), live->service, live->origin.key, live->version));
+                    }),
+      job->origin);
 }
 
 void Deployer::finish(const JobPtr& job, Result<ServiceVersion> outcome) {

@@ -14,6 +14,7 @@ struct Deployment {
   std::vector<std::string> grantable_tables;  // What the principal may let the service read; "*" for all.
   // From a backup: it keeps its number, grants and history, and goes live with the rest of the restore.
   std::optional<RestoreVersion> restored;
+  ChangeOrigin origin;
 };
 
 // Compiles once, checks the manifest against the tables, stores the artifact on a majority of the catalog's replicas,
@@ -39,6 +40,7 @@ class Deployer {
   Done<> step(JobPtr job, Fn<void(const JobPtr&)> next);
 
   // The steps, in order.
+  void begin(const JobPtr& job, Fn<void(const JobPtr&)> next);
   void find_version(const JobPtr& job, std::uint32_t number);
   void reuse_or_compile(const JobPtr& job);
   void compile(const JobPtr& job);
@@ -47,6 +49,7 @@ class Deployer {
   void store(const JobPtr& job);
   void warm(const JobPtr& job);
   void activate(const JobPtr& job);
+  void switch_catalog(const JobPtr& job);
   void finish(const JobPtr& job, Result<ServiceVersion> outcome);
 
   Env& env_;

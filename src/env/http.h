@@ -24,6 +24,8 @@ struct HttpRequest {
   std::string target;   // The path and query as sent.
   HttpHeaders headers;  // Names in lower case.
   Bytes body;
+  // When it would have been whole had the node not kept it waiting, on the loop's clock. Nothing means just now.
+  std::optional<Instant> arrived;
 
   std::optional<std::string_view> header(std::string_view name) const { return header_value(headers, name); }
 };

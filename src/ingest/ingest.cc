@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kSmallBodyBytes = 64_KiB;
 constexpr std::size_t kJobOverheadBytes = 16_KiB;
 constexpr Duration kRefreshPatience = 2s;
+// A node that has missed a new table fetches it well within this time.
+constexpr Duration kLongestCatchUp = 1s;
 
 void count(Metrics& metrics, const Result<WriteOutcome>& outcome, Duration took) {
   metrics
@@ -43,20 +45,36 @@ Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone)
     : env_(env),
       cluster_(cluster),
       find_zone_(find_zone),
-      written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")) {}
+      written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")),
+      noted_(cluster.catalog()) {
+  cluster.on_catalog([this] { note_tables(); });
+}
+
+void Ingest::note_tables() {
+  const std::shared_ptr<const Catalog> before = std::exchange(noted_, cluster_.catalog());
+  std::map<TableId, Instant> known_since;
+  for (const auto& [name, table] : noted_->tables) {
+    const auto earlier = before->tables.find(name);
+    if (earlier == before->tables.end() || earlier->second.id != table.id) known_since_[table.id] = env_.loop.now();
+    known_since.insert(known_since_.extract(table.id));
+  }
+  known_since_ = std::move(known_since);
+}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
-  const Instant deadline = now + std::min(request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
+  const Instant start = request.arrived.value_or(now);
+  const Instant deadline = start + std::min(request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
   WriteId id;
   const std::array random{env_.loop.random(), env_.loop.random()};
   std::memcpy(id.id.data(), random.data(), id.id.size());
   Result<Write> write = Write::open(std::move(request), id, find_zone_);
+  if (write && now >= deadline) write = waited_too_long(now - start);
   if (!write) {
     count(env_.metrics, std::unexpected(write.error()), {});
     return done(std::unexpected(std::move(write).error()));
   }
-  const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), now, deadline});
+  const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), start, deadline});
   if (const Result<> held = hold(*job, job->write.request().body.size()); !held)
     return finish(job, std::unexpected(held.error()));
   if (!job->write.ignores_unknown_columns()) return look_up(job);
@@ -82,7 +100,15 @@ Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
 void Ingest::look_up(const JobPtr& job) {
   job->catalog = cluster_.catalog();
   const std::string& name = job->write.request().table;
-  job->catalog->tables.contains(name) ? parse(job) : doubt_catalog(job, no_such_table(name).error());
+  const auto table = job->catalog->tables.find(name);
+  if (table == job->catalog->tables.end()) return doubt_catalog(job, no_such_table(name).error());
+  // A key is no guard here, as it is scoped to the table that the write was meant for.
+  if (const auto known = known_since_.find(table->second.id);
+      known != known_since_.end() && known->second > job->start + kLongestCatchUp) {
+    return finish(job, fail(Code::unavailable, "newer_table",
+                            "table {} may have been created after this write arrived; nothing was stored in it", name));
+  }
+  parse(job);
 }
 
 void Ingest::parse(const JobPtr& job) {

@@ -35,6 +35,7 @@ class Ingest {
   void commit(const JobPtr& job);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
+  void note_tables();
   void doubt_catalog(const JobPtr& job, Error error);
   void work_on(const JobPtr& job, Task work, Task then);
   void start_large();
@@ -43,10 +44,17 @@ class Ingest {
   Cluster& cluster_;
   ZoneFinder* find_zone_;
   prometheus::Counter& written_rows_;
+  std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
+  std::shared_ptr<const Catalog> noted_;
   std::uint64_t held_bytes_ = 0;
   std::deque<Task> large_waiting_;
   unsigned large_running_ = 0;
 };
+
+inline std::unexpected<Error> waited_too_long(Duration wait) {
+  return fail(Code::deadline, "waited", "the request may have waited {} ms on this node, so nothing was done",
+              wait / 1ms);
+}
 
 inline std::unexpected<Error> no_such_table(std::string_view name) {
   return fail(Code::not_found, "unknown_table", "there is no table {}", name);

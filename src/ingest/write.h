@@ -26,6 +26,7 @@ struct WriteRequest {
   std::optional<std::string> idempotency_key;
   std::optional<Duration> deadline;
   WriteKind kind = WriteKind::insert;
+  std::optional<Instant> arrived;  // The deadline counts from then. Nothing means now.
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.

@@ -93,8 +93,8 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer()));
-  expect_refusal("the catalog has format 2, and this release reads up to 1");
+  store(kCatalogGroup, "", encode(Newer{3}));
+  expect_refusal("the catalog has format 3, and this release reads up to 2");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
@@ -131,9 +131,9 @@ class NewerCopy : public NewerFormat, public testing::WithParamInterface<const c
 
 TEST_P(NewerCopy, IsRefused) {
   ASSERT_TRUE(env_.disk.make_folder("cluster"));
-  ASSERT_TRUE(write_sealed(env_.disk, GetParam(), 2, encode(Newer())));
+  ASSERT_TRUE(write_sealed(env_.disk, GetParam(), 99, encode(Newer())));
   kept_[GetParam()] = read_file(env_.disk, GetParam()).value();
-  expect_refusal("has format 2");
+  expect_refusal("has format 99");
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTheCatalog, NewerCopy, testing::Values("cluster/catalog", "cluster/genesis"));

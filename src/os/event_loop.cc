@@ -68,6 +68,7 @@ void EventLoop::stop() {
 }
 
 void EventLoop::run() {
+  last_look_ = now();
   finish_turn();
   for (stopped_ = false; !stopped_;) {
     const Instant heard_until = wait();
@@ -76,16 +77,17 @@ void EventLoop::run() {
     run_all(posted_);
     while (timers_.next_due().value_or(Instant::max()) <= heard_until) timers_.pop()();
     finish_turn();
+    last_look_ = std::max(last_look_, heard_until);
   }
 }
 
 // Returns a time by which whatever had arrived is among the ready descriptors.
 Instant EventLoop::wait() {
   const Instant before = now();
-  std::optional<Duration> timeout;
-  if (const auto due = timers_.next_due()) timeout = std::clamp<Duration>(*due - before, 0us, 1h);
+  Duration timeout = kLongestWait;
+  if (const auto due = timers_.next_due()) timeout = std::clamp<Duration>(*due - before, 0us, kLongestWait);
   const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed);
-  if (nap) timeout = std::min(timeout.value_or(kNap), kNap);
+  if (nap) timeout = std::min(timeout, kNap);
   // Set before the inbox is checked: a post() either is seen here or sees that the loop rests.
   if (timeout != 0us) rest_.store(nap ? Rest::napping : Rest::asleep);
   if (!inbox_.empty()) timeout = 0us;
@@ -93,7 +95,7 @@ Instant EventLoop::wait() {
   rest_.store(Rest::awake);
   if (timeout != 0us) rested_ += now() - before;
   if (outcome == Poller::Outcome::interrupted) return Instant::min();  // As after SIGCONT: nothing was looked at.
-  return outcome == Poller::Outcome::timed_out ? before + timeout.value_or(0us) : before;
+  return outcome == Poller::Outcome::timed_out ? before + timeout : before;
 }
 
 void EventLoop::finish_turn() {

@@ -46,6 +46,11 @@ class EventLoop final : public Loop {
   // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
   void hurry_patient_posts();
 
+  // A socket that was watched by then, and is first found ready in this turn, had received nothing before this time.
+  // That is at most two of the longest waits ago, unless the loop was paused or held up.
+  Instant last_look() const { return last_look_; }
+  static constexpr Duration kLongestWait = 100ms;
+
   Poller& poller() { return poller_; }
   // A buffer to receive into, shared by this thread's sockets so that an idle one holds no memory.
   std::span<char> scratch() { return {scratch_.get(), kScratchBytes}; }
@@ -82,6 +87,7 @@ class EventLoop final : public Loop {
   std::atomic<Rest> rest_ = Rest::awake;
   std::atomic<bool> nap_wanted_ = false;
   Duration rested_{};
+  Instant last_look_;
   bool stopped_ = false;
 };
 

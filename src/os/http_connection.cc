@@ -7,6 +7,8 @@ namespace {
 
 // A body up to this size is read before the handler has seen who sent it, and is not counted.
 constexpr std::uint64_t kSmallBodyBytes = 16_KiB;
+// Bytes that seem to have waited for less may have come just now, to a loop that was idle.
+constexpr Duration kLeastWait = 2 * EventLoop::kLongestWait + 50ms;
 
 }  // namespace
 
@@ -47,8 +49,11 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     state_ = State::reading;
     parser_.emplace(home_.limits);
     screened_ = head_only_ = false;
+    read_at_ = Instant::min();
+    waited_ = 0us;
     watch_rate(0);
   }
+  count_wait();
   const Result<std::size_t> used = read_request(bytes);
   if (!used) {
     refuse(used.error());
@@ -61,6 +66,12 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     screen();
   }
   return *used;
+}
+
+void HttpConnection::count_wait() {
+  const Instant now = home_.loop.now();
+  const Duration wait = now - std::max(stream_->input_since(), std::exchange(read_at_, now));
+  if (wait > kLeastWait) waited_ += wait;
 }
 
 // Stops after the head if the handler must screen the request first.
@@ -136,6 +147,7 @@ void HttpConnection::dispatch() {
   timer_.cancel();
   keep_alive_ = parser_->keep_alive();
   HttpRequest request = std::move(parser_->request());
+  request.arrived = read_at_ - waited_;
   parser_.reset();
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {

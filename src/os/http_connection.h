@@ -46,6 +46,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
 
   Result<std::size_t> read_request(std::string_view bytes);
   Result<> reserve_body(std::uint64_t size_bytes);
+  void count_wait();
   void screen();
   void screened(std::optional<HttpResponse> refusal);
   void dispatch();
@@ -70,6 +71,8 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
 
   // Of the current request.
   std::optional<RequestParser> parser_;
+  Instant read_at_;     // When it last got bytes.
+  Duration waited_{0};  // For how long its bytes may have lain unread. A slow client does not add to this.
   bool screened_ = false;
   bool head_only_ = false;
   bool keep_alive_ = false;

@@ -37,7 +37,11 @@ void HttpServer::accept(Descriptor socket) {
       std::make_shared<HttpConnection>(home, std::move(stream), std::move(seat))->start(welcome);
     });
   };
-  if (doors_.empty()) return serve(io_.main(), std::make_unique<Stream>(std::move(socket), nullptr));
+  if (doors_.empty()) {
+    auto stream = std::make_unique<Stream>(std::move(socket), nullptr);
+    stream->date_from(listener_->waiting_since());
+    return serve(io_.main(), std::move(stream));
+  }
 
   TlsDoor& door = doors_[accepted_ % doors_.size()];
   const Duration patience = welcome ? limits_.http_idle_timeout : limits_.slow_client_grace;

@@ -108,6 +108,7 @@ void Listener::start(Fn<void(Descriptor)> accepted) {
 }
 
 void Listener::on_ready(bool /*readable*/, bool /*writable*/) {
+  if (loop_.last_look() > left_some_at_) waiting_since_ = loop_.last_look();
   for (int taken = 0; taken < 128; ++taken) {
     Descriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (connection) {
@@ -121,6 +122,7 @@ void Listener::on_ready(bool /*readable*/, bool /*writable*/) {
       return pause_.start(200ms, [this] { loop_.poller().watch(socket_.get(), *this, {}); });
     }
   }
+  left_some_at_ = loop_.now();
 }
 
 }  // namespace th

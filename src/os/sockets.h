@@ -37,6 +37,8 @@ class Listener final : Poller::Watcher {
   Result<> listen();
   // Until this is called, connections wait in the kernel.
   void start(Fn<void(Descriptor)> accepted);
+  // The connection that is being accepted had not been made before this time.
+  Instant waiting_since() const { return waiting_since_; }
 
  private:
   void on_ready(bool readable, bool writable) override;
@@ -45,6 +47,8 @@ class Listener final : Poller::Watcher {
   Descriptor socket_;
   Timer pause_;
   Fn<void(Descriptor)> accepted_;
+  Instant waiting_since_;
+  Instant left_some_at_;  // When a turn last ended before the queue was empty.
 };
 
 }  // namespace th

@@ -19,19 +19,27 @@ void Stream::attach(EventLoop& loop, Owner& owner, bool urgent) {
   loop_ = &loop;
   owner_ = &owner;
   urgent_ = urgent;
+  watched_since_ = loop.now();
   ended_ = false;  // The new owner must hear of it too.
   update_interest();
 }
 
 void Stream::detach() {
+  if (loop_ != nullptr && reading_) unwatched_since_ = last_look();
   if (loop_ != nullptr) loop_->poller().forget(socket());
   loop_ = nullptr;
   owner_ = nullptr;
 }
 
 void Stream::set_reading(bool reading) {
+  if (loop_ != nullptr && reading_ && !reading) unwatched_since_ = last_look();
+  if (loop_ != nullptr && !reading_ && reading) watched_since_ = loop_->now();
   reading_ = reading;
   update_interest();
+}
+
+Instant Stream::last_look() const {
+  return loop_->last_look() > watched_since_ ? loop_->last_look() : unwatched_since_;
 }
 
 void Stream::update_interest() {
@@ -55,6 +63,7 @@ bool Stream::receive() {
   const std::span<char> scratch = loop_->scratch();
   const ssize_t count = recv(socket(), scratch.data(), scratch.size(), 0);
   if (count > 0) {
+    input_since_ = last_look();
     take({scratch.data(), static_cast<std::size_t>(count)});
   } else if (count == 0 || (errno != EAGAIN && errno != EINTR)) {
     end(count == 0 ? closed() : broken(errno));

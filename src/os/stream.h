@@ -43,6 +43,11 @@ class Stream final : Poller::Watcher {
   // Announces that the unused input will grow to this size.
   void expect(std::size_t size_bytes) { expected_bytes_ = size_bytes; }
 
+  // What was last read from the socket had not arrived before this time.
+  Instant input_since() const { return input_since_; }
+  // For a connection that may have been waiting to be accepted since then. Before the first attach().
+  void date_from(Instant time) { unwatched_since_ = time; }
+
   int socket() const { return socket_.get(); }
   const TlsSession* tls() const { return tls_.get(); }
 
@@ -54,6 +59,7 @@ class Stream final : Poller::Watcher {
   bool send_some();
   void end(const Error& cause);
   void update_interest();
+  Instant last_look() const;
 
   Descriptor socket_;
   std::unique_ptr<TlsSession> tls_;
@@ -62,6 +68,11 @@ class Stream final : Poller::Watcher {
   bool urgent_ = false;
   bool reading_ = true;
   bool ended_ = false;
+
+  // What arrives while the socket is not watched is found in the first turn after that.
+  Instant unwatched_since_;
+  Instant watched_since_;
+  Instant input_since_;
 
   Bytes input_;
   std::size_t expected_bytes_ = 0;

@@ -12,6 +12,7 @@ void TlsDoor::admit(Descriptor socket, Duration patience, Fn<void(std::unique_pt
   visitor.enter = std::move(enter);
   visitor.stream =
       std::make_unique<Stream>(std::move(socket), std::make_unique<TlsSession>(context_, TlsSession::Side::accepting));
+  visitor.stream->date_from(loop_.now());  // No request can come before the handshake is answered.
   visitor.stream->attach(loop_, visitor);
   visitor.timer.start(patience, [&visitor] { visitor.leave(/*entering=*/false); });
 }

@@ -44,10 +44,11 @@ struct DropTable {
   TableId table;
 };
 
-// Drops the rows whose order column is below `before`.
+// Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
 struct ExpireRows {
   TableId table;
   std::int64_t before = 0;
+  std::uint64_t version = 0;  // Of the table. Zero in the entries of earlier releases, which apply to any.
 };
 
 // Moves the clock by which write ids age. WriteAger proposes it; the periods travel with it so that replicas agree.

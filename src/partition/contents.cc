@@ -63,6 +63,7 @@ void drop_table(Contents& contents, TableId table) {
 Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
   const auto table = contents.tables.find(expire.table);
   if (table == contents.tables.end()) return unknown_table(expire.table);
+  if (expire.version != 0 && expire.version != table->second.version) return Outcome(WriteOutcome{});
   return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
 }
 

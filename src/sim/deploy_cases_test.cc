@@ -112,7 +112,13 @@ TEST_P(Deploying, AChangeOfRightsNamesTheNodesThatHaveNotHeard) {
   const HttpRequest put{"PUT", "/v1/principals/reader", {}, "{}"};
   EXPECT_EQ(fetch(kEntry, put).body, "{}\n");
   net.isolate(NodeId(9));
-  EXPECT_EQ(fetch(kEntry, {"DELETE", "/v1/principals/reader"}).body, "{\"unheard\":[9]}\n");
+  EXPECT_EQ(fetch(kEntry, put).body, "{\"unheard\":[9]}\n");
+  const HttpRequest removal{"DELETE", "/v1/principals/reader", {{"idempotency-key", "k"}}};
+  const HttpResponse early = fetch(kEntry, removal);
+  EXPECT_THAT(early, HasStatus(503));
+  EXPECT_THAT(early.body, HasSubstr("nodes [9]"));
+  world.run_for(world.limits().token_lease);
+  EXPECT_EQ(fetch(kEntry, removal).body, "{\"unheard\":[9]}\n");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Deploying, kScriptSeeds);

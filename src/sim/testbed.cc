@@ -135,7 +135,9 @@ void Testbed::send(NodeId via, HttpRequest request, Duration patience, Fn<void(R
   Connection connection(world_, finish);
   Node* const target = node(via);
   if (target == nullptr) return;
-  request.headers.emplace_back("authorization", fmt::format("Bearer {}", kAdminToken));
+  if (!request.header("authorization"))
+    request.headers.emplace_back("authorization", fmt::format("Bearer {}", kAdminToken));
+  request.arrived = running_[via].env->loop.now();
   running_[via].env->loop.post([target, request = std::move(request), connection = std::move(connection)]() mutable {
     target->http().handle(std::move(request), [connection = std::move(connection)](HttpResponse response) mutable {
       connection.answer(std::move(response));

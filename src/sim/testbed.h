@@ -48,7 +48,7 @@ class Testbed {
   // Null while the node is down.
   Node* node(NodeId id);
 
-  // Sends a request as the admin, and calls `done` once, later.
+  // Sends a request as the admin unless it has a token, and calls `done` once, later.
   void send(NodeId via, HttpRequest request, Duration patience, Fn<void(Reply)> done);
   // The same, running the world until then.
   Reply fetch(NodeId via, HttpRequest request, Duration patience = 60s);

@@ -1,4 +1,4 @@
-"""A client for Tallyhost that gives every call and write one key, and repeats it until the answer is final."""
+"""A client for Tallyhost that gives every call, write and change one key, and repeats it until the answer is final."""
 
 from __future__ import annotations
 
@@ -165,8 +165,8 @@ class Client:
     def receipt(self, call_id: str) -> Any:
         return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}/receipt").json()
 
-    def put_table(self, table: str, schema: Mapping[str, Any]) -> None:
-        self._request("PUT", _table(table), schema)
+    def put_table(self, table: str, schema: Mapping[str, Any], *, key: str | None = None) -> None:
+        self._request("PUT", _table(table), schema, _key_or_new(key))
 
     def insert(
         self,
@@ -196,10 +196,10 @@ class Client:
             raise TallyhostError(f"{partition_key!r} has more than {len(found['rows'])} rows")
         return list(found["rows"])
 
-    def deploy(self, service: str, wasm: bytes) -> int:
+    def deploy(self, service: str, wasm: bytes, *, key: str | None = None) -> int:
         """Returns the number of the live version."""
         path, headers = f"/v1/services/{quote(service, safe='')}", {"Content-Type": "application/wasm"}
-        return int(self._request("PUT", path, wasm, None, headers, _DEPLOY_TIMEOUT_S).json()["version"])
+        return int(self._request("PUT", path, wasm, _key_or_new(key), headers, _DEPLOY_TIMEOUT_S).json()["version"])
 
     def close(self) -> None:
         if self._connection:
