@@ -17,6 +17,9 @@ from tests import harness
 
 from .run import Outcome, Run
 
+# Then no more seeds start: the build is broken, and each failure leaves a folder behind.
+MOST_FAILED_SEEDS = 20
+
 
 def run_seed(seed: int, options: argparse.Namespace) -> Outcome:
     harness.TALLYHOST = options.build.resolve() / "bin" / "tallyhost"
@@ -46,7 +49,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--tables", type=int, default=40, help="for each seed; with fewer it only ends sooner")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="seeds at once; one a core")
     parser.add_argument("--verbose", action="store_true", help="print every step and call")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if not (options.build / "bin" / "tallyhost").exists():
+        parser.error(f"{options.build} has no bin/tallyhost")
+    return options
 
 
 def main() -> int:
@@ -57,6 +63,8 @@ def main() -> int:
     running: set[Future[Outcome]] = set()
 
     def wants_more() -> bool:
+        if len(failed) >= MOST_FAILED_SEEDS:
+            return False
         return bool(
             time.monotonic() - began < options.seconds if options.seconds else seed < options.seed + options.seeds
         )
