@@ -44,8 +44,8 @@ TAKES = {
     Kind.DISTINCT: tuple(Type),
     Kind.QUANTILES: NUMBERS,
 }
-RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 6, Kind.COUNT: 2, Kind.MIN: 2, Kind.MAX: 2, Kind.DISTINCT: 1}
-ALL_KINDS = {**RANKING_KINDS, Kind.SUM: 3, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
+RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 4, Kind.COUNT: 1, Kind.MIN: 3, Kind.MAX: 2, Kind.DISTINCT: 1}
+ALL_KINDS = {**RANKING_KINDS, Kind.COUNT: 2, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
 HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
 
 
@@ -88,8 +88,8 @@ class Stage:
 
 
 def draw_column_of(random: Random, schema: Schema, types: tuple[Type, ...]) -> int:
-    weights = {at: 3 if at > AXIS else 1 for at, column in enumerate(schema.columns) if column.type in types}
-    return int(weighted(random, dict(weights)))
+    fitting = [(at, column) for at, column in enumerate(schema.columns) if column.type in types]
+    return int(weighted(random, {at: 8 if column.nullable else 3 if at > AXIS else 1 for at, column in fitting}))
 
 
 def draw_member(random: Random, schema: Schema, holder: Holder, may_slice: bool) -> Member:
