@@ -36,6 +36,9 @@ hold a partition key. This also refuses two right programs: a join by an order i
 inputs. Neither can be told from the wrong one, and each has a one-line fix. Demanding a `PartitionColumn` in every input at compile time would
 have refused every union of two tables, and passed a wrong join that reads the column for another purpose.
 
+Some wrong joins still pass in a cluster: one through a standard container, and one through a `Map` whose two sides never share a partition, unless
+`find` searches it. `tallyhost test` catches both, by running the stage again with all rows in one partition.
+
 ## Text and slices
 
 The docs promised that a `Text` converts to a `std::string_view`, and a view cannot be checked, so it had to stay valid.
@@ -51,4 +54,17 @@ SDK's own loops check a slice once, and then read plain cells.
 
 ## What the checks cost
 
-The figures follow.
+`risk_bench` gave these times in the guest, in microseconds. Each is the best of seven runs in turn on a shared, overloaded machine, where
+differences under 5% are noise. "Row loops" is the same service rewritten to take one row at a time, with a view of each string in `/summary`.
+
+| Route, partitions × rows | dd4aff7 | Its `.wasm`, new host | Rebuilt | Row loops, dd4aff7 | Row loops, rebuilt |
+|---|---|---|---|---|---|
+| `/summary`, 25 × 500 | 16.6 | 16.9 | 17.2 | 116 | 124 |
+| `/summary`, 100 × 2,500 in 100 instances | 539 | 535 | 554 | 2,607 | 2,744 |
+| `/top-accounts`, 25 × 500 | 57.0 | 58.2 | 57.8 | 232 | 256 |
+| `/top-accounts`, 100 × 2,500 | 843 | 847 | 839 | 5,060 | 5,470 |
+| `/top-merchants`, 100 × 2,500 | 1,034 | 1,050 | 1,005 | 2,941 | 3,132 |
+| `/top-merchants`, 1 × 50 | 2.3 | 3.1 | 3.3 | 2.7 | 3.7 |
+
+Code that passes slices pays nothing measurable. A loop over rows pays 3% to 10%, at most 2 ns a row. The last line is the cost of starting
+`malloc()` before the image is taken, and was 2.4 without that. Joins and `Groups` were not measured.
