@@ -17,6 +17,8 @@ namespace {
 
 // Audits take one part in this many of a stage's time, which is less than the benchmark's noise.
 constexpr std::int64_t kAuditedOneIn = 100;
+// A trial may take more, since it ends the plain runs, which cost several times what the shortcuts do.
+constexpr std::int64_t kTriedOneIn = 10;
 // What a new stage may spend before it has earned anything, the most that it can save up, and the most that it can owe.
 // It pays for some tens of audits.
 constexpr Duration kAdvance = 100ms;
@@ -97,7 +99,8 @@ void ReuseAudit::run(Setup setup, Fn<void(Outcome)> done) {
 void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done) {
   const bool plain = setup.plain = record->trust != Trust::trusted;
   runner_(std::move(setup), [record, plain, done = std::move(done)](Outcome outcome) mutable {
-    record->credit = std::min(record->credit + std::max(outcome.worked, kLeastOrderCost) / kAuditedOneIn, kAdvance);
+    const std::int64_t one_in = record->trust == Trust::on_trial ? kTriedOneIn : kAuditedOneIn;
+    record->credit = std::min(record->credit + std::max(outcome.worked, kLeastOrderCost) / one_in, kAdvance);
     if (!plain && record->trust == Trust::plain) {
       // With this code, the coordinator asks for the partitions again.
       outcome.disclosure = fail(Code::io, "stage_demoted", "the stage's shortcuts proved wrong while it ran");
@@ -182,14 +185,17 @@ void ReuseAudit::learn(Record& record, const StageFinding& finding) {
   if (finding.slip) {
     record.trust = Trust::plain;
     record.slip = printable_guest_text(*finding.slip);
+    TH_PROBE("reuse_audit.difference");
     differences_.Increment();
     return log::warn("a stage now runs without shortcuts: {}", record.slip);
   }
   if (record.trust != Trust::on_trial || finding.rows == 0) return;
   if (record.trial_samples.insert(finding.fingerprint).second) record.trial_rows += finding.rows;
   if (record.trial_rows < env_.limits.trial_rows) return;
+  TH_PROBE("reuse_audit.trusted");
   record.trust = Trust::trusted;
   record.trial_samples.clear();
+  record.credit = kAdvance;  // The first reuse is audited, however long the trial took.
 }
 
 std::vector<DemotedStage> ReuseAudit::demoted() const {
