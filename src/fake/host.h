@@ -21,6 +21,13 @@ struct Pace {
   Duration most_slow_task = 50ms;
   // The loop stands for this long when it writes to a peer or reads what one wrote. A turn's messages share a write.
   Duration socket_write{};
+
+  // With cores, which must be set before the boot, work takes CPU: see fake/cpu.h. Tasks of the request and scan pools
+  // are then threads, which cost what they spend. The other pools keep their random waits.
+  unsigned cores = 0;
+  Duration loop_task{};        // For each task and message of the loop,
+  Duration loop_kibibyte{};    // and for each KiB that it sends or receives.
+  Duration background_task{};  // For each task of the other pools, which go before scans as the loop does.
 };
 
 // One simulated machine: a disk, boot memory, clocks, and at most one running process.

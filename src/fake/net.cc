@@ -68,7 +68,7 @@ void Net::send(Packet packet) {
 void Net::carry(Packet packet, Link& link) {
   const bool remote = packet.from != packet.to;
   Connection& connection = link[packet.lane];
-  Duration arrival = world_.elapsed() + (remote ? delay() : 1us);
+  Duration arrival = world_.elapsed() + packet.leaves_after + (remote ? delay() : 1us);
   if (remote && random_.chance(conditions.reordering)) {
     arrival += random_.between(0us, conditions.most_lateness);
   } else {

@@ -17,6 +17,7 @@ struct Packet {
   Lane lane;
   Bytes bytes;
   bool starts_write = false;  // See Pace::socket_write.
+  Duration leaves_after{};    // What its sender's loop has yet to do first.
 
   // The MessageKind number of a message of wire/bus.h; 0 for a reply.
   std::uint16_t kind() const;

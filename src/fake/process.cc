@@ -3,6 +3,13 @@
 #include "fake/world.h"
 
 namespace th::fake {
+namespace {
+
+// Linux's weights for the niceness that os/threads.cc gives these pools.
+constexpr double kRequestWeight = 215;
+constexpr double kScanWeight = 110;
+
+}  // namespace
 
 Process::Process(World& world, Host& host)
     : world_(world),
@@ -25,11 +32,24 @@ Process::Process(World& world, Host& host)
            .metrics = metrics_,
            .halt = [this](const Error& cause) {
              if (!ended_) host_.halt(cause);
-           }} {}
+           }} {
+  if (host.pace.cores == 0) return;
+  cpu_.emplace(scheduler_, host.pace.cores, static_cast<Owner&>(*this), kFirstPoolTag - static_cast<int>(Pool::scan));
+}
 
 Instant Process::now() const { return Instant(clock_origin_ + host_.clock()); }
 
 std::int64_t Process::wall_us() const { return host_.wall_clock().count(); }
+
+Duration Process::rested() const {
+  if (!cpu_) return Loop::rested();
+  return Loop::rested() - loop_spent_ + std::max(loop_busy_until_ - scheduler_.now(), 0us);
+}
+
+unsigned Process::width(Pool pool) const {
+  if (cpu_ && (pool == Pool::request || pool == Pool::scan)) return host_.pace.cores;
+  return pool == Pool::log ? 1 : 2;
+}
 
 void Process::post(Task task) {
   if (ended_) return;
@@ -51,6 +71,10 @@ Loop::TimerId Process::start_timer(Duration delay, Task task) {
 void Process::post(Pool pool, Task task) {
   if (ended_) return;
   const Pace& pace = host_.pace;
+  if (cpu_ && (pool == Pool::request || pool == Pool::scan)) {
+    return cpu_->start_thread(pool == Pool::scan ? kScanWeight : kRequestWeight, std::move(task));
+  }
+  if (cpu_) spend(pace.background_task);
   const Duration most = random_.chance(pace.slow_share) ? pace.most_slow_task : pace.most_task;
   Duration time = scheduler_.now() + random_.between(std::min(pace.least_task, most), most);
   if (pool == Pool::log) time = log_busy_until_ = std::max(time, log_busy_until_);
@@ -63,7 +87,9 @@ void Process::send(NodeId to, Lane lane, Bytes message) {
   const bool starts_write = host_.pace.socket_write > 0us && to != env_.self &&
                             std::exchange(written_at_[{to, lane}], scheduler_.now()) != scheduler_.now();
   if (starts_write) spend(host_.pace.socket_write);
-  world_.net().send({env_.self, to, lane, std::move(message), starts_write});
+  spend_on_message(message.size());
+  const Duration leaves_after = cpu_ ? loop_busy_until_ - scheduler_.now() : 0us;
+  world_.net().send({env_.self, to, lane, std::move(message), starts_write, leaves_after});
 }
 
 void Process::identify(const std::string& address, Fn<void(NodeId)> done) {
@@ -80,6 +106,7 @@ void Process::receive(Packet packet) {
 
 void Process::deliver(const Packet& packet) {
   if (packet.starts_write) spend(host_.pace.socket_write);
+  spend_on_message(packet.bytes.size());
   known_peers_.insert(packet.from);
   if (receiver_ != nullptr) receiver_->on_message(packet.from, packet.bytes);
 }
@@ -88,6 +115,12 @@ void Process::deliver(const Packet& packet) {
 void Process::spend(Duration time) {
   if (scheduler_.now() >= loop_busy_until_) busy_since_ = loop_busy_until_ = scheduler_.now();
   loop_busy_until_ += time;
+  loop_spent_ += time;
+  if (cpu_) cpu_->occupy_loop(loop_busy_until_);
+}
+
+void Process::spend_on_message(std::size_t size_bytes) {
+  if (cpu_) spend(host_.pace.loop_task + host_.pace.loop_kibibyte * static_cast<std::int64_t>(size_bytes) / 1024);
 }
 
 void Process::report_reset(Duration delay, NodeId peer, Lane lane) {
@@ -106,6 +139,7 @@ void Process::wake() {
 }
 
 void Process::clean_up() {
+  if (cpu_) cpu_->drain();
   scheduler_.cancel_all(this);
   posted_.clear();
   end_of_turn_.clear();
@@ -140,6 +174,7 @@ void Process::run_turn() {
   for (std::vector<Task>* tasks : {&posted_, &end_of_turn_}) {
     running_.swap(*tasks);
     for (Task& task : running_) {
+      if (cpu_) spend(host_.pace.loop_task);
       if (!ended_) task();
     }
     running_.clear();

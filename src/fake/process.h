@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "base/metrics.h"
 #include "env/env.h"
+#include "fake/cpu.h"
 #include "fake/net.h"
 #include "fake/scheduler.h"
 
@@ -20,6 +22,7 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
 
   Instant now() const override;
   std::int64_t wall_us() const override;
+  Duration rested() const override;
   std::uint64_t random() override { return random_.next(); }
   void post(Task task) override;
   void at_end_of_turn(Task task) override;
@@ -27,7 +30,7 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   void cancel_timer(TimerId id) override { scheduler_.cancel(id); }
 
   void post(Pool pool, Task task) override;
-  unsigned width(Pool pool) const override { return pool == Pool::log ? 1 : 2; }
+  unsigned width(Pool pool) const override;
 
   void listen(Receiver& receiver) override { receiver_ = &receiver; }
   void send(NodeId to, Lane lane, Bytes message) override;
@@ -59,6 +62,7 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   bool admit(Scheduler::EventId id, std::int64_t tag) override;
   void deliver(const Packet& packet);
   void spend(Duration time);
+  void spend_on_message(std::size_t size_bytes);
   void ask_for_turn();
   void run_turn();
 
@@ -75,6 +79,8 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   std::vector<Task> running_;
   Duration busy_since_{0};
   Duration loop_busy_until_{0};
+  Duration loop_spent_{0};
+  std::optional<Cpu> cpu_;
   std::map<std::pair<NodeId, Lane>, Duration> written_at_;
   Duration log_busy_until_{0};
   std::vector<Scheduler::EventId> held_events_;

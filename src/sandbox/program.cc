@@ -10,6 +10,7 @@
 #include "sandbox/guest_messages.h"
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
+#include "sandbox/meter.h"
 
 namespace th {
 namespace {
@@ -95,6 +96,7 @@ struct Program::Parts {
     if (allowance.time_left <= Duration::zero()) {
       return fail(Code::deadline, "slow_function", "the deadline passed before the function could start");
     }
+    if (guest_meter != nullptr) guest_meter(input, rows != nullptr);
     TH_TRY(Watch::prepare_thread());
     auto instance = TH_TRY(pool.take(image));
     Result<Bytes> output = [&] {

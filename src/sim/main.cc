@@ -1,9 +1,12 @@
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include "base/contains.h"
 #include "base/planted.h"
+#include "sim/overload.h"
 #include "sim/probes.h"
 #include "sim/random_run.h"
 #include "sim/scale.h"
@@ -22,6 +25,9 @@ struct Options {
   bool require_probes = false;
   std::vector<std::uint32_t> idle_sizes;
   ZoneTrial zone{.hosts = 0};
+  LoadShape load{.hosts = 0};
+  std::vector<std::string> load_cases;
+  double goodput = 0;
 };
 
 bool parse_range(std::string_view text, SweepOptions& sweep) {
@@ -49,7 +55,15 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--lost-gateways", options.zone.lost_gateways, "With --zone-loss: of four")->check(CLI::Range(1, 2));
   app.add_option("--calls", options.zone.calls_per_s, "With --zone-loss: calls a second")
       ->check(CLI::Range(1, 100'000));
-  app.add_option("--trial", options.zone.seed, "With --zone-loss: the seed");
+  app.add_option("--trial", options.zone.seed, "With --zone-loss or --overload: the seed");
+  mode->add_option("--overload", options.load.hosts, "Report how this many one-core hosts bear too many calls")
+      ->check(CLI::Range(3, 300));
+  const std::map<std::string, Bottleneck> bottlenecks{
+      {"scans", Bottleneck::scans}, {"relays", Bottleneck::relays}, {"gateways", Bottleneck::gateways}};
+  app.add_option("--bottleneck", options.load.bottleneck, "With --overload: what is full first")
+      ->transform(CLI::CheckedTransformer(bottlenecks));
+  app.add_option("--goodput", options.goodput, "With --overload: calls a second [found by search]");
+  app.add_option("--only", options.load_cases, "With --overload: the cases to run [all]");
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
   app.add_option("--max-failures", options.sweep.most_failures, "Stop after this many")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", options.verbose, "With --seed: print faults, requests and the nodes' logs");
@@ -127,6 +141,21 @@ bool report_zone_loss(const ZoneTrial& trial) {
   return true;
 }
 
+bool report_overload(const Options& options) {
+  LoadShape shape = options.load;
+  shape.seed = options.zone.seed;
+  const double goodput = options.goodput > 0 ? options.goodput : find_goodput(shape);
+  fmt::print("goodput {:.0f} calls/s\n", goodput);
+  for (const auto& [name, load] : load_cases(goodput)) {
+    if (!options.load_cases.empty() && !contains(options.load_cases, name)) continue;
+    const Result<LoadOutcome> outcome = offer(shape, load);
+    fmt::print("{:<16} {}\n", name, outcome ? describe(*outcome, goodput) : "FAILED: " + outcome.error().detail);
+    if (!outcome) return false;
+    if (options.verbose) fmt::print("on time by second: {}\n", outcome->on_time);
+  }
+  return true;
+}
+
 }  // namespace
 }  // namespace th::sim
 
@@ -139,5 +168,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   if (options.seed) return run_one(*options.seed, options) ? 0 : 1;
   if (!options.seeds.empty()) return run_many(options) ? 0 : 1;
   if (options.zone.hosts != 0) return report_zone_loss(options.zone) ? 0 : 1;
+  if (options.load.hosts != 0) return report_overload(options) ? 0 : 1;
   return report_idle(options.idle_sizes) ? 0 : 1;
 }

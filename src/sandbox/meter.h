@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string_view>
+
+namespace th {
+
+// Null in production. The simulator sets it to charge simulated CPU for each invocation of a guest, just before it.
+inline void (*guest_meter)(std::string_view input, bool reads_rows) = nullptr;
+
+}  // namespace th

@@ -1,0 +1,289 @@
+#include "sim/overload.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "fake/cpu.h"
+#include "sandbox/meter.h"
+#include "sim/requests.h"
+#include "sim/stage.h"
+
+namespace th::sim {
+namespace {
+
+constexpr std::uint32_t kGateways = 3;
+constexpr std::uint32_t kPartitionsAHost = 2;
+constexpr Duration kDeadline = 800ms;
+constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a node is paused.
+constexpr Duration kCalm = 3s;
+constexpr Duration kFaultLasts = 2s;
+constexpr Duration kWriteGap = 20ms;
+constexpr std::size_t kRowsPerWrite = 8;
+
+// The work for a call costs about six times what it does on real one-core machines, so that a sixth of the calls
+// fill the cluster and a run takes seconds. A socket's write costs what it does there.
+constexpr Duration kHandlerCost = 100us;
+constexpr Duration kPartitionCost = 400us;
+constexpr Duration kDearPartitionCost = 125ms;
+constexpr std::size_t kDearMark = 99;  // The `k` of a dear call, which is the last byte of its function's arguments.
+constexpr std::string_view kOtherTable = "written";
+
+fake::Pace pace_of(bool gateway, Bottleneck bottleneck) {
+  const bool slow_loop = bottleneck == (gateway ? Bottleneck::gateways : Bottleneck::relays);
+  return {.socket_write = gateway ? 10us : 80us,  // A gateway has IO threads.
+          .cores = gateway ? 4U : 1U,
+          .loop_task = gateway ? 15us : 5us,
+          .loop_kibibyte = slow_loop ? (gateway ? 1500us : 1000us) : 50us,
+          .background_task = gateway ? 2us : 30us};
+}
+
+Duration percentile(std::vector<Duration>& times, std::size_t percent) {
+  std::ranges::sort(times);
+  return times.empty() ? Duration{} : times[(times.size() - 1) * percent / 100];
+}
+
+std::string reason_of(const Reply& reply) {
+  constexpr std::string_view kField = R"("reason":")";
+  const std::size_t at = reply ? reply->body.find(kField) : std::string::npos;
+  if (at == std::string::npos) return "silence";
+  const std::string rest = reply->body.substr(at + kField.size());
+  return rest.substr(0, rest.find('"'));
+}
+
+class Trial {
+ public:
+  Trial(const LoadShape& shape, Load load)
+      : load_(std::move(load)),
+        stage_(shape.seed, {.nodes = shape.hosts + kGateways,
+                            .gateways = kGateways,
+                            .partitions = kPartitionsAHost * shape.hosts,
+                            .zones = 3}) {
+    world_.limits().relay_from_hosts = 9;
+    for (const NodeId id : bed_.nodes()) bed_.host(id).pace = pace_of(id.value <= kGateways, shape.bottleneck);
+    guest_meter = [](std::string_view input, bool reads_rows) {
+      const bool dear = input.ends_with(static_cast<char>(kDearMark));
+      fake::Cpu::spend(!reads_rows ? kHandlerCost : dear ? kDearPartitionCost : kPartitionCost);
+    };
+  }
+  Trial(const Trial&) = delete;
+  ~Trial() { guest_meter = nullptr; }
+
+  Result<LoadOutcome> run() {
+    if (!set_up()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
+    bed_.net().conditions = {.least_delay = 500us, .most_delay = 1500us};
+    begin_ = end_ = world_.elapsed() + kCalm;
+    arrive(load_.calm, world_.elapsed(), begin_, Kind::measured);
+    for (const Load::Phase& phase : load_.phases) {
+      arrive(phase.rate, end_, end_ + phase.length, Kind::measured);
+      end_ += phase.length;
+    }
+    arrive(load_.calm, end_, end_ + kCalm, Kind::measured);
+    arrive(load_.neighbour.rate, begin_, end_, Kind::neighbour);
+    for (Duration at = kCalm; at < end_ - world_.elapsed(); at += kWriteGap) world_.after(at, [this] { write(); });
+    outcome_.on_time.resize(std::chrono::ceil<std::chrono::seconds>(end_ - begin_).count());
+
+    world_.run_for(kCalm);
+    const std::uint64_t terms = sum_of_terms();
+    strike();
+    world_.run_for(end_ - begin_ + kCalm + 2 * kDeadline);
+    outcome_.elections = static_cast<unsigned>(sum_of_terms() - terms);
+    outcome_.median = percentile(answers_, 50);
+    outcome_.p99 = percentile(answers_, 99);
+    outcome_.refusal_p99 = percentile(refusals_, 99);
+    outcome_.write_p99 = percentile(writes_, 99);
+    if (!bed_.verdict().clean()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
+    return outcome_;
+  }
+
+ private:
+  enum class Kind : std::uint8_t { measured, neighbour };
+  struct Call {
+    HttpRequest request;
+    Duration due;
+    Kind kind;
+    NodeId gateway;  // Of the last try.
+    unsigned open_tries = 0;
+    bool refused = false;
+    bool ended = false;
+  };
+  using CallPtr = std::shared_ptr<Call>;
+
+  // The wide guest shares no work between calls. Writes go to another table, so that calls keep their cost.
+  bool set_up() {
+    world_.limits().balance_above_percent = 1000;  // Every change of term is then an election.
+    const HttpRequest principal{"PUT", "/v1/principals/other", {}, R"({"call": ["*"]})"};
+    if (!stage_.set_up() || !stage_.insist(deploy(guests().back().wasm)) || !stage_.insist(create_table(kOtherTable)) ||
+        !stage_.insist(principal) || !stage_.insist(ask({}))) {
+      return false;
+    }
+    const Reply token = bed_.fetch(NodeId(1), {"POST", "/v1/principals/other/tokens"});
+    TH_CHECK(token && token->status == 200);
+    other_token_ = nlohmann::json::parse(token->body).at("token");
+    return true;
+  }
+
+  std::uint64_t sum_of_terms() {
+    std::uint64_t sum = 0;
+    for (GroupId group; group.value < bed_.group_count(); group = group.next()) {
+      if (const NodeId leader = bed_.leader(group)) sum += bed_.node(leader)->replicas().hint(group).term.value;
+    }
+    return sum;
+  }
+
+  void strike() {
+    const NodeId host = bed_.leader(group_of(PartitionId(0)));
+    const NodeId gateway(1);
+    if (load_.fault == LoadFault::host_killed) bed_.host(host).crash();
+    if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
+    if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
+    if (load_.fault != LoadFault::host_paused && load_.fault != LoadFault::gateway_paused) return;
+    fake::Host& paused = bed_.host(load_.fault == LoadFault::host_paused ? host : gateway);
+    paused.pause();
+    world_.after(kFaultLasts, [&paused] { paused.resume(); });
+  }
+
+  // A Poisson process.
+  void arrive(double rate, Duration from, Duration until, Kind kind) {
+    if (rate == 0) return;
+    const double uniform = static_cast<double>(bed_.random().between(1, 1'000'000)) / 1e6;
+    const Duration due = from + Duration(std::llround(-std::log(uniform) * 1e6 / rate));
+    if (due >= until) return;
+    world_.after(due - world_.elapsed(), [=, this] {
+      call(kind);
+      arrive(rate, due, until, kind);
+    });
+  }
+
+  void write() {
+    std::vector<Ledger::Version> rows(kRowsPerWrite);
+    for (Ledger::Version& row : rows) row.account = static_cast<std::int64_t>(bed_.random().next() >> 1);
+    bed_.send(next_gateway({}), put_rows(rows, false, kOtherTable), 2 * kDeadline,
+              [this, sent = world_.elapsed()](const Reply& reply) {
+                writes_.push_back(reply && reply->status == 200 ? world_.elapsed() - sent : 2 * kDeadline);
+              });
+  }
+
+  NodeId next_gateway(NodeId except) {
+    for (;;) {
+      if (const NodeId gateway(++turn_ % kGateways + 1); gateway != except) return gateway;
+    }
+  }
+
+  // One call in five is a top.
+  void call(Kind kind) {
+    const bool dear = kind == Kind::neighbour && load_.neighbour.dear;
+    const std::size_t k = dear ? kDearMark : bed_.random().chance(0.2) ? 3 : 0;
+    const auto call = std::make_shared<Call>(ask({.k = k}), world_.elapsed(), kind);
+    call->request.headers.emplace_back("idempotency-key", std::to_string(++keys_));
+    if (kind == Kind::neighbour && load_.neighbour.other_principal) {
+      call->request.headers.emplace_back("authorization", "Bearer " + other_token_);
+    }
+    attempt(call);
+    if (load_.fault != LoadFault::gateway_paused) return;
+    world_.after(kHedgeAfter, [this, call] {
+      if (!call->ended) attempt(call);
+    });
+  }
+
+  bool counts(const Call& call) const { return call.kind == Kind::measured && call.due >= begin_ && call.due < end_; }
+
+  void attempt(const CallPtr& call) {
+    call->gateway = next_gateway(call->gateway);
+    ++call->open_tries;
+    outcome_.attempts += counts(*call) ? 1 : 0;
+    bed_.send(call->gateway, call->request, 2 * kDeadline, [this, call](const Reply& reply) {
+      --call->open_tries;
+      if (call->ended) return;
+      const Duration age = world_.elapsed() - call->due;
+      if (reply && reply->status == 200) return end(*call, age > kDeadline ? "late" : "");
+      if (!std::exchange(call->refused, true) && counts(*call)) refusals_.push_back(age);
+      if (load_.retries && age < kDeadline) return attempt(call);
+      if (call->open_tries == 0) end(*call, reason_of(reply));
+    });
+  }
+
+  void end(Call& call, const std::string& miss) {
+    call.ended = true;
+    if (call.kind == Kind::measured && !miss.empty()) outcome_.recovery = std::max(outcome_.recovery, call.due - end_);
+    if (!counts(call)) return;
+    ++outcome_.offered;
+    if (!miss.empty()) return void(++outcome_.misses[miss]);
+    ++outcome_.on_time[(call.due - begin_) / 1s];
+    answers_.push_back(world_.elapsed() - call.due);
+  }
+
+  const Load load_;
+  LoadOutcome outcome_;
+  Duration begin_{};  // Of the phases.
+  Duration end_{};
+  std::uint32_t turn_ = 0;
+  unsigned keys_ = 0;
+  std::string other_token_;
+  std::vector<Duration> answers_;
+  std::vector<Duration> refusals_;
+  std::vector<Duration> writes_;
+  Stage stage_;  // After what its pending requests use.
+  Testbed& bed_ = stage_.bed;
+  fake::World& world_ = bed_.world();
+};
+
+}  // namespace
+
+unsigned LoadOutcome::missed() const { return offered - std::reduce(on_time.begin(), on_time.end()); }
+
+double LoadOutcome::mean_on_time() const { return (offered - missed()) / static_cast<double>(on_time.size()); }
+
+Result<LoadOutcome> offer(const LoadShape& shape, const Load& load) { return Trial(shape, load).run(); }
+
+double find_goodput(const LoadShape& shape) {
+  double holds = 200;
+  double fails = 3200;
+  while (fails > 1.05 * holds) {
+    const double rate = std::sqrt(holds * fails);
+    const Result<LoadOutcome> outcome = offer(shape, {.calm = rate / 2, .phases = {{rate, 10s}}});
+    (outcome && outcome->missed() * 1000 <= outcome->offered ? holds : fails) = rate;
+  }
+  return holds;
+}
+
+std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
+  const double peak = goodput / 3;  // As 2,000 calls/s are of what 60 real hosts hold.
+  const double high_peak = 0.7 * goodput;
+  std::vector<std::pair<std::string, Load>> cases{{"peak", {peak, {{peak, 5s}}}}};
+  for (const double times : {1.5, 3.0, 10.0}) {
+    cases.push_back({fmt::format("{}x", times), {peak, {{times * goodput, 10s}}}});
+    cases.push_back({fmt::format("{}x-retries", times), {peak, {{times * goodput, 10s}}, /*retries=*/true}});
+  }
+  for (const auto& [name, rate] : {std::pair("spikes", peak), std::pair("high-spikes", high_peak)}) {
+    cases.push_back({name, {rate, {{3 * rate, 500ms}, {rate, 4500ms}, {3 * rate, 500ms}, {rate, 4500ms}}}});
+  }
+  cases.push_back({"burst", {1, {{50 * goodput, 10ms}, {1, 990ms}}}});
+  for (const auto& [name, fault] :
+       {std::pair("host-killed", LoadFault::host_killed), std::pair("host-paused", LoadFault::host_paused),
+        std::pair("gateway-paused", LoadFault::gateway_paused), std::pair("relay-link", LoadFault::relay_link_cut),
+        std::pair("gateway-link", LoadFault::gateway_link_cut)}) {
+    cases.push_back({name, {.calm = peak, .phases = {{peak, 6s}}, .fault = fault}});
+  }
+  for (const auto& [name, neighbour] :
+       {std::pair("dear", Neighbour{1, /*dear=*/true}), std::pair("many-dear", Neighbour{10, /*dear=*/true}),
+        std::pair("greedy", Neighbour{.rate = 3 * goodput, .other_principal = true}),
+        std::pair("greedy-dear", Neighbour{50, /*dear=*/true, /*other_principal=*/true})}) {
+    cases.push_back({name, {.calm = peak, .phases = {{peak, 8s}}, .neighbour = neighbour}});
+  }
+  return cases;
+}
+
+std::string describe(const LoadOutcome& outcome, double goodput) {
+  return fmt::format(
+      "on time {:3.0f}% of goodput, worst second {:3.0f}%; ms: p50 {:3} p99 {:3} refusal p99 {:3} write p99 {:3} "
+      "recovery {:4}; {:.1f} attempts a call, {} elections, of {} missed {}",
+      100 * outcome.mean_on_time() / goodput, 100 * std::ranges::min(outcome.on_time) / goodput, outcome.median / 1ms,
+      outcome.p99 / 1ms, outcome.refusal_p99 / 1ms, outcome.write_p99 / 1ms, outcome.recovery / 1ms,
+      static_cast<double>(outcome.attempts) / outcome.offered, outcome.elections, outcome.offered, outcome.misses);
+}
+
+}  // namespace th::sim

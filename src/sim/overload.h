@@ -1,0 +1,75 @@
+#pragma once
+
+// Offers calls at a rate to one-core hosts behind relays, in a world where work takes CPU.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace th::sim {
+
+enum class Bottleneck : std::uint8_t { scans, relays, gateways };
+
+struct LoadShape {
+  std::uint64_t seed = 1;
+  std::uint32_t hosts = 12;
+  Bottleneck bottleneck = Bottleneck::scans;
+};
+
+enum class LoadFault : std::uint8_t {
+  none,
+  host_killed,
+  host_paused,
+  gateway_paused,
+  relay_link_cut,    // Between one gateway and one host.
+  gateway_link_cut,  // Between two gateways.
+};
+
+// Other calls on the route of the measured ones. They are not counted.
+struct Neighbour {
+  double rate = 0;
+  bool dear = false;  // Each takes every host a quarter of a second, in two pieces.
+  bool other_principal = false;
+};
+
+// Calls come at `calm` for a while, then in the phases, then at `calm` again. The fault and the neighbour begin with
+// the phases. Rates are calls a second.
+struct Load {
+  struct Phase {
+    double rate = 0;
+    Duration length;
+  };
+
+  double calm = 0;
+  std::vector<Phase> phases;
+  bool retries = false;  // Of every refusal, at once and through another gateway.
+  LoadFault fault = LoadFault::none;
+  Neighbour neighbour;
+};
+
+struct LoadOutcome {
+  std::vector<unsigned> on_time;  // By the second of the phases in which they were due.
+  unsigned offered = 0;
+  unsigned attempts = 0;
+  std::map<std::string, unsigned> misses;  // By reason.
+  Duration median{};                       // Of answers.
+  Duration p99{};
+  Duration refusal_p99{};  // Of each call's first.
+  Duration write_p99{};
+  Duration recovery{};  // From the end of the phases to the last call that missed.
+  unsigned elections = 0;
+
+  unsigned missed() const;
+  double mean_on_time() const;
+};
+
+Result<LoadOutcome> offer(const LoadShape& shape, const Load& load);
+// The highest rate with 99.9% on time, within 5%.
+double find_goodput(const LoadShape& shape);
+std::vector<std::pair<std::string, Load>> load_cases(double goodput);
+std::string describe(const LoadOutcome& outcome, double goodput);
+
+}  // namespace th::sim
