@@ -121,14 +121,14 @@ struct Limits {
   std::uint64_t plan_bytes = 256_KiB;  // A plan's arguments and filters, which go to every host.
   std::uint64_t plan_keys = 100'000;
   std::uint64_t plans_per_call = 8;
-  std::uint64_t running_calls = 8192;        // On one coordinator, waiting retries included.
-  std::uint64_t backlog_percent = 35;        // Of a call's deadline: in a surge, a longer backlog refuses it.
-  std::uint64_t burst_backlog_percent = 75;  // The same at the usual rate of calls, while they are on time.
-  Duration wave_gap_per_host = 300us;   // Under load, waves are this far apart for each host that the last one reached,
-  Duration wave_spacing = 7ms;          // up to this much for each coordinator
-  Duration longest_wave_gap = 40ms;     // and this much in all, which spares the hosts,
-  Duration host_message_cost = 80us;    // but at least this much for each message, which spares the coordinator.
-  Duration slowest_wave_gap = 100ms;    // While orders queue, waves keep further apart, up to this.
+  std::uint64_t running_calls = 8192;  // On one coordinator, and again waiting at one door: 400 ms of 20,000 a second.
+  // What the median running call may spend waiting. A quarter of the default deadline leaves half of it for a spike to
+  // wait at the door, and the rest for slower calls. It must exceed three round trips between nodes.
+  Duration call_wait_target = 200ms;
+  // Under load, waves are at least this far apart, times the square root of the hosts that they reach. A relay then
+  // spends about a seventh of a turn on its messages, at two for each host of its cell.
+  Duration wave_gap = 1250us;
+  Duration host_message_cost = 80us;    // Of one message, measured on one-core virtual machines.
   std::uint64_t relay_from_hosts = 48;  // A cluster with this many sends its waves through relays.
   Duration relay_turn = 10ms;           // With the first wave after this, the next host of the cell takes over.
   Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.
@@ -144,12 +144,6 @@ struct Limits {
   std::uint32_t whole_tally_keys = 24576;               // Beyond this, a cached top holds only its leaders.
   std::uint32_t trial_rows = 256;       // A stage runs plainly until its shortcuts have held up on this many rows.
   std::uint32_t audited_rows = 131072;  // An audit of reuse scans about this many, which takes a few milliseconds.
-
-  // After one of `senders` has reached `hosts` with `messages`.
-  Duration wave_gap(std::int64_t hosts, std::int64_t messages, std::int64_t senders) const {
-    return std::max(std::min({wave_gap_per_host * hosts, wave_spacing * senders, longest_wave_gap}),
-                    host_message_cost * messages);
-  }
 };
 
 }  // namespace th

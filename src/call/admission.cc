@@ -1,163 +1,132 @@
 #include "call/admission.h"
 
-#include <algorithm>
-#include <cmath>
+#include <bit>
 
+#include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
 
 namespace th {
 namespace {
 
-constexpr Duration kSpan = 250ms;
-constexpr Duration kRefusing = 400ms;  // How long after a refusal a flow counts as overloaded.
-constexpr Duration kLessonLife = 2s;
-constexpr Duration kSettling = 2s;
-constexpr double kSurgeFactor = 2;
-constexpr int kFastestGrowth = 3;  // Of a queue in a surge, against the time that it has lasted.
-constexpr double kPlannedInSurgePercent = 70;
-constexpr double kRunning = 0.65;  // Of a deadline: the mean time of calls on a loop without rest.
-constexpr double kRunningInSurge = 0.2;
-constexpr double kPlannedPercent = 90;   // Of a deadline.
-constexpr double kTellingPercent = 10;   // Calls behind a shorter wait say little about those behind a long one.
-constexpr double kHeavyShedding = 0.25;  // From this share of refusals on, only the drawn limit counts.
-constexpr double kFewCalls = 16;         // Added to the calls offered, so that one refusal is no large share.
-constexpr std::size_t kRememberedFlows = 4096;
-
-double percent_of(Duration part, Duration whole) {
-  return 100.0 * static_cast<double>(part.count()) / static_cast<double>(std::max<std::int64_t>(whole.count(), 1));
-}
+// A line this young refuses nothing, since its window may still be growing. A refusal is due within 100 ms.
+constexpr Duration kYoungLine = 80ms;
+// A call needs this many times the median's time to be nearly sure of finishing: see journal/overload.md.
+constexpr int kSlowCallFactor = 2;
+// While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every second.
+constexpr int kCuttingSlowness = 8;
+constexpr std::size_t kRememberedFlows = 4096;  // Beyond this the idle ones are forgotten. Each takes a few KiB.
 
 }  // namespace
 
-void Admission::Reports::age(Instant now) {
-  if (now - span_start_ < kSpan) return;
-  const bool next_span = now - span_start_ < 2 * kSpan;
-  earlier_busy_until_ = next_span ? busy_until_ : Instant{};
-  span_start_ = next_span ? span_start_ + kSpan : now;
-  busy_until_ = {};
+Admission::Key::Key(FlowId flow_id, Duration time_allowed)
+    : flow(flow_id), deadline_class(static_cast<int>(std::bit_width(static_cast<std::uint64_t>(time_allowed / 1ms)))) {}
+
+Admission::Admission(Env& env, Fn<void(Number, Verdict)> decided)
+    : env_(env),
+      decided_(std::move(decided)),
+      waiting_gauge_(env.metrics.gauge("waiting_calls", "Calls that wait at this node for their turn to start")),
+      refusals_(refusals(env, "backlog")) {}
+
+prometheus::Counter& Admission::refusals(Env& env, const char* cause) {
+  return env.metrics.counter("coordinator_refusals_total", "Calls refused as overloaded, by cause", {{"cause", cause}});
 }
 
-void Admission::Reports::note(Instant now, Duration wait) {
-  age(now);
-  busy_until_ = std::max(busy_until_, now + wait);
+Error Admission::refusal() {
+  return {Code::unavailable, "overloaded", "this route has too many calls waiting to finish another in time"};
 }
 
-Duration Admission::Reports::wait(Instant now) {
-  age(now);
-  return std::max({busy_until_, earlier_busy_until_, now}) - now;
+Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
+  if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
+  if (flows_.size() >= kRememberedFlows) {
+    std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
+  }
+  return flows_.emplace(key, Flow{Window(std::min(env_.limits.call_wait_target, time_left / 2))}).first->second;
 }
 
-void Admission::Fading::add(Instant now) {
-  count_ = count(now) + 1;
-  at_ = now;
+Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left) {
+  Flow& flow = flow_of(key, time_left);
+  if (flow.line.empty() && flow.window.has_room()) {
+    start(flow, number);
+    return Verdict::start;
+  }
+  const Instant now = env_.loop.now();
+  if (flow.line.empty() && now >= flow.refusing_until) {
+    flow.line_since = now;
+    flow.reviewed = false;
+  }
+  if (waiting_ >= env_.limits.running_calls || !can_wait(flow, flow.line.size() + 1, now + time_left)) {
+    refuse(flow);
+    return Verdict::refuse;
+  }
+  TH_PROBE("call_waited_at_door");
+  flow.line.emplace(number, now + time_left);
+  ++waiting_;
+  return Verdict::wait;
 }
 
-double Admission::Fading::count(Instant now) const { return count_ * std::exp(-percent_of(now - at_, life_) / 100); }
-
-double Admission::Fading::rate_s(Instant now) const {
-  return count(now) / std::chrono::duration<double>(life_).count();
+// A spike may use all the time that calls have. A line that has stood for longer than that is no spike, and only adds to
+// every call's time, so it is slowly cut to what keeps the window full.
+bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) const {
+  const Instant now = env_.loop.now();
+  const Duration age = now - flow.line_since;
+  if (age < kYoungLine) return true;
+  const Duration running = flow.window.time_when_full();
+  const Duration spare = deadline - now - kSlowCallFactor * running;
+  const Duration cut = std::max(age - (deadline - now), 0us) / kCuttingSlowness;
+  return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, running / 2));
 }
 
-Admission::Admission(Env& env) : env_(env) {
-  for (std::size_t cause = 0; const char* name : {"running_calls", "backlog", "loop", "early_retry"}) {
-    refusals_[cause++] =
-        &env.metrics.counter("coordinator_refusals_total", "Calls refused as overloaded, by cause", {{"cause", name}});
+void Admission::leave(Key key, Number number, std::optional<Duration> work) {
+  Flow& flow = flows_.at(key);
+  if (const auto pass = passes_.extract(number)) {
+    flow.window.set_overloaded(env_.loop.now() < flow.refusing_until);
+    flow.window.end(pass.mapped(), env_.loop.now(), work);
+    return move_line(flow);
+  }
+  TH_CHECK(flow.line.erase(number) == 1);
+  --waiting_;
+}
+
+void Admission::move_line(Flow& flow) {
+  while (!flow.line.empty() && flow.window.has_room()) {
+    const auto [number, deadline] = *flow.line.begin();
+    flow.line.erase(number);
+    --waiting_;
+    const bool has_time = deadline - env_.loop.now() > flow.window.least_time();
+    has_time ? start(flow, number) : refuse(flow);
+    decided_(number, has_time ? Verdict::start : Verdict::refuse);
   }
 }
 
-void Admission::count(Cause cause) const { refusals_[std::to_underlying(cause)]->Increment(); }
-
-void Admission::note_backlog(const Backlog& backlog) {
-  Flow& flow = flows_[backlog.flow];
-  flow.lasting.note(env_.loop.now(), Duration(backlog.wait_us));
-  flow.queued.note(env_.loop.now(), Duration(std::max(backlog.wait_us, backlog.queued_us)));
-}
-
-void Admission::note_new_group() { no_surge_until_ = env_.loop.now() + kSettling; }
-
-Result<> Admission::check_room(std::size_t running_calls) const {
-  if (running_calls < env_.limits.running_calls) return {};
-  count(Cause::running_calls);
-  return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls);
-}
-
-bool Admission::must_give_way(const Applicant& call) const {
-  const Instant now = env_.loop.now();
-  const auto flow = flows_.find(call.flow);
-  return flow != flows_.end() && now < flow->second.refusing_until && early_retries_.is_early(call.identity, now);
-}
-
-Result<Admission::Pass> Admission::admit(const Applicant& call) {
-  const Instant now = env_.loop.now();
-  if (must_give_way(call)) {
-    count(Cause::early_retry);
-    return std::unexpected(EarlyRetries::refusal());
+// Those that joined a line while it was young are judged when it no longer is.
+void Admission::review() {
+  for (auto& [key, flow] : flows_) {
+    if (env_.loop.now() - flow.line_since < kYoungLine || std::exchange(flow.reviewed, true)) continue;
+    while (!flow.line.empty()) {
+      const auto [number, deadline] = *flow.line.rbegin();
+      if (can_wait(flow, flow.line.size(), deadline)) break;
+      flow.line.erase(number);
+      --waiting_;
+      refuse(flow);
+      decided_(number, Verdict::refuse);
+    }
   }
-  if (flows_.size() > kRememberedFlows) std::erase_if(flows_, [](const auto& one) { return one.second.running == 0; });
-  Flow& flow = flows_[call.flow];
-  offered_.add(now);
-  flow.offered.add(now);
-  Result<Duration> wait = check_load(flow, call);
-  if (wait) {
-    admitted_.add(now);
-    ++flow.running;
-    return Pass{call.flow, now, call.time_left, *wait};
-  }
-  early_retries_.note_refusal(call.identity, now);
-  flow.refused.add(now);
-  flow.refusing_until = now + kRefusing;
-  return std::unexpected(std::move(wait).error());
+  waiting_gauge_.Set(static_cast<double>(waiting_));
 }
 
-Result<Duration> Admission::check_load(Flow& flow, const Applicant& call) {
-  TH_TRY(check_room(call.running_calls));
-  const Instant now = env_.loop.now();
-  const bool surge = now >= no_surge_until_ && offered_.rate_s(now) > kSurgeFactor * admitted_.rate_s(now);
-  const Duration lasting = flow.lasting.wait(now);
-  const Duration wait = surge ? std::min(flow.queued.wait(now), kFastestGrowth * lasting) : lasting;
-  if (wait > Duration{} && percent_of(wait, call.time_left) > allowed_percent(flow, surge)) {
-    count(Cause::backlog);
-    return fail(Code::unavailable, "overloaded",
-                "this route has {} ms of work queued, too much for a deadline of {} ms", wait / 1ms,
-                call.time_left / 1ms);
-  }
-  if (loop_has_room(flow, call.time_left, surge)) return wait;
-  count(Cause::loop);
-  return fail(Code::unavailable, "overloaded", "node {} is coordinating all the calls that it can", env_.self);
+void Admission::start(Flow& flow, Number number) { passes_.emplace(number, flow.window.start(env_.loop.now())); }
+
+void Admission::refuse(Flow& flow) {
+  refusals_.Increment();
+  flow.refusing_until = env_.loop.now() + env_.limits.call_wait_target;
 }
 
-bool Admission::loop_has_room(const Flow& flow, Duration time_left, bool surge) {
-  const Instant now = env_.loop.now();
-  if (!unrest_.check(now, env_.loop.rested())) return true;
-  const double allowed_s = std::chrono::duration<double>(time_left).count() * (surge ? kRunningInSurge : kRunning);
-  return static_cast<double>(flow.running) < kFewCalls + flow.ended.rate_s(now) * allowed_s;
-}
+void Admission::note_refusal(Key key) { flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target; }
 
-double Admission::allowed_percent(const Flow& flow, bool surge) {
-  const Instant now = env_.loop.now();
-  const auto low = static_cast<double>(env_.limits.backlog_percent);
-  const double high = std::max(low, static_cast<double>(env_.limits.burst_backlog_percent));
-  const double other = now - flow.other_at < kLessonLife ? flow.other_percent : 0;
-  const double limit = std::clamp((surge ? low : kPlannedPercent) - other, low, high);
-  if (now >= flow.refusing_until) return limit;
-  const double shed = flow.refused.count(now) / (flow.offered.count(now) + kFewCalls);
-  const double luck = static_cast<double>(env_.loop.random() % 101) / 100;
-  const double drawn = surge ? std::clamp(kPlannedInSurgePercent - other, low, high) * std::lerp(0.2, 0.7, luck)
-                             : limit * std::lerp(0.7, 1.0, luck);
-  return std::lerp(limit, drawn, std::min(shed / kHeavyShedding, 1.0));
-}
-
-// Rises quickly and falls slowly, and so follows the slower calls.
-void Admission::note_end(const Pass& pass) {
-  const Instant now = env_.loop.now();
-  Flow& flow = flows_.at(pass.flow);
-  --flow.running;
-  flow.ended.add(now);
-  if (percent_of(pass.wait, pass.time_left) < kTellingPercent) return;
-  if (now - std::exchange(flow.other_at, now) >= kLessonLife) flow.other_percent = 0;
-  const double gap = percent_of(now - pass.at - pass.wait, pass.time_left) - flow.other_percent;
-  flow.other_percent += gap / (gap > 0 ? 8 : 128);
+bool Admission::is_refusing(Key key) const {
+  const auto found = flows_.find(key);
+  return found != flows_.end() && env_.loop.now() < found->second.refusing_until;
 }
 
 }  // namespace th

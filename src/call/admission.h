@@ -1,119 +1,74 @@
 #pragma once
 
-#include <array>
 #include <map>
 
-#include "call/early_retries.h"
-#include "call/unrest.h"
+#include "call/window.h"
 #include "shard/protocol.h"
 
 namespace prometheus {
 class Counter;
-}
+class Gauge;
+}  // namespace prometheus
 
 namespace th {
 
-// Decides at the door, before any fan-out, whether a call can finish in time. Loop thread only.
+// The door of the node that calls enter through: lets each start, wait or go away. Loop thread only.
 //
-// Hosts estimate the cost of the work that they have queued, and report how long each flow would wait. A wide call
-// waits for the slowest host, so the longest report counts, less the time since it came. A real queue is reported again
-// and again, so a report is forgotten after a moment: one that a pause has inflated must not shut an idle node.
-//
-// How long a wait is too long depends on where it comes from:
-// - At the usual rate of calls, as after a failover, it drains by itself. A call may wait for all the time that recent
-//   calls of its flow did not need for other things.
-// - In a surge it grows while reports travel, so the limit is lower.
-//
-// While the flow is refusing calls, each draws a lower limit. With one limit for all, the flow would take every call
-// and then none.
-//
-// The queue may also be the coordinator's own loop, which no host reports. While that has no rest, a flow may have as
-// many calls running as it ends in a part of the deadline.
+// Each flow has a Window of running calls, and a line of those that wait for room in it. A waiting call costs the
+// cluster nothing. One that could no longer finish in time is refused, which in a lasting overload happens as it arrives.
+// See docs/overload.md.
 class Admission {
  public:
-  struct Applicant {
-    FlowId flow;
-    Duration time_left;
-    std::size_t running_calls = 0;
-    std::uint64_t identity = 0;  // The same for every retry of a call.
-  };
-  // What was known when a call was admitted.
-  struct Pass {
-    FlowId flow;
-    Instant at;
-    Duration time_left;
-    Duration wait;
-  };
+  using Number = std::uint64_t;  // Of a call. They ascend.
 
-  explicit Admission(Env& env);
+  // Calls with very different deadlines have their own lines, so that a patient batch does not shut out a screen.
+  struct Key {
+    Key(FlowId flow_id, Duration time_allowed);
+    auto operator<=>(const Key&) const = default;
 
-  void note_backlog(const Backlog& backlog);
-  // This node has begun to lead another result group, so more calls here are no sign of more calls on the hosts.
-  void note_new_group();
-  // For a retry that only waits for a running call.
-  Result<> check_room(std::size_t running_calls) const;
-  // Whether it is an early retry while the flow turns new calls away.
-  bool must_give_way(const Applicant& call) const;
-  Result<Pass> admit(const Applicant& call);
-  // For every admitted call.
-  void note_end(const Pass& pass);
+    FlowId flow;
+    int deadline_class;
+  };
+  enum class Verdict : std::uint8_t { start, wait, refuse };
+
+  // `decided` hears, once, whether a call that waited starts or is refused. It may call this again.
+  Admission(Env& env, Fn<void(Number, Verdict)> decided);
+
+  static Error refusal();
+  static prometheus::Counter& refusals(Env& env, const char* cause);
+
+  Verdict arrive(Key key, Number number, Duration time_left);
+  // For every call that was not refused, whether it started or still waits. See Window::end() for `work`.
+  void leave(Key key, Number number, std::optional<Duration> work);
+  // Refuses the waiting calls that have become hopeless. To be called every few milliseconds while any wait.
+  void review();
+
+  // For a refusal by another node.
+  void note_refusal(Key key);
+  bool is_refusing(Key key) const;
 
  private:
-  enum class Cause : std::uint8_t { running_calls, backlog, loop, early_retry };
-
-  // When the queue ends, by the longest reports of this span of time and of the one before.
-  class Reports {
-   public:
-    void note(Instant now, Duration wait);
-    Duration wait(Instant now);
-
-   private:
-    void age(Instant now);
-
-    Instant span_start_;
-    Instant busy_until_;
-    Instant earlier_busy_until_;
-  };
-
-  // A count of events, each of which fades with time.
-  class Fading {
-   public:
-    explicit Fading(Duration life) : life_(life) {}
-    void add(Instant now);
-    double count(Instant now) const;
-    double rate_s(Instant now) const;
-
-   private:
-    Duration life_;
-    Instant at_;
-    double count_ = 0;
-  };
-
   struct Flow {
-    Reports lasting;  // Backlog::wait_us
-    Reports queued;   // Backlog::queued_us
-    Fading offered{std::chrono::milliseconds(250)};
-    Fading refused{std::chrono::milliseconds(250)};
-    Fading ended{std::chrono::milliseconds(250)};
-    std::size_t running = 0;
+    Window window;
+    std::map<Number, Instant> line;  // With their deadlines.
+    Instant line_since;
+    bool reviewed = true;
     Instant refusing_until;
-    double other_percent = 0;  // Of its deadline, what a slow call needs beyond the reported wait.
-    Instant other_at;
   };
 
-  Result<Duration> check_load(Flow& flow, const Applicant& call);
-  double allowed_percent(const Flow& flow, bool surge);
-  bool loop_has_room(const Flow& flow, Duration time_left, bool surge);
-  void count(Cause cause) const;
+  Flow& flow_of(Key key, Duration time_left);
+  bool can_wait(const Flow& flow, std::size_t place, Instant deadline) const;
+  void move_line(Flow& flow);
+  void start(Flow& flow, Number number);
+  void refuse(Flow& flow);
 
   Env& env_;
-  Unrest unrest_;
-  EarlyRetries early_retries_;
-  Fading offered_{std::chrono::milliseconds(100)};
-  Fading admitted_{std::chrono::seconds(2)};
-  Instant no_surge_until_;
-  std::map<FlowId, Flow> flows_;
-  std::array<prometheus::Counter*, 4> refusals_{};  // By cause.
+  Fn<void(Number, Verdict)> decided_;
+  std::map<Key, Flow> flows_;
+  std::map<Number, Window::Pass> passes_;
+  std::size_t waiting_ = 0;
+  prometheus::Gauge& waiting_gauge_;
+  prometheus::Counter& refusals_;
 };
 
 }  // namespace th

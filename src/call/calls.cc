@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/metrics.h"
+#include "call/bound_plan.h"
 
 namespace th {
 namespace {
@@ -11,10 +13,15 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
-constexpr Duration kOverloadLasts = 200ms;  // After the last refusal seen here.
-constexpr std::size_t kRememberedOverloads = 4096;
 
-std::uint64_t target_of(const CallRequest& call) { return checksum(call.request.path, checksum(call.service)); }
+const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
+
+// Nothing unless the call's time tells how loaded the cluster is. One that ran out of time is taken to have only waited.
+std::optional<Duration> work_of(const CallOutcome& outcome) {
+  if (outcome.result) return outcome.replayed ? std::nullopt : std::optional(Duration(outcome.timing.work_us));
+  const Code code = outcome.result.error().code;
+  return code == Code::deadline ? std::optional(0us) : std::nullopt;
+}
 
 CallKey key_of(const CallRequest& call) {
   struct Scope {
@@ -35,17 +42,63 @@ CallKey key_of(const CallRequest& call) {
 
 }  // namespace
 
-Calls::Calls(Env& env, Bus& bus, Cluster& cluster)
-    : env_(env), bus_(bus), router_(cluster.router()), watch_timer_(env.loop) {}
+Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
+    : env_(env),
+      bus_(bus),
+      cluster_(cluster),
+      router_(cluster.router()),
+      artifacts_(artifacts),
+      admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
+      held_(Admission::refusals(env, "early_retry")),
+      watch_timer_(env.loop) {}
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
+  const Instant now = env_.loop.now();
   const Duration time_left(request.deadline_us);
-  enter({.wish = StartCall{std::move(request)}}, time_left, std::move(done));
+  auto [flow, route] = find_route(request);
+  const Admission::Key key(flow, time_left);
+  const Number number = ++last_number_;
+  const bool early = admission_.is_refusing(key) && early_retries_.is_early(request.identity(), now);
+  auto verdict = Admission::Verdict::wait;
+  if (early) {
+    held_.Increment();
+    // Held calls keep their connections, and must leave some for new calls and writes.
+    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
+      return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
+    }
+    TH_PROBE("early_retry_held");
+  } else if (verdict = admission_.arrive(key, number, time_left); verdict == Admission::Verdict::refuse) {
+    early_retries_.note_refusal(request.identity(), now);
+    return done(unstarted({}, Admission::refusal(), std::move(route)));
+  }
+  Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(request)}},
+                                    .deadline = now + time_left,
+                                    .done = std::move(done),
+                                    .state = early ? State::held : State::waiting,
+                                    .flow = key,
+                                    .route = std::move(route),
+                                    .held_until = now + EarlyRetries::kRetryAfter});
+  if (verdict == Admission::Verdict::start) release(number, pending);
 }
 
 void Calls::read(const CallId& id, Done<StoredResult> done) {
-  enter({.group = id.group, .wish = id}, env_.limits.default_deadline,
-        [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); });
+  const Number number = ++last_number_;
+  auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
+  forward(number, enter(number, {{.group = id.group, .wish = id}, env_.loop.now() + env_.limits.default_deadline,
+                                 std::move(then)}));
+}
+
+// The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one flow.
+std::pair<FlowId, std::string> Calls::find_route(const CallRequest& call) const {
+  const auto& services = cluster_.catalog()->services;
+  const auto service = services.find(call.service);
+  if (const auto program = service == services.end() ? nullptr : artifacts_.find(service->second.versions.back().native)) {
+    if (const auto number = match_route(program->manifest(), call.request.method, call.request.path)) {
+      const abi::Route& route = program->manifest().routes[*number];
+      return {flow_of(call.principal, call.service, *number), route.method + ' ' + route.path};
+    }
+  }
+  return {flow_of(call.principal, {}, 0), {}};
 }
 
 // A key's group is fixed for ever. Without a key any group will do, and one led here saves a hop.
@@ -59,43 +112,31 @@ GroupId Calls::group_for(const std::optional<CallKey>& key) {
   return result_group(first);
 }
 
-void Calls::enter(ToCoordinator message, Duration time_left, Fn<void(CallOutcome)> done) {
-  const Number number = ++last_number_;
-  Pending& pending = pending_[number] = {std::move(message), env_.loop.now() + time_left, std::move(done)};
-  pending.timer = env_.loop.start_timer(time_left, [this, number] { give_up(number); });
+Calls::Pending& Calls::enter(Number number, Pending pending) {
+  pending.timer = env_.loop.start_timer(pending.deadline - env_.loop.now(), [this, number] { give_up(number); });
   if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
-  const auto* const start = std::get_if<StartCall>(&pending.message.wish);
-  if (start == nullptr) return forward(number, pending);
-  const bool early =
-      overload_of(start->request) != nullptr && early_retries_.is_early(start->request.identity(), env_.loop.now());
-  if (!early || !hold(pending)) release(number, pending);
+  return pending_.emplace_hint(pending_.end(), number, std::move(pending))->second;
 }
 
-const Calls::Overload* Calls::overload_of(const CallRequest& call) const {
-  const auto found = overloads_.find(target_of(call));
-  return found != overloads_.end() && env_.loop.now() < found->second.until ? &found->second : nullptr;
+// No leader has term zero, so this id names no other call and never gets a result.
+CallOutcome Calls::unstarted(GroupId group, Error error, std::string route) {
+  return {.id = {group, Term{}, env_.loop.random()}, .result = std::unexpected(std::move(error)), .route = std::move(route)};
 }
 
-void Calls::note_overload(const CallRequest& call, const CallOutcome& outcome) {
-  if (overloads_.size() >= kRememberedOverloads) overloads_.clear();
-  overloads_[target_of(call)] = {env_.loop.now() + kOverloadLasts, outcome.route};
-  if (!outcome.gave_way) early_retries_.note_refusal(call.identity(), env_.loop.now());
-}
-
-// Those who wait must leave room for new calls.
-bool Calls::hold(Pending& pending) {
-  if (2 * pending_.size() > env_.limits.running_calls) return false;
-  TH_PROBE("early_retry_held");
-  pending.held_until = env_.loop.now() + EarlyRetries::kRetryAfter;
-  return true;
+void Calls::on_verdict(Number number, Admission::Verdict verdict) {
+  Pending& pending = pending_.at(number);
+  pending.state = State::waiting;
+  if (verdict == Admission::Verdict::start) release(number, pending);
+  if (verdict != Admission::Verdict::refuse) return;
+  early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
+  answer(number, unstarted({}, Admission::refusal(), pending.route));
 }
 
 void Calls::release(Number number, Pending& pending) {
   auto& start = std::get<StartCall>(pending.message.wish);
-  if (start.request.idempotency_key && !start.key) start.key = key_of(start.request);
+  if (start.request.idempotency_key) start.key = key_of(start.request);
   pending.message.group = group_for(start.key);
-  pending.held_until.reset();
-  pending.tries = 0;
+  pending.state = State::forwarded;
   forward(number, pending);
 }
 
@@ -115,11 +156,11 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   Pending& pending = pending_.at(number);
   if (reply) router_.note_answer(pending.asked);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
-    const auto* const start = std::get_if<StartCall>(&pending.message.wish);
-    if (start != nullptr && !outcome->result && outcome->result.error().reason == "overloaded") {
-      note_overload(start->request, *outcome);
-      if (outcome->gave_way && hold(pending)) return;
+    if (pending.flow && !outcome->result && outcome->result.error().reason == "overloaded") {
+      admission_.note_refusal(*pending.flow);
+      early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
     }
+    if (outcome->route.empty()) outcome->route = pending.route;
     return finish(number, std::move(*outcome));
   }
   const GroupId group = pending.message.group;
@@ -133,14 +174,18 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
 // detour.
 void Calls::watch() {
   const Instant now = env_.loop.now();
-  for (auto& [number, pending] : pending_) {
-    if (pending.held_until) {
-      const CallRequest& call = std::get<StartCall>(pending.message.wish).request;
+  admission_.review();
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    auto& [number, pending] = *next++;
+    if (pending.state == State::held) {
       // With little time left, the calls held during an overload would only make a second one at its end.
-      const bool has_time = 2 * (pending.deadline - now) > Duration(call.deadline_us);
-      if (now >= *pending.held_until || (has_time && overload_of(call) == nullptr)) release(number, pending);
+      const bool has_time = 2 * (pending.deadline - now) > Duration(request_of(pending.message).deadline_us);
+      if (now >= pending.held_until || (has_time && !admission_.is_refusing(*pending.flow))) {
+        on_verdict(number, admission_.arrive(*pending.flow, number, pending.deadline - now));
+      }
       continue;
     }
+    if (pending.state == State::waiting) continue;
     if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
     if (pending.asked == router_.way(pending.message.group)) {
       router_.doubt(pending.message.group);
@@ -155,21 +200,24 @@ void Calls::watch() {
 void Calls::give_up(Number number) {
   const Pending& pending = pending_.at(number);
   const GroupId group = pending.message.group;
-  // No leader has term zero, so this id names no other call and never gets a result.
-  CallOutcome outcome{.id = {group, Term{}, env_.loop.random()}};
-  if (pending.held_until) {
-    const Overload* const overload = overload_of(std::get<StartCall>(pending.message.wish).request);
-    if (overload != nullptr) outcome.route = overload->route;
-    outcome.result = std::unexpected(EarlyRetries::refusal());
-  } else if (pending.tries > 1 || !pending.asked.to) {
-    outcome.result = fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group);
-  } else {
-    outcome.result = fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked.to);
-  }
-  finish(number, std::move(outcome));
+  Error error = [&] {
+    if (pending.state == State::held) return EarlyRetries::refusal();
+    if (pending.state == State::waiting) return Admission::refusal();
+    if (pending.tries > 1 || !pending.asked.to) {
+      return fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group).error();
+    }
+    return fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked.to).error();
+  }();
+  finish(number, unstarted(group, std::move(error), pending.route));
 }
 
 void Calls::finish(Number number, CallOutcome outcome) {
+  const Pending& pending = pending_.at(number);
+  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, work_of(outcome));
+  answer(number, std::move(outcome));
+}
+
+void Calls::answer(Number number, CallOutcome outcome) {
   auto entry = pending_.extract(number);
   env_.loop.cancel_timer(entry.mapped().timer);
   bus_.abandon(entry.mapped().ticket);

@@ -2,20 +2,22 @@
 
 #include <map>
 
+#include "call/admission.h"
 #include "call/early_retries.h"
 #include "call/protocol.h"
 #include "cluster/cluster.h"
+#include "deploy/artifacts.h"
 
 namespace th {
 
-// Where calls enter, on any node: takes each to its coordinator, across failovers. Loop thread only.
+// Where calls enter, on any node: admits each and takes it to its coordinator, across failovers. Loop thread only.
 //
-// A quick refusal invites a quick retry, and a loop of those would take the cores from the admitted calls. So while a
-// route turns new calls away, one that comes back before its Retry-After is held here, at no cost to its coordinator.
-// If this node gave the first refusal, the body is not even hashed.
+// A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of those
+// would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before its
+// Retry-After is held.
 class Calls {
  public:
-  Calls(Env& env, Bus& bus, Cluster& cluster);
+  Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
 
   // Calls `done` by the deadline. The caller has checked that the principal may call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
@@ -25,42 +27,47 @@ class Calls {
   bool idle() const { return pending_.empty(); }
 
  private:
+  using Number = Admission::Number;
+  enum class State : std::uint8_t { held, waiting, forwarded };
+
   struct Pending {
     ToCoordinator message;
     Instant deadline;
     Fn<void(CallOutcome)> done;
+    State state = State::forwarded;
+    std::optional<Admission::Key> flow;  // None for the read of a result.
+    std::string route;
+    Instant held_until;
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
     Instant asked_at;
     Bus::Ticket ticket = 0;
     unsigned tries = 0;
-    std::optional<Instant> held_until;
   };
-  struct Overload {
-    Instant until;
-    std::string route;
-  };
-  using Number = std::uint64_t;
 
+  std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const std::optional<CallKey>& key);
-  void enter(ToCoordinator message, Duration time_left, Fn<void(CallOutcome)> done);
-  const Overload* overload_of(const CallRequest& call) const;
-  void note_overload(const CallRequest& call, const CallOutcome& outcome);
-  bool hold(Pending& pending);
+  Pending& enter(Number number, Pending pending);
+  CallOutcome unstarted(GroupId group, Error error, std::string route);
+  void on_verdict(Number number, Admission::Verdict verdict);
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
   void on_reply(Number number, Result<ToCoordinator::Reply> reply);
   void watch();
   void give_up(Number number);
   void finish(Number number, CallOutcome outcome);
+  void answer(Number number, CallOutcome outcome);
 
   Env& env_;
   Bus& bus_;
+  Cluster& cluster_;
   Router& router_;
+  Artifacts& artifacts_;
+  Admission admission_;
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
   EarlyRetries early_retries_;
-  absl::flat_hash_map<std::uint64_t, Overload> overloads_;  // By a hash of service and path.
+  prometheus::Counter& held_;
   Timer watch_timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/metrics.h"
+#include "call/admission.h"
 
 namespace th {
 namespace {
@@ -12,13 +13,12 @@ CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.i
 
 Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves)
     : env_(env),
-      admission_(env),
       guests_(env, Pool::request),
       forecasts_(env.limits.forecast_bytes),
-      parts_{env, replicas, cluster, artifacts, admission_, waves, guests_, forecasts_},
+      parts_{env, replicas, cluster, artifacts, waves, guests_, forecasts_},
       last_serial_(env.loop.random() >> 1),
-      running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")) {
-  waves.on_backlog([this](Backlog backlog) { admission_.note_backlog(backlog); });
+      running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")),
+      refusals_(Admission::refusals(env, "running_calls")) {
   detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
     if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
     accept({message.group, env_.loop.now() + Duration(message.time_left_us),
@@ -48,7 +48,6 @@ void Coordinator::open_term(GroupId group) {
   Terms& terms = terms_[group];
   if (!parts_.replicas.leads(group) || terms.open == parts_.replicas.hint(group).term) return;
   if (std::exchange(terms.fencing, true)) return;
-  admission_.note_new_group();
   parts_.replicas.fence({group}, env_.limits.fence_patience, [&terms](const std::vector<Fenced>& fence) {
     terms.fencing = false;
     if (fence[0].passed) terms.open = fence[0].hint.term;
@@ -57,9 +56,10 @@ void Coordinator::open_term(GroupId group) {
 
 void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const CallId id{arrival.group, Term(term.value + parts_.cluster.catalog()->restored_term.value), ++last_serial_};
+  if (const Result<> room = check_room(); !room) return arrival.respond(refusal(id, std::unexpected(room.error())));
   const std::optional<CallKey> key = arrival.call.key;
   const auto execution = std::make_shared<Execution>(
-      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, running_calls_, floor},
+      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
       [this, key, group = arrival.group, respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
         count_calls(-1);
         if (key) release_key(key->key, outcome);
@@ -77,7 +77,7 @@ void Coordinator::join(Running& running, Arrival arrival) {
   if (arrival.call.key->fingerprint != running.fingerprint && running.execution->owns_key()) {
     return refuse_rival(running.id, std::move(arrival));
   }
-  if (const Result<> room = admission_.check_room(running_calls_); !room) {
+  if (const Result<> room = check_room(); !room) {
     return arrival.respond(refusal(running.id, std::unexpected(room.error())));
   }
   count_calls(+1);
@@ -134,6 +134,12 @@ void Coordinator::look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> fin
     offload(env_, Pool::request, std::move(work), std::move(respond));
   };
   parts_.replicas.fence({group}, env_.limits.fence_patience, std::move(fenced));
+}
+
+Result<> Coordinator::check_room() {
+  if (running_calls_ < env_.limits.running_calls) return {};
+  refusals_.Increment();
+  return fail(Code::unavailable, "overloaded", "node {} is coordinating {} calls", env_.self, running_calls_);
 }
 
 void Coordinator::count_calls(int change) {

@@ -6,8 +6,9 @@
 #include "call/execution.h"
 
 namespace prometheus {
+class Counter;
 class Gauge;
-}
+}  // namespace prometheus
 
 namespace th {
 
@@ -53,10 +54,10 @@ class Coordinator {
   void read(const CallId& id, Respond respond);
   // Answers from the group's store, after a fence.
   void look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> find, Respond respond);
+  Result<> check_room();
   void count_calls(int change);
 
   Env& env_;
-  Admission admission_;
   Scheduler guests_;
   Forecasts forecasts_;
   CallParts parts_;
@@ -65,6 +66,7 @@ class Coordinator {
   std::map<Digest, Running> running_;
   std::size_t running_calls_ = 0;
   prometheus::Gauge& running_gauge_;
+  prometheus::Counter& refusals_;
 };
 
 }  // namespace th

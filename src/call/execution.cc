@@ -6,13 +6,6 @@
 #include "catalog/restore.h"
 
 namespace th {
-namespace {
-
-FlowId flow_of(std::string_view service, std::string_view route) {
-  return FlowId(static_cast<std::uint32_t>(checksum(route, checksum(service))));
-}
-
-}  // namespace
 
 Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
     : parts_(parts), env_(parts.env), setup_(std::move(setup)), done_(std::move(done)), lap_start_(env_.loop.now()) {
@@ -44,15 +37,15 @@ void Execution::resolve(bool catalog_is_fresh) {
                                   }));
   }
   scope_.version = &service->second.versions.back();
-  if (auto program = parts_.artifacts.find(scope_.version->native)) return admit(std::move(program));
+  if (auto program = parts_.artifacts.find(scope_.version->native)) return match(std::move(program));
   parts_.artifacts.load(scope_.version->native, NodeId{},
                         guarded([this](Result<std::shared_ptr<const Program>> program) {
-                          if (program) return admit(*std::move(program));
+                          if (program) return match(*std::move(program));
                           refuse({Code::unavailable, "artifact", program.error().detail});
                         }));
 }
 
-void Execution::admit(std::shared_ptr<const Program> program) {
+void Execution::match(std::shared_ptr<const Program> program) {
   const CallRequest& call = setup_.call.request;
   scope_.program = std::move(program);
   const auto number = match_route(scope_.program->manifest(), call.request.method, call.request.path);
@@ -60,15 +53,9 @@ void Execution::admit(std::shared_ptr<const Program> program) {
   const abi::Route& route = scope_.program->manifest().routes[*number];
   outcome_.route = route.method + ' ' + route.path;
   scope_.route = *number;
-  scope_.flow = flow_of(call.service, outcome_.route);
+  scope_.flow = flow_of(call.principal, call.service, *number);
   scope_.budget = grant_budget(route.budget, env_.limits);
   scope_.wants_receipt = call.wants_receipt;
-
-  const Admission::Applicant applicant{scope_.flow, allowance().time_left, setup_.running_calls, call.identity()};
-  outcome_.gave_way = parts_.admission.must_give_way(applicant);
-  Result<Admission::Pass> pass = parts_.admission.admit(applicant);
-  if (!pass) return refuse(std::move(pass).error());
-  pass_ = *pass;
   run_handler();
 }
 
@@ -77,11 +64,10 @@ void Execution::run_handler() {
   struct Handled {
     PublishOutcome stored;
     Result<Next> next;
-    Duration queued;
   };
   doing_ = "running the handler";
-  auto work = [this, results = store(), posted = env_.loop.now()] {
-    Handled handled{.queued = env_.loop.now() - posted};
+  auto work = [this, results = store()] {
+    Handled handled;
     if (allowance().time_left == Duration{}) {
       handled.next = fail(Code::deadline, "slow_coordinator", "the deadline passed before the handler could run");
       return handled;
@@ -94,7 +80,6 @@ void Execution::run_handler() {
   };
   run_guest(Scheduler::Place::back, std::move(work), [this](Handled handled) {
     outcome_.timing.handle_us = lap();
-    parts_.admission.note_backlog({scope_.flow, handled.queued.count()});
     if (settle_from_store(std::move(handled.stored))) return;
     owns_key_ = true;
     follow(std::move(handled.next));
@@ -152,13 +137,16 @@ void Execution::on_plan_failed(Error error) {
 
 void Execution::reduce(Bytes partial) {
   CallTiming& timing = outcome_.timing;
-  timing.merge_us += lap();
+  const std::uint32_t merge_us = lap();
+  timing.merge_us += merge_us;
+  std::uint32_t worked_us = 0;
   timing.last_host = scatter_->last_host();
   timing.network_bytes += scatter_->network_bytes() + gather_->network_bytes();
   for (const Scatter::Part& part : scatter_->parts()) {
     if (!part.report) continue;
     const Report& report = *part.report;
     timing.rows += report.rows;
+    worked_us = std::max(worked_us, report.worked_us);
     if (report.slowest_us >= timing.slowest_partition_us) {
       timing.slowest_partition = report.slowest;
       timing.slowest_partition_us = report.slowest_us;
@@ -169,6 +157,7 @@ void Execution::reduce(Bytes partial) {
                           detail.run_us, plans_ - 1});
     }
   }
+  timing.work_us += worked_us + merge_us;
   doing_ = "running the reducer";
   auto work = [this, stage = plan_.stage, input = abi::Reduction{std::move(plan_.state), std::move(partial)}] {
     return bind(scope_.program->reduce(stage, input, allowance()));
@@ -264,7 +253,6 @@ void Execution::on_deadline() {
 void Execution::finish(Result<StoredResult> result) {
   const auto self = shared_from_this();
   env_.loop.cancel_timer(deadline_timer_);
-  if (pass_) parts_.admission.note_end(*pass_);
   if (result) {
     outcome_.replayed = result->id != setup_.id;
     outcome_.id = result->id;

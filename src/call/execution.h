@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "call/admission.h"
 #include "call/forecasts.h"
 #include "call/gather.h"
 #include "call/protocol.h"
@@ -17,7 +16,6 @@ struct CallParts {
   Replicas& replicas;
   Cluster& cluster;
   Artifacts& artifacts;
-  Admission& admission;
   Waves& waves;
   Scheduler& guests;  // For handlers and reducers.
   Forecasts& forecasts;
@@ -25,7 +23,7 @@ struct CallParts {
 
 // One attempt at a call, on its coordinator:
 //
-//   resolve the route -> admit -> look the key up -> handler -> (scatter -> gather -> reducer)* -> publish
+//   resolve the route -> look the key up -> handler -> (scatter -> gather -> reducer)* -> publish
 //
 // A leader that keeps its term knows every floor raised before it accepted the call, so a later one does not disturb
 // the call. One that is new or deposed cannot tell, and the call ends as kSuperseded if the floor is above its catalog.
@@ -42,7 +40,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
     CallId id;
     StartCall call;
     Instant deadline;
-    std::size_t running_calls = 0;  // Beside this one.
     Floor floor;
   };
 
@@ -58,7 +55,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   using Next = std::variant<abi::Response, BoundPlan>;
 
   void resolve(bool catalog_is_fresh);
-  void admit(std::shared_ptr<const Program> program);
+  void match(std::shared_ptr<const Program> program);
   void run_handler();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
@@ -89,10 +86,18 @@ class Execution : public std::enable_shared_from_this<Execution> {
   // Like offload(), within the route's share of the workers.
   template <class Work, class Then>
   void run_guest(Scheduler::Place place, Work work, Then then) {
-    parts_.guests.submit(scope_.flow, {}, place,
-                         [&loop = env_.loop, work = std::move(work), then = guarded(std::move(then))]() mutable {
-                           loop.post([made = work(), then = std::move(then)]() mutable { then(std::move(made)); });
-                         });
+    auto timed = guarded([this, then = std::move(then)](auto made, Duration took) mutable {
+      outcome_.timing.work_us += static_cast<std::uint32_t>(took.count());
+      then(std::move(made));
+    });
+    auto task = [&loop = env_.loop, work = std::move(work), then = std::move(timed)]() mutable {
+      const Instant start = loop.now();
+      auto made = work();
+      loop.post([made = std::move(made), took = loop.now() - start, then = std::move(then)]() mutable {
+        then(std::move(made), took);
+      });
+    };
+    parts_.guests.submit(scope_.flow, {}, place, std::move(task));
   }
 
   CallParts& parts_;
@@ -101,7 +106,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Fn<void(CallOutcome)> done_;  // Null once the call has ended.
   CallScope scope_;
   CallOutcome outcome_;
-  std::optional<Admission::Pass> pass_;
   bool owns_key_ = false;
   const char* doing_ = "loading the service";
   Instant lap_start_;

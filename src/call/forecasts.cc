@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 64;
 
 std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
-  return checksum(encode(std::pair(scope.version->native, std::pair(scope.flow, plan.stage))));
+  return checksum(encode(std::pair(scope.version->native, std::pair(scope.route, plan.stage))));
 }
 
 // The narrowest comes first.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <set>
 
 namespace th {
 namespace {
@@ -27,12 +26,6 @@ std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
 }  // namespace
 
 void Paths::follow(const Catalog& catalog) {
-  std::set<NodeId> coordinators;
-  for (std::uint32_t i = 0; i < kResultGroups && !catalog.placement.empty(); ++i) {
-    coordinators.insert(catalog.placement[result_group(i).value].front());
-  }
-  coordinators_ = std::max<std::int64_t>(std::ssize(coordinators), 1);
-
   if (std::vector<NodeId> members = hosts_by_zone(catalog); members != members_) cut_cells(std::move(members));
   present_ = 0;
   for (Host& host : std::span(hosts_).first(members_.size())) {

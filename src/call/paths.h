@@ -53,8 +53,6 @@ class Paths {
   // The node has work queued, so others should relay if they can.
   void spare(NodeId node, Instant now);
 
-  std::int64_t coordinators() const { return coordinators_; }
-
  private:
   struct Cell {
     std::uint32_t begin = 0;  // Ranks.
@@ -89,7 +87,6 @@ class Paths {
   std::vector<Host> hosts_;  // By rank: the members, then strangers.
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;
   std::vector<Ranked> last_hosts_;  // By partition, which spares most look-ups in ranks_.
-  std::int64_t coordinators_ = 1;
   std::uint64_t turn_ = 1;
   Instant turn_ends_;
 };

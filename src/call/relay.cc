@@ -25,7 +25,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
         report_{.id = order_.id} {}
 
   void start() {
-    ++relay_.open_orders_[&box_];
+    ++relay_.open_orders_;
     if (!order_.legs_fit()) return reply(fail(Code::internal, "bad_order", "an order's legs do not fit its targets"));
     timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
     relay_.waves_.hold_replies(box_.hold());
@@ -103,7 +103,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     for (const KeptSource& source : sources_) {
       if (source.kept && !report_.kept) relay_.waves_.release_in_passing(source);
     }
-    if (--relay_.open_orders_[&box_] == 0) relay_.open_orders_.erase(&box_);
+    --relay_.open_orders_;
     box_.add(std::move(report_));
   }
 
@@ -130,9 +130,6 @@ Relay::Relay(Env& env, Waves& waves, ShardHost& host)
       orders_(env.metrics.counter("relay_orders_total", "Orders passed on to other hosts for a coordinator")) {
   host.set_forwarder(*this);
   waves.on_testimony([&host](Testimony testimony) { host.box(testimony.coordinator).add(std::move(testimony)); });
-  waves.on_backlog([this](Backlog backlog) {
-    for (const auto& [box, orders] : open_orders_) box->pass_on(backlog);
-  });
 }
 
 void Relay::forward(Order order, ReplyBox& box) {

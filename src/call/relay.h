@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "call/waves.h"
 #include "shard/shard_host.h"
 
@@ -15,7 +13,7 @@ class Relay final : ShardHost::Forwarder {
  public:
   Relay(Env& env, Waves& waves, ShardHost& host);
 
-  bool idle() const { return open_orders_.empty(); }
+  bool idle() const { return open_orders_ == 0; }
 
  private:
   class Errand;
@@ -26,7 +24,7 @@ class Relay final : ShardHost::Forwarder {
   Env& env_;
   Waves& waves_;
   KeptStore& kept_;
-  std::map<ReplyBox*, std::size_t> open_orders_;  // By the box of their coordinator.
+  std::size_t open_orders_ = 0;
   prometheus::Counter& orders_;
 };
 

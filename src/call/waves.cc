@@ -1,6 +1,7 @@
 #include "call/waves.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kWatchInterval = 20ms;
 constexpr Duration kReleaseWait = 250ms;
 constexpr std::size_t kFewHosts = 8;
+// A wave that stays out holds up the next for at most this many of the least gaps. Messages are then too few to matter.
+constexpr int kMostGaps = 16;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       paths_(env.limits, env.self, env.loop.random()),
       witnesses_(env, [this](Report report, bool passed) { on_witnessed(std::move(report), passed); }),
       last_id_(env.loop.random() >> 1),
+      in_flight_{last_id_, last_id_},
       wave_timer_(env.loop),
       watch_timer_(env.loop),
       release_timer_(env.loop),
@@ -85,8 +89,9 @@ void Waves::send_old_releases() {
 
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
   ++host.open_asks;
+  ++unsent_asks_;
   last_id_ = last_id_.next();
-  asks_.emplace(last_id_, Ask{node, &asker, tag, env_.loop.now()});
+  asks_.emplace(last_id_, Ask{node, &asker, tag});
   list(node, host);
   schedule_wave();
   return last_id_;
@@ -97,8 +102,18 @@ std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
   if (found == asks_.end() || (from && found->second.host != from)) return std::nullopt;
   const Ask ask = found->second;
   asks_.erase(found);
-  if (ask.host) --hosts_[ask.host].open_asks;
+  if (!ask.host) return ask;
+  --hosts_[ask.host].open_asks;
+  note_closed(id);
   return ask;
+}
+
+void Waves::note_closed(AskId id) {
+  if (id > in_flight_.last) {
+    --unsent_asks_;
+  } else if (id > in_flight_.after && in_flight_.awaited > 0 && --in_flight_.awaited == 0 && wave_timer_.pending()) {
+    wave_timer_.start(std::max(in_flight_.next_wave() - env_.loop.now(), 0us), [this] { send_wave(); });
+  }
 }
 
 void Waves::cancel(AskId id) { close_ask(id, NodeId{}); }
@@ -110,7 +125,7 @@ void Waves::list(NodeId node, Host& host) {
 
 void Waves::schedule_wave() {
   if (std::exchange(wave_scheduled_, true)) return;
-  const Duration wait = next_wave_ - env_.loop.now();
+  const Duration wait = in_flight_.next_wave() - env_.loop.now();
   if (busy_ && wait > Duration{}) return wave_timer_.start(wait, [this] { send_wave(); });
   env_.loop.at_end_of_turn([this] { send_wave(); });
 }
@@ -139,14 +154,13 @@ void Waves::send_wave() {
   if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
-  // Waves that would only queue behind each other, in the network or on the hosts, may as well be fewer and fuller.
-  // Relayed ones cost the most, and about one is kept in flight.
-  const Duration queueing = congestion_.wait(now) * (relayed > 0 ? 3 : 1) / 4;
-  const Duration gap = std::max(env_.limits.wave_gap(reached, std::ssize(outgoing_), paths_.coordinators()),
-                                std::min(queueing, env_.limits.slowest_wave_gap));
-  next_wave_ = now + gap;
+  const auto gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
+  const Duration longest_gap = std::clamp(env_.limits.doubt_host_after, gap, kMostGaps * gap);
+  // A reply may be held twice on its way, so a longer hold than this would feed on itself.
+  const Duration hold = std::max(gap, std::min(now - in_flight_.sent, longest_gap) / 4);
+  in_flight_ = {in_flight_.last, last_id_, (std::exchange(unsent_asks_, 0) + 1) / 2, now, now + gap, now + longest_gap};
   // A host that is asked directly must speak up before it is doubted.
-  hold_ = std::max(relayed > 0 ? gap : std::min(gap, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
+  hold_ = std::max(relayed > 0 ? hold : std::min(hold, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
@@ -169,10 +183,6 @@ void Waves::on_replies(NodeId from, Replies replies) {
   host.heard = env_.loop.now();
   host.crowded = replies.crowded;
   if (replies.busy) paths_.spare(from, env_.loop.now());
-  for (const Backlog& backlog : replies.backlogs) {
-    congestion_.note(backlog, env_.loop.now());
-    for (auto& listener : backlog_listeners_) listener(backlog);
-  }
   for (Testimony& testimony : replies.testimonies) {
     testimony.coordinator == env_.self ? witnesses_.take(testimony) : testimony_listener_(std::move(testimony));
   }
@@ -189,8 +199,6 @@ void Waves::on_report(NodeId from, Report report) {
     TH_PROBE("late_report_dropped");
     return;
   }
-  const Instant now = env_.loop.now();
-  congestion_.note_round_trip(now - ask->made, now);
   if (!ask->poll.id) return ask->asker->on_report(ask->tag, std::move(report));
   asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
   witnesses_.hold(std::move(report), ask->poll);

@@ -6,7 +6,6 @@
 #include <map>
 #include <vector>
 
-#include "call/congestion.h"
 #include "call/paths.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
@@ -18,8 +17,10 @@ class Counter;
 
 namespace th {
 
-// Carries orders and questions to hosts and their replies back, in one message a host for all calls. A lone call
-// leaves at once; under load waves are paced, so that messages do not grow with the call rate. Loop thread only.
+// Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
+//
+// A lone call leaves at once. Under load one wave is in flight: the next leaves when half of its asks have been
+// answered. So the fuller the hosts are, the fewer and fuller are the waves, and a dear call or a dead host delays none.
 class Waves {
  public:
   // Hears of its asks. `tag` is whatever it gave with the ask.
@@ -41,7 +42,6 @@ class Waves {
   Waves(Env& env, Bus& bus, Cluster& cluster);
 
   Paths& paths() { return paths_; }
-  void on_backlog(Fn<void(Backlog)> listener) { backlog_listeners_.push_back(std::move(listener)); }
   // For other coordinators.
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
@@ -78,14 +78,26 @@ class Waves {
     NodeId host;  // None while its report waits for the witnesses.
     Asker* asker;
     std::uint32_t tag;
-    Instant made;
     Witnesses::Opened poll;
+  };
+
+  // The last wave.
+  struct InFlight {
+    AskId after;  // Its asks are those above this,
+    AskId last;   // up to this.
+    std::size_t awaited = 0;
+    Instant sent;
+    Instant next_earliest;
+    Instant next_latest;
+
+    Instant next_wave() const { return awaited > 0 ? next_latest : next_earliest; }
   };
 
   AskId open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag);
   std::optional<Ask> close_ask(AskId id, NodeId from);
   void list(NodeId node, Host& host);
   void schedule_wave();
+  void note_closed(AskId id);
   void add_poll(std::int64_t reached);
   void send_wave();
   void send_old_releases();
@@ -102,17 +114,16 @@ class Waves {
   Paths paths_;
   Witnesses witnesses_;
   Fn<void(Testimony)> testimony_listener_;
-  std::vector<Fn<void(Backlog)>> backlog_listeners_;
   AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   absl::flat_hash_map<AskId, Ask> asks_;
   std::unordered_map<NodeId, Host> hosts_;
   std::vector<NodeId> outgoing_;
   bool busy_ = false;
   bool wave_scheduled_ = false;
-  Instant next_wave_;
+  std::size_t unsent_asks_ = 0;
+  InFlight in_flight_;
   Duration hold_{};  // Of the last wave.
   Duration least_hold_{};
-  Congestion congestion_;
   Timer wave_timer_;
   Timer watch_timer_;
   Timer release_timer_;

@@ -60,7 +60,7 @@ struct Node::Parts {
   Waves waves{env, bus, cluster};
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
-  Calls calls{env, bus, cluster};
+  Calls calls{env, bus, cluster, artifacts};
   Api api{env, bus, replicas, cluster, calls, deployer, api_options};
 
   // Waits a little even when idle, for requests that were sent before the peers heard of the new leaders.

@@ -6,6 +6,9 @@
 #include <cmath>
 #include <span>
 
+#include "base/contains.h"
+#include "base/log.h"
+
 namespace th {
 namespace {
 
@@ -21,6 +24,10 @@ constexpr std::array<Unit, 4> kByteUnits{{{"GiB", 1_GiB}, {"MiB", 1_MiB}, {"KiB"
 constexpr std::array<Unit, 1> kNoUnit{{{"", 1}}};
 // Leaves room to add and multiply periods without overflow.
 constexpr Duration kLongestPeriod = 100 * 365 * 24h;
+
+// Earlier releases had these, so a node still starts with them in its file.
+constexpr auto kRetiredLimits = std::to_array<std::string_view>(
+    {"backlog_percent", "burst_backlog_percent", "wave_gap_per_host", "wave_spacing", "longest_wave_gap", "slowest_wave_gap"});
 
 template <class Struct>
 inline constexpr Struct kSample{};
@@ -135,6 +142,10 @@ Limits limits_for_memory(std::uint64_t memory_bytes) {
 }
 
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value) {
+  if (contains(kRetiredLimits, name)) {
+    log::warn("the limit {} no longer has any effect", name);
+    return {};
+  }
   Result<> outcome = fail(Code::bad_request, "config", "there is no limit '{}'; --show-config lists them", name);
   auto set = [&]<class Field>(const std::string& candidate, Field& field) {
     if (candidate != name) return;

@@ -30,6 +30,7 @@ void Report::count_in(const Report& other) {
   details.insert(details.end(), other.details.begin(), other.details.end());
   rows += other.rows;
   relayed_bytes += other.size_bytes();
+  worked_us = std::max(worked_us, other.worked_us);
   if (other.slowest_us < slowest_us) return;
   slowest = other.slowest;
   slowest_us = other.slowest_us;

@@ -22,8 +22,13 @@ using AskId = Id<struct AskTag, std::uint64_t>;
 using KeptId = Id<struct KeptTag, std::uint64_t>;
 // Counts the polls of one run of a coordinator. See call/witnesses.h.
 using PollId = Id<struct PollTag, std::uint64_t>;
-// One route of one service: the unit of fair sharing.
-using FlowId = Id<struct FlowTag, std::uint32_t>;
+// One principal's calls to one route of one service: the unit of admission and of fair sharing.
+using FlowId = Id<struct FlowTag, std::uint64_t>;
+
+inline FlowId flow_of(PrincipalId principal, std::string_view service, std::uint32_t route) {
+  return FlowId(std::uint64_t{principal.value} << 32 | static_cast<std::uint32_t>(checksum(service, route)));
+}
+inline PrincipalId principal_of(FlowId flow) { return PrincipalId(static_cast<std::uint32_t>(flow.value >> 32)); }
 
 // What all hosts of a plan do.
 struct Job {
@@ -156,6 +161,7 @@ struct Report {
   std::uint64_t rows = 0;
   PartitionId slowest;
   std::uint32_t slowest_us = 0;
+  std::uint32_t worked_us = 0;  // By the workers of the host that had the most to do.
   NodeId last_host;                 // From a relay: whom it waited for longest,
   std::uint64_t relayed_bytes = 0;  // and what passed between it and its hosts.
 
@@ -178,22 +184,13 @@ struct Testimony {
   Bytes terms;  // Encoded KnownTerms, as they were after the poll had arrived.
 };
 
-// How long new work of a flow would wait on the host.
-struct Backlog {
-  FlowId flow;
-  std::int64_t wait_us = 0;    // No more than the queue has lasted.
-  std::int64_t queued_us = 0;  // By the expected costs alone.
-  std::uint64_t tasks = 0;
-};
-
 // A host sends one at least every Limits::heartbeat_interval, or hold, while it owes a reply, so silence means failure.
 struct Replies {
   static constexpr MessageKind kKind{301, Lane::calls};
   std::vector<Report> reports;
   std::vector<Answer> answers;
   std::vector<Testimony> testimonies;
-  std::vector<Backlog> backlogs;  // A relay's include those of its hosts.
-  bool busy = false;              // The sender has a backlog of its own.
+  bool busy = false;     // The sender has work queued.
   bool crowded = false;           // Its kept tallies take much of their room.
 };
 

@@ -11,7 +11,7 @@ constexpr Duration kTestimonyHold = 2ms;  // Lets a relay pass on that of its ho
 
 }  // namespace
 
-ReplyBox::ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, const KeptStore& kept, NodeId coordinator)
+ReplyBox::ReplyBox(Env& env, Bus& bus, Scheduler& scheduler, const KeptStore& kept, NodeId coordinator)
     : env_(env), bus_(bus), scheduler_(scheduler), kept_(kept), coordinator_(coordinator), timer_(env.loop) {}
 
 void ReplyBox::owe(std::size_t replies, Duration hold) {
@@ -36,14 +36,6 @@ void ReplyBox::add(Testimony testimony) {
   flush_within(owed_.empty() ? std::min(hold_, kTestimonyHold) : hold_);
 }
 
-void ReplyBox::pass_on(Backlog backlog) {
-  const auto known = std::ranges::find(ready_.backlogs, backlog.flow, &Backlog::flow);
-  if (known == ready_.backlogs.end()) return ready_.backlogs.push_back(backlog);
-  known->wait_us = std::max(known->wait_us, backlog.wait_us);
-  known->queued_us = std::max(known->queued_us, backlog.queued_us);
-  known->tasks = std::max(known->tasks, backlog.tasks);
-}
-
 Duration ReplyBox::longest_silence() const { return std::max(hold_, env_.limits.heartbeat_interval); }
 
 void ReplyBox::paid_one() {
@@ -64,15 +56,12 @@ void ReplyBox::flush_within(Duration delay) {
 }
 
 void ReplyBox::flush() {
-  const std::vector<Backlog> own = scheduler_.backlogs();
-  for (const Backlog& backlog : own) pass_on(backlog);
-  ready_.busy = !own.empty();
+  ready_.busy = scheduler_.check_waiting();
   ready_.crowded = kept_.crowded();
   bus_.send(coordinator_, ready_);
   ready_.reports.clear();
   ready_.answers.clear();
   ready_.testimonies.clear();
-  ready_.backlogs.clear();
   timer_.cancel();
   if (!owed_.empty()) flush_within(longest_silence());
 }

@@ -12,15 +12,13 @@ namespace th {
 // for, or else after the wave's hold, so that a slow call does not keep back the rest. Loop thread only.
 class ReplyBox {
  public:
-  ReplyBox(Env& env, Bus& bus, const Scheduler& scheduler, const KeptStore& kept, NodeId coordinator);
+  ReplyBox(Env& env, Bus& bus, Scheduler& scheduler, const KeptStore& kept, NodeId coordinator);
 
   void owe(std::size_t replies, Duration hold);
   void add(Report report);
   void add(Answer answer);
   // Rides with the replies, if any are owed.
   void add(Testimony testimony);
-  // Tells the coordinator of another host's backlog, with the next replies.
-  void pass_on(Backlog backlog);
 
   Duration hold() const { return hold_; }
 
@@ -32,7 +30,7 @@ class ReplyBox {
 
   Env& env_;
   Bus& bus_;
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   const KeptStore& kept_;
   const NodeId coordinator_;
   Replies ready_;

@@ -7,9 +7,9 @@
 namespace th {
 namespace {
 
-constexpr unsigned kSpareWorkers = 2;
-constexpr Duration kNoticeableWait = 5ms;
-constexpr std::size_t kRememberedFlows = 256;
+constexpr unsigned kSpareWorkers = 2;            // As many as os/threads.cc adds to a pool.
+constexpr Duration kLongTask = 20ms;             // A tenth of what calls may wait in all.
+constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
 
 }  // namespace
 
@@ -18,74 +18,108 @@ Scheduler::Scheduler(Env& env, Pool pool) : env_(env), pool_(pool), width_(env.e
 void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
   {
     const std::lock_guard lock(mutex_);
-    if (flows_.size() > kRememberedFlows) {
-      std::erase_if(flows_, [](const auto& entry) { return entry.second.queue.empty() && entry.second.running == 0; });
+    const std::pair key(id, place);
+    if (queues_.size() >= kRememberedQueues && !queues_.contains(key)) {
+      std::erase_if(queues_, [](const auto& entry) { return entry.second.idle(); });
     }
-    Flow& flow = flows_[id];
-    flow.served = std::max(flow.served, served_floor_);
+    Queue& queue = queues_[key];
+    queue.principal = principal_of(id);
+    queue.served = std::max(queue.served, served_floor_);
     const Instant now = env_.loop.now();
     count_busy(now);
-    if (flow.queue.empty()) flow.queued_since = now;
-    flow.queue.insert(place == Place::front ? flow.queue.begin() : flow.queue.end(), {std::move(task), expected});
-    flow.queued += expected;
+    queue.tasks.insert(place == Place::front ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected, now});
     ++queued_;
-    if (!hire()) return;
+    if (!hire(now)) return;
   }
   env_.executor.post(pool_, [this] { work(); });
 }
 
-Scheduler::Flow* Scheduler::next_flow() {
+bool Scheduler::check_waiting() {
+  const Instant now = env_.loop.now();
+  std::unique_lock lock(mutex_);
+  if (queued_ == 0) return false;
+  const bool waiting = std::ranges::any_of(queues_, [now](const auto& entry) {
+    return !entry.second.tasks.empty() && now - entry.second.tasks.front().since > kLongTask;
+  });
+  const bool hired = hire(now);
+  lock.unlock();
+  if (hired) env_.executor.post(pool_, [this] { work(); });
+  return waiting;
+}
+
+bool Scheduler::has_room(const Queue& queue, Instant now) const {
   unsigned running_long = 0;
-  for (const auto& [id, flow] : flows_) running_long += flow.long_tasks ? flow.running : 0;
-  Flow* next = nullptr;
-  for (auto& [id, flow] : flows_) {
-    const bool room = flow.long_tasks ? running_long < width_ : running_ - running_long < width_ || flow.running == 0;
-    if (flow.queue.empty() || !room) continue;
-    if (next == nullptr || flow.served < next->served) next = &flow;
+  unsigned own_short = 0;
+  for (const Running& one : running_) {
+    const bool is_long = one.queue->has_long_tasks() || now - one.since > kLongTask;
+    running_long += is_long ? 1 : 0;
+    own_short += !is_long && one.queue == &queue ? 1 : 0;
+  }
+  if (queue.has_long_tasks()) return running_long < width_;
+  return (running_.size() - running_long < width_ || own_short == 0) && queue.running <= width_;
+}
+
+Scheduler::Queue* Scheduler::next_queue(Instant now) {
+  Queue* next = nullptr;
+  for (auto& [key, queue] : queues_) {
+    if (!queue.tasks.empty() && (next == nullptr || queue.served < next->served) && has_room(queue, now)) next = &queue;
   }
   return next;
 }
 
 // Whether to wake a worker. It wakes the next in turn, if tasks are left by then.
-bool Scheduler::hire() {
-  if (workers_ > running_ || workers_ >= width_ + kSpareWorkers || next_flow() == nullptr) return false;
+bool Scheduler::hire(Instant now) {
+  if (workers_ > running_.size() || workers_ >= width_ + kSpareWorkers || next_queue(now) == nullptr) return false;
   ++workers_;
   return true;
 }
 
+// The oldest task goes first, unless half of its time is gone: on a host that cannot keep up, every task would then
+// start just before its deadline, and none would be of use. One whose time is all gone ends at once.
+Scheduler::Queued Scheduler::take(Queue& queue, Instant now) const {
+  const Duration waited = now - queue.tasks.front().since;
+  const bool newest = 2 * waited > env_.limits.default_deadline && waited < env_.limits.default_deadline;
+  Queued taken = std::move(newest ? queue.tasks.back() : queue.tasks.front());
+  newest ? queue.tasks.pop_back() : queue.tasks.pop_front();
+  return taken;
+}
+
+std::int64_t Scheduler::busy_queues_of(PrincipalId principal) const {
+  return std::ranges::count_if(
+      queues_, [principal](const auto& entry) { return entry.second.principal == principal && !entry.second.idle(); });
+}
+
 void Scheduler::work() {
   std::unique_lock lock(mutex_);
-  while (Flow* const flow = next_flow()) {
-    Queued queued = std::move(flow->queue.front());
-    flow->queue.pop_front();
-    flow->queued -= queued.expected;
-    served_floor_ = std::max(served_floor_, flow->served);
-    flow->served += queued.expected;
+  for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
+    Queued queued = take(*queue, now);
+    served_floor_ = std::max(served_floor_, queue->served);
+    queue->served += queued.expected;
     --queued_;
-    ++flow->running;
-    ++running_;
+    ++queue->running;
+    const auto running = running_.insert(running_.end(), {queue, now});
     // The next task must not wait for this one, which may run long.
-    const bool relay = hire();
+    const bool relay = hire(now);
     lock.unlock();
     if (relay) env_.executor.post(pool_, [this] { work(); });
-
-    const Instant start = env_.loop.now();
     std::exchange(queued.task, nullptr)();
-    const Duration took = env_.loop.now() - start;
 
     lock.lock();
-    count_busy(start + took);
-    flow->served += took - queued.expected;
-    flow->long_tasks = took > 2 * env_.limits.scan_slice;
-    --flow->running;
-    --running_;
+    now = env_.loop.now();
+    count_busy(now);
+    const Duration took = now - running->since;
+    // A principal with three busy queues pays three times for each, and so gets what one with a single queue does.
+    queue->served += took * busy_queues_of(queue->principal) - queued.expected;
+    queue->long_in_a_row = took > kLongTask ? queue->long_in_a_row + 1 : 0;
+    --queue->running;
+    running_.erase(running);
   }
   --workers_;
 }
 
 void Scheduler::count_busy(Instant now) {
   if (now <= counted_at_) return;
-  const auto occupied = static_cast<std::int64_t>(std::min<std::size_t>(width_, running_ + queued_));
+  const auto occupied = static_cast<std::int64_t>(std::min<std::size_t>(width_, running_.size() + queued_));
   busy_ += occupied * (now - std::exchange(counted_at_, now));
 }
 
@@ -97,36 +131,7 @@ Duration Scheduler::busy() {
 
 unsigned Scheduler::idle_workers() const {
   const std::lock_guard lock(mutex_);
-  return width_ - static_cast<unsigned>(std::min<std::size_t>(width_, running_ + queued_));
-}
-
-// While this flow's queue drains, each other flow gets as much time, or all that it needs.
-Duration Scheduler::work_ahead(const Flow& flow) const {
-  Duration total{};
-  for (const auto& [id, other] : flows_) total += std::min(other.queued, flow.queued);
-  return total / std::max(width_, running_);
-}
-
-// A queue counts for no more than it has lasted, since the burst after a failover drains by itself.
-Duration Scheduler::wait_of(const Flow& flow) const {
-  return std::min(work_ahead(flow), env_.loop.now() - flow.queued_since);
-}
-
-std::vector<Backlog> Scheduler::backlogs() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<Backlog> all;
-  for (const auto& [id, flow] : flows_) {
-    if (flow.queue.empty()) continue;
-    if (const Duration wait = wait_of(flow); wait >= kNoticeableWait)
-      all.push_back({id, wait.count(), work_ahead(flow).count(), flow.queue.size()});
-  }
-  return all;
-}
-
-Duration Scheduler::backlog(FlowId id) const {
-  const std::lock_guard lock(mutex_);
-  const auto flow = flows_.find(id);
-  return flow == flows_.end() ? Duration{} : wait_of(flow->second);
+  return width_ - static_cast<unsigned>(std::min<std::size_t>(width_, running_.size() + queued_));
 }
 
 }  // namespace th

@@ -1,30 +1,34 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
-#include <vector>
 
 #include "shard/protocol.h"
 
 namespace th {
 
-// Shares a pool between flows. The flow that has had the least time goes next, and within a flow the oldest task.
-// As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve flows
-// that have nothing running, and long tasks are counted apart, so a route stuck in endless loops slows the others by
-// its share of the cores and no more. Safe from any thread.
+// Shares a pool between principals, and each one's share between its flows. Safe from any thread.
+//
+// A flow has two queues: new work, and more of the work that has started. So the later slices of a dear call do not hold
+// up the cheap calls of its route. The queue that has had the least time goes next.
+//
+// As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
+// that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
+// others by its share of the cores and no more.
 class Scheduler {
  public:
   Scheduler(Env& env, Pool pool);
 
   enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
+  // `expected` is charged until the task has ended, and need only be rough.
   void submit(FlowId id, Duration expected, Place place, Task task);
+  // Wakes a spare worker if a running task has turned out to be long. Returns whether any task waits noticeably.
+  bool check_waiting();
 
   // How many more tasks could start now without waiting for a core.
   unsigned idle_workers() const;
-  // For each flow whose new work would wait noticeably, how long.
-  std::vector<Backlog> backlogs() const;
-  Duration backlog(FlowId id) const;
   // For how long there has been work, running or waiting for a core, summed over the pool's width.
   Duration busy();
 
@@ -32,32 +36,40 @@ class Scheduler {
   struct Queued {
     Task task;
     Duration expected;
+    Instant since;
   };
-  struct Flow {
-    std::deque<Queued> queue;
-    Duration queued{};  // Expected, in all.
-    Instant queued_since;
+  struct Queue {
+    PrincipalId principal;
+    std::deque<Queued> tasks;
     Duration served{};
     unsigned running = 0;
-    bool long_tasks = false;
+    unsigned long_in_a_row = 0;  // Of its last tasks.
+
+    bool has_long_tasks() const { return long_in_a_row > 1; }
+    bool idle() const { return tasks.empty() && running == 0; }
+  };
+  struct Running {
+    const Queue* queue;
+    Instant since;
   };
 
   void count_busy(Instant now);
-  bool hire();
+  bool hire(Instant now);
   void work();
-  Flow* next_flow();
-  Duration work_ahead(const Flow& flow) const;
-  Duration wait_of(const Flow& flow) const;
+  bool has_room(const Queue& queue, Instant now) const;
+  Queue* next_queue(Instant now);
+  Queued take(Queue& queue, Instant now) const;
+  std::int64_t busy_queues_of(PrincipalId principal) const;
 
   Env& env_;
   const Pool pool_;
   const unsigned width_;
   mutable std::mutex mutex_;
-  std::map<FlowId, Flow> flows_;
-  Duration served_floor_{};  // Where a flow that was idle starts, so that it cannot save up time.
+  std::map<std::pair<FlowId, Place>, Queue> queues_;
+  std::list<Running> running_;
+  Duration served_floor_{};  // Where a queue that was idle starts, so that it cannot save up time.
   std::size_t queued_ = 0;
   unsigned workers_ = 0;
-  unsigned running_ = 0;
   Duration busy_{};
   Instant counted_at_;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fake/cpu.h"
 #include "fake/world.h"
 
 namespace th {
@@ -9,42 +10,69 @@ namespace {
 
 using enum Scheduler::Place;
 
+constexpr PrincipalId kAnn{1};
+constexpr PrincipalId kBob{2};
+
+// On one core.
 class SchedulerTest : public testing::Test {
  protected:
-  void submit(std::uint32_t flow, Scheduler::Place place, char mark) {
-    scheduler_.submit(FlowId(flow), 100ms, place, [this, mark] { ran_ += mark; });
+  static Env& boot(fake::World& world) {
+    world.host(NodeId(1)).pace.cores = 1;
+    return world.boot(NodeId(1));
   }
 
+  void submit(FlowId flow, Scheduler::Place place, char mark, Duration cost = 1ms) {
+    scheduler_.submit(flow, {}, place, [this, mark, cost] {
+      fake::Cpu::spend(cost);
+      ended_ += mark;
+    });
+  }
+
+  // Tasks of a process that ends would outlive the scheduler.
+  void TearDown() override { world_.run_for(1h); }
+
+  const FlowId flow_ = flow_of(kAnn, "risk", 0);
   fake::World world_;
-  Env& env_ = world_.boot(NodeId(1));
-  Scheduler scheduler_{env_, Pool::scan};
-  std::string ran_;
+  Scheduler scheduler_{boot(world_), Pool::scan};
+  std::string ended_;
 };
 
-TEST_F(SchedulerTest, RunsAFlowInOrderWithStartedCallsFirst) {
-  submit(1, back, 'a');
-  submit(1, back, 'b');
-  submit(1, front, 'c');
+TEST_F(SchedulerTest, RunsNewWorkInOrderAndStartedWorkBesideIt) {
+  for (const char mark : {'a', 'b', 'c', 'd'}) submit(flow_, back, mark);
+  submit(flow_, front, 'F', 500us);
+  EXPECT_EQ(scheduler_.idle_workers(), 0U);
   world_.run_for(1s);
-  EXPECT_EQ(ran_, "cab");
-  EXPECT_EQ(scheduler_.idle_workers(), env_.executor.width(Pool::scan));
+  EXPECT_EQ(ended_, "Fabcd");
+  EXPECT_EQ(scheduler_.idle_workers(), 1U);
 }
 
-TEST_F(SchedulerTest, ABacklogIsTheFlowsOwnAndNoLongerThanItHasLasted) {
-  for (int i = 0; i < 1000; ++i) submit(1, back, 'a');
-  submit(2, back, 'b');
-  EXPECT_EQ(scheduler_.backlog(FlowId(1)), 0ms);
-  EXPECT_EQ(scheduler_.idle_workers(), 0U);
+TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {
+  submit(flow_, back, 'D', 2s);
+  submit(flow_, back, 'a');
+  world_.run_for(30ms);
+  scheduler_.check_waiting();
+  world_.run_for(5ms);
+  EXPECT_EQ(ended_, "a");
+}
 
-  world_.host(NodeId(1)).pause();
-  world_.run_for(1s);
-  EXPECT_EQ(scheduler_.backlog(FlowId(1)), 1s);
-  EXPECT_EQ(scheduler_.backlog(FlowId(2)), Duration(200ms) / env_.executor.width(Pool::scan));
+TEST_F(SchedulerTest, AFlowOfEndlessTasksLeavesAThreadToOthers) {
+  for (int count = 0; count < 10; ++count) {
+    submit(flow_, back, 'D', 500ms);
+    world_.run_for(50ms);
+  }
+  submit(flow_of(kBob, "risk", 0), back, 'b');
+  world_.run_for(5ms);
+  EXPECT_EQ(ended_, "b");
+}
 
-  world_.host(NodeId(1)).resume();
-  world_.run_for(1s);
-  EXPECT_EQ(ran_.size(), 1001U);
-  EXPECT_TRUE(scheduler_.backlogs().empty());
+TEST_F(SchedulerTest, APrincipalGainsNothingByUsingManyRoutes) {
+  for (int count = 0; count < 1000; ++count) {
+    for (std::uint32_t route = 0; route < 8; ++route) submit(flow_of(kAnn, "risk", route), back, 'a');
+    submit(flow_of(kBob, "risk", 0), back, 'b');
+  }
+  world_.run_for(900ms);
+  // Bob's one queue can use one of the three threads.
+  EXPECT_GE(std::ranges::count(ended_, 'b'), 290);
 }
 
 }  // namespace

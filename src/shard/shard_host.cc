@@ -160,8 +160,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   if (shards.empty()) return reply(accepted.coordinator, std::move(report));
 
   const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
-  if (open_orders_ > env_.limits.queued_orders ||
-      scheduler_.backlog(accepted.job.flow) > Duration(accepted.order.time_left_us)) {
+  if (open_orders_ > env_.limits.queued_orders) {
     report.partial = fail(Code::unavailable, "overloaded", "node {} has too much work queued", env_.self);
     return reply(accepted.coordinator, std::move(report));
   }
@@ -194,6 +193,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant dead
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
+  report.worked_us = static_cast<std::uint32_t>(outcome.worked.count());
   invocations_.Increment(static_cast<double>(outcome.details.size()));
   rows_.Increment(static_cast<double>(report.rows - outcome.cached_rows));
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());

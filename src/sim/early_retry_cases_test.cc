@@ -57,6 +57,7 @@ TEST_P(EarlyRetry, GoesOnOnceTheRouteHasStoppedRefusing) {
 }
 
 TEST_P(EarlyRetry, ThroughAnotherNodeIsHeldThereAfterOneRefusal) {
+  ASSERT_THAT(await(send(refused, kOtherEntry)).body, HasSubstr("overloaded"));
   const Expected retry = send(refused, kOtherEntry);
   world.run_for(100ms);
   EXPECT_EQ(forwarded, 1);
@@ -81,11 +82,12 @@ TEST_P(EarlyRetry, IsNotHeldIfItWaitedForRetryAfter) {
   EXPECT_EQ(forwarded, 2);
 }
 
-TEST_P(EarlyRetry, IsRefusedAtOnceWhenHalfOfTheRoomIsHeld) {
-  std::vector<Expected> retries(kRoom);
+TEST_P(EarlyRetry, IsRefusedAtOnceWhenThreeQuartersOfTheConnectionsAreHeld) {
+  world.limits().http_connections = 8;
+  std::vector<Expected> retries(8);
   for (Expected& retry : retries) retry = send(refused, kEntry);
   world.run_for(50ms);
-  EXPECT_EQ(std::ranges::count_if(retries, [](const Expected& retry) { return !retry->has_value(); }), kRoom / 2);
+  EXPECT_EQ(std::ranges::count_if(retries, [](const Expected& retry) { return !retry->has_value(); }), 6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EarlyRetry, kScriptSeeds);

@@ -153,6 +153,7 @@ bool report_overload(const Options& options) {
     if (!outcome) return false;
     if (options.verbose) fmt::print("on time by second: {}\n", outcome->on_time);
   }
+  if (options.show_counts) print(probe_counts());
   return true;
 }
 

@@ -63,6 +63,8 @@ class Trial {
                             .partitions = kPartitionsAHost * shape.hosts,
                             .zones = 3}) {
     world_.limits().relay_from_hosts = 9;
+    // Leaders stay where they are, so that every change of term is an election.
+    world_.limits().balance_above_percent = world_.limits().balance_from_rows = 1'000'000;
     for (const NodeId id : bed_.nodes()) bed_.host(id).pace = pace_of(id.value <= kGateways, shape.bottleneck);
     guest_meter = [](std::string_view input, bool reads_rows) {
       const bool dear = input.ends_with(static_cast<char>(kDearMark));
@@ -114,7 +116,6 @@ class Trial {
 
   // The wide guest shares no work between calls. Writes go to another table, so that calls keep their cost.
   bool set_up() {
-    world_.limits().balance_above_percent = 1000;  // Every change of term is then an election.
     const HttpRequest principal{"PUT", "/v1/principals/other", {}, R"({"call": ["*"]})"};
     if (!stage_.set_up() || !stage_.insist(deploy(guests().back().wasm)) || !stage_.insist(create_table(kOtherTable)) ||
         !stage_.insist(principal) || !stage_.insist(ask({}))) {
@@ -123,6 +124,7 @@ class Trial {
     const Reply token = bed_.fetch(NodeId(1), {"POST", "/v1/principals/other/tokens"});
     TH_CHECK(token && token->status == 200);
     other_token_ = nlohmann::json::parse(token->body).at("token");
+    world_.run_for(4 * world_.limits().steady_after);  // Until every group has its preferred leader.
     return true;
   }
 

@@ -50,7 +50,7 @@ void shrink_limits(Limits& limits, fake::Random& random) {
 
   TH_SHRINK(default_budget.call_bytes, 0.6, 8_KiB, 12_KiB);
   TH_SHRINK(running_calls, 0.1, 2);
-  TH_SHRINK(wave_gap_per_host, 0.3, 3ms);
+  TH_SHRINK(wave_gap, 0.3, 6ms);
   TH_SHRINK(relay_from_hosts, 0.5, 3);
   TH_SHRINK(doubt_host_after, 0.2, 20ms);
   TH_SHRINK(give_up_host_after, 0.2, 120ms);

@@ -1,0 +1,57 @@
+#include "sim/overload.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace th::sim {
+namespace {
+
+// What `tallysim --overload 12` finds for each bottleneck, as it did for the controller before this one.
+const std::map<Bottleneck, double> kGoodputs{
+    {Bottleneck::scans, 1150}, {Bottleneck::relays, 420}, {Bottleneck::gateways, 475}};
+
+LoadOutcome run(Bottleneck bottleneck, std::string_view name) {
+  const auto cases = load_cases(kGoodputs.at(bottleneck));
+  const auto found = std::ranges::find(cases, name, [](const auto& one) { return std::string_view(one.first); });
+  return offer({.bottleneck = bottleneck}, found->second).value();
+}
+
+class Overload : public testing::TestWithParam<Bottleneck> {
+ protected:
+  void SetUp() override {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+    GTEST_SKIP() << "the sanitizers do not follow the simulator's switches between stacks";
+#endif
+  }
+};
+
+TEST_P(Overload, TenTimesTheGoodputWithRetriesKeepsIt) {
+  const double goodput = kGoodputs.at(GetParam());
+  const LoadOutcome outcome = run(GetParam(), "10x-retries");
+  SCOPED_TRACE(describe(outcome, goodput));
+  EXPECT_GE(outcome.mean_on_time(), 0.9 * goodput);
+  EXPECT_GE(std::ranges::min(outcome.on_time), 0.7 * goodput);
+  EXPECT_LE(outcome.refusal_p99, 100ms);
+  EXPECT_LE(outcome.write_p99, 200ms);
+  EXPECT_LE(outcome.recovery, 2s);
+  EXPECT_EQ(outcome.elections, 0U);
+}
+
+TEST_P(Overload, SpikesFaultsAndADearCallCostNoCall) {
+  for (const char* name : {"spikes", "burst", "host-paused", "relay-link", "gateway-link", "dear"}) {
+    const LoadOutcome outcome = run(GetParam(), name);
+    EXPECT_EQ(outcome.missed(), 0U) << name << ": " << describe(outcome, kGoodputs.at(GetParam()));
+  }
+}
+
+TEST_P(Overload, AGreedyPrincipalCostsAnotherNoCall) {
+  const LoadOutcome outcome = run(GetParam(), "greedy");
+  EXPECT_LE(outcome.missed() * 1000, outcome.offered) << describe(outcome, kGoodputs.at(GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, Overload,
+                         testing::Values(Bottleneck::scans, Bottleneck::relays, Bottleneck::gateways));
+
+}  // namespace
+}  // namespace th::sim
