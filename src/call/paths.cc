@@ -8,7 +8,6 @@ namespace th {
 namespace {
 
 constexpr Duration kShunned = 2s;
-constexpr Duration kSpared = 5s;
 constexpr Duration kStillLeads = 50ms;
 
 std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
@@ -70,22 +69,18 @@ void Paths::on_wave_sent(Instant now) {
 }
 
 void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
-void Paths::spare(NodeId node, Instant now) { hosts_[rank_of(node)].spared_until = now + kSpared; }
 
 // None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
 // count as absent, and a cell may hold a dozen of them in a row.
 NodeId Paths::relay_of(Cell& cell, Instant now) {
   const auto usable = [&](const Host& host) { return host.id != self_ && !host.absent && now >= host.shunned_until; };
-  const auto flaws = [&](const Host& host) {
-    return (now < host.leads_until ? 0 : 2) + (now < host.spared_until ? 1 : 0);
-  };
   const Host& current = hosts_[cell.relay];
   if (cell.turn == turn_ && usable(current) && now < current.leads_until) return current.id;
   const std::uint32_t size = cell.end - cell.begin;
-  for (const int most_flaws : {0, 1, 2, 3}) {
+  for (const bool must_lead : {true, false}) {
     for (std::uint32_t step = 1; step <= size; ++step) {
       const std::uint32_t rank = cell.begin + (cell.relay - cell.begin + step) % size;
-      if (!usable(hosts_[rank]) || flaws(hosts_[rank]) > most_flaws) continue;
+      if (!usable(hosts_[rank]) || (must_lead && now >= hosts_[rank].leads_until)) continue;
       cell.relay = rank;
       cell.turn = turn_;
       return hosts_[rank].id;

@@ -50,8 +50,6 @@ class Paths {
   void on_wave_sent(Instant now);
   // The node was silent, or its connection broke.
   void shun(NodeId node, Instant now);
-  // The node has work queued, so others should relay if they can.
-  void spare(NodeId node, Instant now);
 
  private:
   struct Cell {
@@ -66,7 +64,6 @@ class Paths {
     bool absent = false;
     Instant leads_until;  // An order has lately been for it.
     Instant shunned_until;
-    Instant spared_until;
   };
   struct Ranked {
     NodeId host;

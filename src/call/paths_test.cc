@@ -83,13 +83,11 @@ TEST_F(PathsTest, AFewHostsOfALargeClusterAreAskedDirectly) {
   for (const auto& [host, node] : split()) EXPECT_EQ(host, node);
 }
 
-TEST_F(PathsTest, EveryHostTakesATurnButThoseSpared) {
+TEST_F(PathsTest, EveryHostTakesATurn) {
   form(100);
-  paths.spare(NodeId(7), now);
   std::set<NodeId> relays;
   for (int turn = 0; turn < 10; ++turn, now += limits.relay_turn) relays.merge(receivers(split()));
-  EXPECT_EQ(relays.size(), 99);
-  EXPECT_FALSE(relays.contains(NodeId(7)));
+  EXPECT_EQ(relays.size(), 100);
 }
 
 TEST_F(PathsTest, AWaveHasOneRelayACellHoweverLongItGathers) {

@@ -182,7 +182,6 @@ void Waves::on_replies(NodeId from, Replies replies) {
   Host& host = hosts_[from];
   host.heard = env_.loop.now();
   host.crowded = replies.crowded;
-  if (replies.busy) paths_.spare(from, env_.loop.now());
   for (Testimony& testimony : replies.testimonies) {
     testimony.coordinator == env_.self ? witnesses_.take(testimony) : testimony_listener_(std::move(testimony));
   }

@@ -190,7 +190,6 @@ struct Replies {
   std::vector<Report> reports;
   std::vector<Answer> answers;
   std::vector<Testimony> testimonies;
-  bool busy = false;     // The sender has work queued.
   bool crowded = false;           // Its kept tallies take much of their room.
 };
 

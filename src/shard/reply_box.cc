@@ -56,7 +56,7 @@ void ReplyBox::flush_within(Duration delay) {
 }
 
 void ReplyBox::flush() {
-  ready_.busy = scheduler_.check_waiting();
+  scheduler_.check_waiting();  // This runs at least once a heartbeat while an order waits.
   ready_.crowded = kept_.crowded();
   bus_.send(coordinator_, ready_);
   ready_.reports.clear();

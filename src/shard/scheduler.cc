@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
-
 namespace th {
 namespace {
 
@@ -27,24 +25,18 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     queue.served = std::max(queue.served, served_floor_);
     const Instant now = env_.loop.now();
     count_busy(now);
-    queue.tasks.insert(place == Place::front ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected, now});
+    queue.tasks.insert(place == Place::front ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected});
     ++queued_;
     if (!hire(now)) return;
   }
   env_.executor.post(pool_, [this] { work(); });
 }
 
-bool Scheduler::check_waiting() {
-  const Instant now = env_.loop.now();
+void Scheduler::check_waiting() {
   std::unique_lock lock(mutex_);
-  if (queued_ == 0) return false;
-  const bool waiting = std::ranges::any_of(queues_, [now](const auto& entry) {
-    return !entry.second.tasks.empty() && now - entry.second.tasks.front().since > kLongTask;
-  });
-  const bool hired = hire(now);
+  if (queued_ == 0 || !hire(env_.loop.now())) return;
   lock.unlock();
-  if (hired) env_.executor.post(pool_, [this] { work(); });
-  return waiting;
+  env_.executor.post(pool_, [this] { work(); });
 }
 
 bool Scheduler::has_room(const Queue& queue, Instant now) const {
@@ -74,16 +66,6 @@ bool Scheduler::hire(Instant now) {
   return true;
 }
 
-// The oldest task goes first, unless half of its time is gone: on a host that cannot keep up, every task would then
-// start just before its deadline, and none would be of use. One whose time is all gone ends at once.
-Scheduler::Queued Scheduler::take(Queue& queue, Instant now) const {
-  const Duration waited = now - queue.tasks.front().since;
-  const bool newest = 2 * waited > env_.limits.default_deadline && waited < env_.limits.default_deadline;
-  Queued taken = std::move(newest ? queue.tasks.back() : queue.tasks.front());
-  newest ? queue.tasks.pop_back() : queue.tasks.pop_front();
-  return taken;
-}
-
 std::int64_t Scheduler::busy_queues_of(PrincipalId principal) const {
   return std::ranges::count_if(
       queues_, [principal](const auto& entry) { return entry.second.principal == principal && !entry.second.idle(); });
@@ -92,7 +74,8 @@ std::int64_t Scheduler::busy_queues_of(PrincipalId principal) const {
 void Scheduler::work() {
   std::unique_lock lock(mutex_);
   for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
-    Queued queued = take(*queue, now);
+    Queued queued = std::move(queue->tasks.front());
+    queue->tasks.pop_front();
     served_floor_ = std::max(served_floor_, queue->served);
     queue->served += queued.expected;
     --queued_;

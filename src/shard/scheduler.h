@@ -24,8 +24,8 @@ class Scheduler {
   enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
   // `expected` is charged until the task has ended, and need only be rough.
   void submit(FlowId id, Duration expected, Place place, Task task);
-  // Wakes a spare worker if a running task has turned out to be long. Returns whether any task waits noticeably.
-  bool check_waiting();
+  // Wakes a spare worker if a running task has turned out to be long.
+  void check_waiting();
 
   // How many more tasks could start now without waiting for a core.
   unsigned idle_workers() const;
@@ -36,7 +36,6 @@ class Scheduler {
   struct Queued {
     Task task;
     Duration expected;
-    Instant since;
   };
   struct Queue {
     PrincipalId principal;
@@ -58,7 +57,6 @@ class Scheduler {
   void work();
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
-  Queued take(Queue& queue, Instant now) const;
   std::int64_t busy_queues_of(PrincipalId principal) const;
 
   Env& env_;
