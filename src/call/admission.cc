@@ -124,9 +124,11 @@ void Admission::refuse(Flow& flow) {
 
 void Admission::note_refusal(Key key) { flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target; }
 
-bool Admission::is_refusing(Key key) const {
-  const auto found = flows_.find(key);
-  return found != flows_.end() && env_.loop.now() < found->second.refusing_until;
+bool Admission::is_refusing(FlowId flow) const {
+  for (auto one = flows_.lower_bound({flow, {}}); one != flows_.end() && one->first.flow == flow; ++one) {
+    if (env_.loop.now() < one->second.refusing_until) return true;
+  }
+  return false;
 }
 
 }  // namespace th

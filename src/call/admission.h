@@ -45,7 +45,8 @@ class Admission {
 
   // For a refusal by another node.
   void note_refusal(Key key);
-  bool is_refusing(Key key) const;
+  // Whether it has lately refused calls of the flow, with any deadline.
+  bool is_refusing(FlowId flow) const;
 
  private:
   struct Flow {

@@ -58,7 +58,7 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
   const Number number = ++last_number_;
-  const bool early = admission_.is_refusing(key) && early_retries_.is_early(request.identity(), now);
+  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
   auto verdict = Admission::Verdict::wait;
   if (early) {
     held_.Increment();
@@ -180,7 +180,7 @@ void Calls::watch() {
     if (pending.state == State::held) {
       // With little time left, the calls held during an overload would only make a second one at its end.
       const bool has_time = 2 * (pending.deadline - now) > Duration(request_of(pending.message).deadline_us);
-      if (now >= pending.held_until || (has_time && !admission_.is_refusing(*pending.flow))) {
+      if (now >= pending.held_until || (has_time && !admission_.is_refusing(pending.flow->flow))) {
         on_verdict(number, admission_.arrive(*pending.flow, number, pending.deadline - now));
       }
       continue;

@@ -23,15 +23,15 @@ class Window {
     std::size_t among = 0;  // The calls that were running, this one included.
   };
 
-  explicit Window(Duration target) : usual_target_(target), target_(target) {}
+  explicit Window(Duration target) : target_(target) {}
 
   // A flow that has more calls than it can run aims at a shorter wait. It then gives way to any flow that shares a
   // queue with it and has not.
-  void set_overloaded(bool overloaded) { target_ = overloaded ? usual_target_ * 4 / 5 : usual_target_; }
+  void set_overloaded(bool overloaded) { aim_ = overloaded ? target_ * 4 / 5 : target_; }
 
   std::size_t running() const { return running_; }
   bool has_room() const { return static_cast<double>(running_) < size_; }
-  // How long a call takes while the window is full and right.
+  // How long a call takes while the window is full, at most.
   Duration time_when_full() const { return target_ + work_; }
   // How long the next call is likely to take, at least.
   Duration least_time() const { return std::min(took_, time_when_full()); }
@@ -54,8 +54,8 @@ class Window {
   // Before anything is known. Calls of a few milliseconds a host, as most are, end within the target.
   static constexpr double kFirstSize = 64;
 
-  const Duration usual_target_;
-  Duration target_;
+  const Duration target_;
+  Duration aim_ = target_;
   double size_ = kFirstSize;
   std::size_t running_ = 0;
   std::vector<Sample> round_;
