@@ -96,7 +96,10 @@ def main() -> None:
     args = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     driver = args.driver or build_driver()
-    with tempfile.TemporaryDirectory(prefix="tallybench-", dir=args.scratch) as scratch, contextlib.ExitStack() as stack:
+    with (
+        tempfile.TemporaryDirectory(prefix="tallybench-", dir=args.scratch) as scratch,
+        contextlib.ExitStack() as stack,
+    ):
         target: list[object] = ["--url", args.url]
         if not args.url:
             target = stack.enter_context(local_gateways(args, driver, args.dir or Path(scratch, "cluster")))

@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kYoungLine = 80ms;
 // A call needs this many times the median's time to be nearly sure of finishing: see journal/overload.md.
 constexpr int kSlowCallFactor = 2;
-// While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every second.
+// While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
+// second.
 constexpr int kCuttingSlowness = 8;
 constexpr std::size_t kRememberedFlows = 4096;  // Beyond this the idle ones are forgotten. Each takes a few KiB.
 
@@ -65,8 +66,8 @@ Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left)
   return Verdict::wait;
 }
 
-// A spike may use all the time that calls have. A line that has stood for longer than that is no spike, and only adds to
-// every call's time, so it is slowly cut to what keeps the window full.
+// A spike may use all the time that calls have. A line that has stood for longer than that is no spike, and only adds
+// to every call's time, so it is slowly cut to what keeps the window full.
 bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) const {
   const Instant now = env_.loop.now();
   const Duration age = now - flow.line_since;
@@ -122,7 +123,9 @@ void Admission::refuse(Flow& flow) {
   flow.refusing_until = env_.loop.now() + env_.limits.call_wait_target;
 }
 
-void Admission::note_refusal(Key key) { flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target; }
+void Admission::note_refusal(Key key) {
+  flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target;
+}
 
 bool Admission::is_refusing(FlowId flow) const {
   for (auto one = flows_.lower_bound({flow, {}}); one != flows_.end() && one->first.flow == flow; ++one) {

@@ -15,8 +15,8 @@ namespace th {
 // The door of the node that calls enter through: lets each start, wait or go away. Loop thread only.
 //
 // Each flow has a Window of running calls, and a line of those that wait for room in it. A waiting call costs the
-// cluster nothing. One that could no longer finish in time is refused, which in a lasting overload happens as it arrives.
-// See docs/overload.md.
+// cluster nothing. One that could no longer finish in time is refused, which in a lasting overload happens as it
+// arrives. See docs/overload.md.
 class Admission {
  public:
   using Number = std::uint64_t;  // Of a call. They ascend.

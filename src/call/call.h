@@ -30,7 +30,7 @@ struct CallTiming {
   std::uint32_t reduce_us = 0;
   std::uint32_t publish_us = 0;
   std::uint32_t work_us = 0;  // The part of those five that it would have taken without other calls, and no waits.
-  NodeId last_host;  // The one whose reply was waited for longest.
+  NodeId last_host;           // The one whose reply was waited for longest.
   PartitionId slowest_partition;
   std::uint32_t slowest_partition_us = 0;
   std::uint64_t rows = 0;
@@ -42,7 +42,7 @@ struct CallOutcome {
   Result<StoredResult> result;  // Without its receipt.
   bool replayed = false;
   CallTiming timing;
-  std::string route;      // "METHOD /pattern" of the manifest, if one matched.
+  std::string route;  // "METHOD /pattern" of the manifest, if one matched.
 };
 
 }  // namespace th

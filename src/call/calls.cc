@@ -16,7 +16,8 @@ constexpr Duration kReturnTrip = 5ms;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
-// Nothing unless the call's time tells how loaded the cluster is. One that ran out of time is taken to have only waited.
+// Nothing unless the call's time tells how loaded the cluster is. One that ran out of time is taken to have only
+// waited.
 std::optional<Duration> work_of(const CallOutcome& outcome) {
   if (outcome.result) return outcome.replayed ? std::nullopt : std::optional(Duration(outcome.timing.work_us));
   const Code code = outcome.result.error().code;
@@ -84,15 +85,18 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
 void Calls::read(const CallId& id, Done<StoredResult> done) {
   const Number number = ++last_number_;
   auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
-  forward(number, enter(number, {{.group = id.group, .wish = id}, env_.loop.now() + env_.limits.default_deadline,
-                                 std::move(then)}));
+  forward(number,
+          enter(number,
+                {{.group = id.group, .wish = id}, env_.loop.now() + env_.limits.default_deadline, std::move(then)}));
 }
 
-// The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one flow.
+// The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one
+// flow.
 std::pair<FlowId, std::string> Calls::find_route(const CallRequest& call) const {
   const auto& services = cluster_.catalog()->services;
   const auto service = services.find(call.service);
-  if (const auto program = service == services.end() ? nullptr : artifacts_.find(service->second.versions.back().native)) {
+  if (const auto program =
+          service == services.end() ? nullptr : artifacts_.find(service->second.versions.back().native)) {
     if (const auto number = match_route(program->manifest(), call.request.method, call.request.path)) {
       const abi::Route& route = program->manifest().routes[*number];
       return {flow_of(call.principal, call.service, *number), route.method + ' ' + route.path};
@@ -120,7 +124,9 @@ Calls::Pending& Calls::enter(Number number, Pending pending) {
 
 // No leader has term zero, so this id names no other call and never gets a result.
 CallOutcome Calls::unstarted(GroupId group, Error error, std::string route) {
-  return {.id = {group, Term{}, env_.loop.random()}, .result = std::unexpected(std::move(error)), .route = std::move(route)};
+  return {.id = {group, Term{}, env_.loop.random()},
+          .result = std::unexpected(std::move(error)),
+          .route = std::move(route)};
 }
 
 void Calls::on_verdict(Number number, Admission::Verdict verdict) {

@@ -12,9 +12,9 @@ namespace th {
 
 // Where calls enter, on any node: admits each and takes it to its coordinator, across failovers. Loop thread only.
 //
-// A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of those
-// would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before its
-// Retry-After is held.
+// A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of
+// those would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before
+// its Retry-After is held.
 class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);

@@ -109,11 +109,11 @@ std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
 }
 
 void Waves::note_closed(AskId id) {
-  if (id > in_flight_.last) {
-    --unsent_asks_;
-  } else if (id > in_flight_.after && in_flight_.awaited > 0 && --in_flight_.awaited == 0 && wave_timer_.pending()) {
-    wave_timer_.start(std::max(in_flight_.next_wave() - env_.loop.now(), 0us), [this] { send_wave(); });
-  }
+  if (id > in_flight_.last) --unsent_asks_;
+  if (id > in_flight_.last || id <= in_flight_.after || in_flight_.awaited == 0) return;
+  --in_flight_.awaited;
+  if (in_flight_.awaited > 0 || !wave_timer_.pending()) return;
+  wave_timer_.start(std::max(in_flight_.next_wave() - env_.loop.now(), 0us), [this] { send_wave(); });
 }
 
 void Waves::cancel(AskId id) { close_ask(id, NodeId{}); }

@@ -20,7 +20,8 @@ namespace th {
 // Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
 //
 // A lone call leaves at once. Under load one wave is in flight: the next leaves when half of its asks have been
-// answered. So the fuller the hosts are, the fewer and fuller are the waves, and a dear call or a dead host delays none.
+// answered. So the fuller the hosts are, the fewer and fuller are the waves, and a dear call or a dead host delays
+// none.
 class Waves {
  public:
   // Hears of its asks. `tag` is whatever it gave with the ask.

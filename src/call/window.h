@@ -11,8 +11,8 @@ namespace th {
 //
 // A call's time is its own work, and waiting: for hosts, relays, loops, the network and the log. The window is sized so
 // that the median call waits for `target`, wherever that may be. By Little's law, if a call ran among 100 and took 50
-// ms, calls end at 2,000 a second. With 10 ms of work and a target of 200 ms, the window may be 2,000 x 0.21 = 420. Even
-// if the cluster turns out to be full already, that many calls wait no longer than the target.
+// ms, calls end at 2,000 a second. With 10 ms of work and a target of 200 ms, the window may be 2,000 x 0.21 = 420.
+// Even if the cluster turns out to be full already, that many calls wait no longer than the target.
 //
 // The window grows at once. It shrinks only if calls that started after others had been found slow are slow too. So it
 // keeps its size through a failover, which delays only the calls that were running.

@@ -161,7 +161,7 @@ struct Report {
   std::uint64_t rows = 0;
   PartitionId slowest;
   std::uint32_t slowest_us = 0;
-  std::uint32_t worked_us = 0;  // By the workers of the host that had the most to do.
+  std::uint32_t worked_us = 0;      // By the workers of the host that had the most to do.
   NodeId last_host;                 // From a relay: whom it waited for longest,
   std::uint64_t relayed_bytes = 0;  // and what passed between it and its hosts.
 
@@ -190,7 +190,7 @@ struct Replies {
   std::vector<Report> reports;
   std::vector<Answer> answers;
   std::vector<Testimony> testimonies;
-  bool crowded = false;           // Its kept tallies take much of their room.
+  bool crowded = false;  // Its kept tallies take much of their room.
 };
 
 // Between hosts, for Question::slice_of.

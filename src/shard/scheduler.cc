@@ -5,8 +5,8 @@
 namespace th {
 namespace {
 
-constexpr unsigned kSpareWorkers = 2;            // As many as os/threads.cc adds to a pool.
-constexpr Duration kLongTask = 20ms;             // A tenth of what calls may wait in all.
+constexpr unsigned kSpareWorkers = 2;          // As many as os/threads.cc adds to a pool.
+constexpr Duration kLongTask = 20ms;           // A tenth of what calls may wait in all.
 constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace th {
 
 // Shares a pool between principals, and each one's share between its flows. Safe from any thread.
 //
-// A flow has two queues: new work, and more of the work that has started. So the later slices of a dear call do not hold
-// up the cheap calls of its route. The queue that has had the least time goes next.
+// A flow has two queues: new work, and more of the work that has started. So the later slices of a dear call do not
+// hold up the cheap calls of its route. The queue that has had the least time goes next.
 //
 // As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
 // that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
