@@ -25,7 +25,7 @@ def write(path, lines):
 
 
 def test_L5_a_file_without_a_key_keeps_every_row(cluster, tmp_path):
-    lines = ["till,product,count", "4,soap,1", "4,soap,1", "4,rice,3", "4,soap,1"]
+    lines = ["till,product,Row", "4,soap,1", "4,soap,1", "4,rice,3", "4,soap,1"]
     file = write(tmp_path / "monday.csv", lines)
     table = create(cluster, propose(file))
     assert "4 inserted" in cluster.cli("load", table, file).stdout

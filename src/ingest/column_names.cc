@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "ingest/bad_input.h"
+#include "ingest/row_numbers.h"
 
 namespace th {
 namespace {
@@ -20,7 +21,10 @@ std::string loosely(std::string_view name) {
 }  // namespace
 
 ColumnNames::ColumnNames(const Schema& schema) : schema_(schema) {
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   for (std::size_t at = 0; at < schema.columns.size(); ++at) {
+    // A file's own column Row or Digest is not one of these.
+    if (numbering && (at == numbering->row || at == numbering->digest)) continue;
     const auto [entry, added] = loose_.emplace(loosely(schema.columns[at].name), at);
     if (!added || entry->first.empty()) entry->second.reset();
   }
