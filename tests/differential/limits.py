@@ -29,6 +29,8 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     "default_budget.call_bytes": (0.4, ["16KiB", "64KiB", "256KiB"]),
     "forecast_bytes": (0.2, [0, "2KiB"]),
     # The reuse of partials.
+    "trial_rows": (0.7, [1, 16]),
+    "audited_rows": (0.3, [64, 1000]),
     "partial_cache_bytes": (0.2, [0, "32KiB", "1MiB"]),
     "table_copy_bytes": (0.3, [0, 0, "256KiB"]),
     "table_copy_price": (0.6, [1, 2]),
