@@ -61,7 +61,9 @@ class Bench {
       : hosts_(options.hosts), replaces_a_second_(options.replaces_a_second * options.played), world_(options.seed) {
     const auto [hosts, played] = std::pair(options.hosts, options.played);
     world_.limits().table_copy_bytes = options.copy_bytes;
-    for (std::uint32_t host = 0; host < played; ++host) runners_.emplace_back(env_, scheduler_);
+    for (std::uint32_t host = 0; host < played; ++host) {
+      runners_.emplace_back(env_, scheduler_, [this](PartitionId id) { return (*versions_)[id.value]; });
+    }
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       if (i % hosts % (hosts / played) != 0 || i % hosts / (hosts / played) >= played) continue;
       ledgers_.emplace_back(i + 1, options.account_skew, options.merchant_skew, options.seed);

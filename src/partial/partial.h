@@ -78,7 +78,7 @@ class Partial {
                               Abridgement abridgement = {}) &&;
 
  private:
-  friend class BasePartial;
+  friend class SlicePartial;
   friend class KeptTallies;
   friend class RunningPartial;
 

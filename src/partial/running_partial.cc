@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "partial/base_partial.h"
 #include "partial/tally_sum.h"
 
 namespace th {
@@ -16,6 +15,7 @@ constexpr std::uint64_t kMostGrowth = 24;
 // A local top need only beat its ceiling with the help of all hosts, so it is abridged this much sooner.
 constexpr std::uint32_t kLocalSooner = 16;
 
+constexpr std::uint32_t kWastefulDepth = 32;
 constexpr std::uint64_t kFewKeys = 256;
 constexpr std::uint64_t kRowsForAListedKey = 4;
 
@@ -165,7 +165,7 @@ std::uint64_t RunningPartial::best_step_rows(std::uint32_t whole_keys) const {
 bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
   return std::ranges::any_of(tallies_->views(), [&](const abi::TallyView& tally) {
     return tally.header.ranking == abi::Ranking::local && !Leaders::suits(tally) &&
-           tally.size() > std::max<std::uint64_t>(whole_keys / 4, abi::deepen(tally.header.keep, BasePartial::kDepth));
+           tally.size() > std::max<std::uint64_t>(whole_keys / 4, abi::deepen(tally.header.keep, kWastefulDepth));
   });
 }
 

@@ -23,7 +23,7 @@ class Scrubber;
 class Upkeep;
 
 // A partition's tables after one log entry. Immutable and safe from any thread.
-class PartitionVersion {
+class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
  public:
   LogIndex index() const { return index_; }
   std::uint64_t stored_rows() const;
@@ -53,8 +53,7 @@ class Scanner {
 
   // Moves to a partition. Null `keys` means all rows; otherwise they are sorted and distinct. Both arguments outlive
   // the scan. An unknown table or column is Code::not_found, never an empty scan.
-  // The rows of `except` are left out; see RowSelector::open().
-  Result<> open(const PartitionVersion& version, const abi::Values* keys, const rows::Bookmark* except = nullptr);
+  Result<> open(const PartitionVersion& version, const abi::Values* keys);
   // Writes the next chunk (tallyhost/abi/chunk.h) and returns its rows; 0 only at the end. Damage is reported to the
   // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
   Result<std::uint32_t> next(std::span<std::byte> buffer);
@@ -62,7 +61,6 @@ class Scanner {
   struct Upcoming {
     const PartitionVersion* version = nullptr;
     std::optional<std::span<const std::int64_t>> keys;  // Nothing for all rows; empty if they are strings.
-    const rows::Bookmark* except = nullptr;
   };
   static constexpr std::size_t kMostUpcoming = 32;
   // Says that these partitions come next, all with keys or all without, so that their cache misses overlap. Returns how

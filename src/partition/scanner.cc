@@ -39,10 +39,10 @@ std::size_t Scanner::prefetch(std::span<const Upcoming> partitions) {
   for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
   absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> whole;
   absl::InlinedVector<rows::KeyScan::Target, kMostUpcoming> by_key;
-  for (const auto& [version, keys, except] : partitions) {
+  for (const auto& [version, keys] : partitions) {
     const rows::TableVersion* table = version->find(spec_.table);
     if (table == nullptr || !(scan_ || bind(*version, *table))) break;
-    keyed ? by_key.push_back({table, *keys}) : whole.push_back({table, except});
+    keyed ? by_key.push_back({table, *keys}) : whole.push_back(table);
   }
   if (!scan_) return partitions.size();
   if (keyed) return std::max<std::size_t>(scan_->locate(by_key), 1);
@@ -58,14 +58,14 @@ std::optional<std::uint64_t> Scanner::open_located(const PartitionVersion& versi
   return most_rows;
 }
 
-Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys, const rows::Bookmark* except) {
+Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys) {
   open_ = false;
   const rows::TableVersion* table = version.find(spec_.table);
   if (table == nullptr) {
     return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", spec_.table);
   }
   TH_TRY(bind(version, *table));
-  TH_TRY(scan_->open(*table, keys, except));
+  TH_TRY(scan_->open(*table, keys));
   open_ = true;
   return {};
 }

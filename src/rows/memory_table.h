@@ -17,6 +17,7 @@ class MemoryTable {
   MemoryTable(std::shared_ptr<const Shape> shape, std::uint32_t capacity_rows);
 
   const ColumnView& column(std::uint32_t position) const { return views_[position]; }
+  std::uint32_t columns() const { return static_cast<std::uint32_t>(views_.size()); }
   // False if no row has one of these integers as its partition key.
   bool may_hold_any(std::span<const std::int64_t> keys) const;
   void prefetch_keys(std::span<const std::int64_t> keys) const;

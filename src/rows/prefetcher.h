@@ -11,10 +11,7 @@ namespace th::rows {
 // into the row cache and has no effect on any result. One thread.
 class Prefetcher {
  public:
-  struct Target {
-    const TableVersion* version = nullptr;
-    const Bookmark* except = nullptr;
-  };
+  using Target = const TableVersion*;
 
   // The selector outlives the prefetcher.
   explicit Prefetcher(const RowSelector& selector) : selector_(selector) {}
@@ -23,26 +20,23 @@ class Prefetcher {
 
  private:
   struct Visit {
-    const Target* target = nullptr;
     const Segment* segment = nullptr;
     std::shared_ptr<CachedBlock> cached;
   };
 
-  // A run of one block, with the search for where a stretch of the scan starts or ends.
+  // A run of one block, with the search for where the scan starts.
   struct Probe {
     const Visit* visit = nullptr;
     const Packed* sorted = nullptr;  // Null if there is nothing to search for.
     Search search;
     std::uint32_t end = 0;
-    std::uint32_t wanted_rows = 0;  // From there on.
   };
 
   void fetch_layouts(std::span<const Target> targets) const;
   void fetch_memory_table(const Target& target) const;
   void list_visits(const Target& target);
   void fetch_cached_blocks();
-  void list_probes(const Visit& visit);
-  void list_probes(const Visit& visit, std::int64_t start, std::uint32_t wanted_rows);
+  void list_probe(const Visit& visit);
   void fetch_guesses();
   void fetch_rows(const Probe& probe) const;
 

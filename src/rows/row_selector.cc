@@ -36,7 +36,7 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std
   views_.resize(positions_.size());
 }
 
-void RowSelector::open(const TableVersion& version, const abi::Values* keys, const Bookmark* except) {
+void RowSelector::open(const TableVersion& version, const abi::Values* keys, Range within) {
   version_ = &version;
   keys_ = keys;
   tokens_ = {};
@@ -49,39 +49,24 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, con
   }
   runs_.clear();
   fetched_ = 0;
-  except_ = except != nullptr && !except->order.empty() ? except : nullptr;
-  next_stretch_ = except_ != nullptr ? Stretch::before : Stretch::none;
-  if (except_ == nullptr) return start_window(whole_window_);
-  start_window(except_->order.max < whole_window_.max ? Range{except_->order.max + 1, whole_window_.max} : Range());
-}
-
-void RowSelector::start_window(Range window) {
-  window_ = window;
+  window_ = whole_window_ & within;
   const bool hopeless = window_.empty() || (keys_ != nullptr && tokens_.empty());
   memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
   segments_due_ = hopeless ? 0 : version_->layout->segments.size();
 }
 
-bool RowSelector::next_stretch() {
-  if (next_stretch_ == Stretch::none) return false;
-  if (next_stretch_ == Stretch::before) {
-    next_stretch_ = Stretch::older_late;
-    start_window(except_->order.min > whole_window_.min ? Range{whole_window_.min, except_->order.min - 1} : Range());
-    return true;
-  }
-  const bool older = next_stretch_ == Stretch::older_late;
-  next_stretch_ = older ? Stretch::newer_late : Stretch::none;
-  const History::Late& late = older ? version_->history.older_late() : version_->history.newer_late();
-  const Run run = late.since(*except_);
-  if (run.size() == 0) return older;
-  TH_PROBE("rows_late_since_bookmark");
-  window_ = except_->order;
-  enter_arrivals(*late.table, run, false);
-  return true;
+void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
+  keys_ = nullptr;
+  runs_.clear();
+  fetched_ = 0;
+  window_ = whole_window_ & within;
+  memory_due_ = false;
+  segments_due_ = 0;
+  if (run.size() > 0 && !window_.empty()) enter_arrivals(table, run, false);
 }
 
 Result<Piece> RowSelector::next(std::uint32_t most_rows) {
-  while (!runs_.empty() || TH_TRY(next_run()) || next_stretch()) {
+  while (!runs_.empty() || TH_TRY(next_run())) {
     if (runs_.empty()) continue;
     Run& rest = runs_.back();
     const Run run = rest.first(std::min(most_rows, kPieceRows));

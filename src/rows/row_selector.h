@@ -32,8 +32,10 @@ class RowSelector {
               std::span<const BoundFilter> filters);
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
-  // The rows of `except`, if any, are left out. The version's history reaches it, and it is inside the window.
-  void open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
+  // `within` narrows the window.
+  void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // For a run of a memory table alone, which has no dead rows.
+  void open_arrivals(const MemoryTable& table, Run run, Range within);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
   Result<Piece> next(std::uint32_t most_rows);
 
@@ -54,8 +56,6 @@ class RowSelector {
  private:
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
-  bool next_stretch();
-  void start_window(Range window);
   void enter_memory();
   void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
@@ -75,11 +75,7 @@ class RowSelector {
   const abi::Values* keys_ = nullptr;
   std::span<const std::int64_t> tokens_;
   std::vector<std::int64_t> text_tokens_;
-  // Around a bookmark a scan has three stretches: the orders after it, those before it, and the rows that came late.
-  enum class Stretch : std::uint8_t { before, older_late, newer_late, none };
-  Stretch next_stretch_ = Stretch::none;
-  const Bookmark* except_ = nullptr;
-  Range window_;  // Of the current stretch.
+  Range window_;  // Of the current scan.
   bool memory_due_ = false;
   std::size_t segments_due_ = 0;
 

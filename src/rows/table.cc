@@ -102,9 +102,8 @@ std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now
 Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments)
     : home_(std::move(home)),
       version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {
-  Range orders;
-  for (const Segment& segment : version_.layout->segments) orders = orders | segment.order;
-  version_.history = History(orders);
+  version_.history = History(version_.orders());
+  version_.journal = std::make_shared<Journal>();
 }
 
 Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
@@ -136,10 +135,12 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
   if (const auto order = shape().order) {
     const std::int64_t value = std::get<std::int64_t>(row[*order]);
     version_.memory_order.include(value);
+    version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, {value, value});
     const std::uint32_t most_late_rows = std::max(std::min(most_rows, resting_rows(shape())) / 2, kLeastMemoryRows);
     version_.history.add(version_.layout->shape, row, value, hash, most_late_rows);
   } else {
     version_.memory_order = Range::all();
+    version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, Range::all());
   }
   const bool too_large_to_rest = rows_to_come == 1 && memory_->capacity_rows() > resting_rows(shape());
   if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes || too_large_to_rest) seal();
@@ -179,7 +180,10 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
     }
   }
   if (kept.size() < version_.layout->segments.size()) set_segments(std::move(kept));
-  if (version_.live_rows() < rows_before) version_.history.expire(before);
+  if (version_.live_rows() < rows_before) {
+    version_.history.expire(before);
+    version_.position = version_.journal->add({.orders = {INT64_MIN, before - 1}});
+  }
   return rows_before - version_.live_rows();
 }
 
@@ -190,6 +194,20 @@ std::uint64_t Table::kill(std::vector<Place> places) {
     version_.history.remove(orders_of(version_, places));
   } else {
     version_.history.start_epoch();
+  }
+  std::ranges::sort(places);
+  places.erase(std::ranges::unique(places).begin(), places.end());
+  for (auto place = places.begin(); place != places.end();) {
+    Change change{.kind = Change::Kind::removed, .orders = version_.memory_order};
+    const std::uint32_t segment = place->segment;
+    if (segment == Place::kMemory) {
+      change.memory = version_.memory;
+    } else {
+      change.orders = version_.layout->segments[segment].order;
+      change.block = version_.layout->segments[segment].block;
+    }
+    for (; place != places.end() && place->segment == segment; ++place) change.rows.push_back(place->row);
+    version_.position = version_.journal->add(std::move(change));
   }
   return mark_dead(std::move(places));
 }
@@ -224,6 +242,7 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
 
 void Table::add_block(BlockImage image, DeadRows dead) {
   version_.history.add_unseen(image.summary.order);
+  version_.position = version_.journal->add({.orders = image.summary.order});
   std::vector<Segment> segments = version_.layout->segments;
   segments.push_back({std::make_shared<const Block>(home_, version_.layout->shape, std::move(image)), std::move(dead)});
   set_segments(std::move(segments));
@@ -238,7 +257,10 @@ void Table::seal() {
   }
   sealed_rows_ = version_.memory_rows;
   memory_ = nullptr;
-  version_ = {.layout = std::move(version_.layout), .history = std::move(version_.history)};
+  version_ = {.layout = std::move(version_.layout),
+              .history = std::move(version_.history),
+              .journal = std::move(version_.journal),
+              .position = version_.position};
 }
 
 bool Table::install(const Merge& merge) {

@@ -214,8 +214,22 @@ TableCopy::End TableCopy::follow(const Source& source, std::size_t at, LooseRows
   const Range window{version_.from, Range::all().max};
   if (!follower_) follower_.emplace(select(window));
   table.history.watch();
-  follower_->open(table, nullptr, &mark.rows);
-  const End end = collect(*follower_, at, fresh);
+  End end = End::none;
+  const Range known = mark.rows.order;
+  const Range before = known.empty()            ? Range::all()
+                       : known.min > window.min ? Range{window.min, known.min - 1}
+                                                : Range();
+  const Range after = !known.empty() && known.max < window.max ? Range{known.max + 1, window.max} : Range();
+  for (const Range orders : {after, before}) {
+    if (orders.empty() || end != End::none) continue;
+    follower_->open(table, nullptr, orders);
+    end = collect(*follower_, at, fresh);
+  }
+  for (const History::Late* late : {&table.history.older_late(), &table.history.newer_late()}) {
+    if (!late->table || end != End::none) continue;
+    follower_->open_arrivals(*late->table, late->since(mark.rows), known);
+    end = collect(*follower_, at, fresh);
+  }
   mark = {table.history.bookmark(window), source.index, mark.taken};
   return end;
 }

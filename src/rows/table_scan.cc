@@ -44,12 +44,12 @@ TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& s
       selector_(shape, columns_.positions, spec.filters),
       writer_(*shape, std::span(columns_.positions).first(spec.columns.size())) {}
 
-Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, const Bookmark* except) {
+Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, Range within) {
   if (keys != nullptr) TH_TRY(check_values(shape_->schema.columns[shape_->partition], *keys));
   const auto* integers = std::get_if<std::vector<std::int64_t>>(keys);
-  if (integers != nullptr && except == nullptr && open_located(version, *integers)) return {};
+  if (integers != nullptr && within.contains(Range::all()) && open_located(version, *integers)) return {};
   located_ = false;
-  selector_.open(version, keys, except);
+  selector_.open(version, keys, within);
   list_.clear();
   started_ = false;
   return {};

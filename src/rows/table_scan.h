@@ -20,11 +20,11 @@ class TableScan {
 
   const Shape& shape() const { return *shape_; }
 
-  // See Scanner for these. The version of open() has this shape.
-  Result<> open(const TableVersion& version, const abi::Values* keys, const Bookmark* except = nullptr);
+  // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
+  Result<> open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
-  void prefetch(std::span<const Prefetcher::Target> targets) { prefetcher_.run(targets); }
+  void prefetch(std::span<const TableVersion* const> targets) { prefetcher_.run(targets); }
   std::size_t locate(std::span<const KeyScan::Target> targets) { return key_scan_.locate(targets); }
 
  private:

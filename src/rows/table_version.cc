@@ -4,7 +4,6 @@ namespace th::rows {
 
 Layout::Layout(std::shared_ptr<const Shape> table_shape, std::vector<Segment> oldest_first)
     : shape(std::move(table_shape)), segments(std::move(oldest_first)), key_ranks(shape->primary_key.size()) {
-  Range orders;
   for (Segment& segment : segments) {
     const BlockSummary& summary = segment.block->summary();
     orders = orders | summary.order;

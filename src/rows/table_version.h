@@ -2,6 +2,7 @@
 
 #include "rows/block.h"
 #include "rows/history.h"
+#include "rows/journal.h"
 #include "rows/memory_table.h"
 #include "rows/row_set.h"
 
@@ -27,6 +28,7 @@ struct Layout {
   std::shared_ptr<const Shape> shape;
   std::vector<Segment> segments;
   std::vector<Range> key_ranks;  // Over all blocks.
+  Range orders;
   std::uint64_t live_rows = 0;
   std::uint64_t size_bytes = 0;
 };
@@ -39,7 +41,11 @@ struct TableVersion {
   std::uint32_t memory_rows = 0;
   Range memory_order;
   History history;  // Of a table with an order column.
+  std::shared_ptr<Journal> journal;
+  std::uint64_t position = 0;  // In the journal.
 
+  // Contains the order of every row.
+  Range orders() const { return layout->orders | memory_order; }
   std::uint64_t live_rows() const { return layout->live_rows + memory_rows - count_dead(memory_dead); }
 };
 

@@ -131,7 +131,7 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
       plan.copy.serial, made->mark.box, made->rows, env_.loop.now(),
       static_cast<double>(read + kFewRows) / static_cast<double>(kEntryOverheadBytes + made->partial.size_bytes())};
   if (!made->partial.outgrown(env_.limits.whole_tally_keys)) {
-    if (made->partial.size_bytes() > env_.limits.partial_cache_bytes / 8) return plan.standing->give_up();
+    if (made->partial.size_bytes() > env_.limits.partial_cache_bytes / 32) return plan.standing->give_up();
     entry.partial = std::move(made);
   }
   charge(entry, 1);
@@ -140,7 +140,7 @@ void CopyCache::learn(const CopyPlan& plan, std::shared_ptr<const CopyPartial> m
   if (++family.unsorted; family.unsorted * family.unsorted > family.entries.size()) family.sort();
   if (family.entries.size() > kFamilyEntries) make_room(std::array{&family});
   // The other half is for the partials of partitions.
-  while (size_bytes_ > env_.limits.partial_cache_bytes / 2) {
+  while (size_bytes_ > env_.limits.partial_cache_bytes / 8) {
     std::vector<Family*> all;
     families_.for_each([&](Family& each) { all.push_back(&each); });
     make_room(all);

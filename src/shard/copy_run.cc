@@ -59,7 +59,7 @@ class CopyFeed final : RowSource {
     const std::size_t next = other_rows_.size();
     if (!feed_) feed_.emplace(job_);
     if (next >= prefetched_)
-      prefetched_ = next + feed_->prefetch(std::span(ground_.others).subspan(next), ground_.targets, {});
+      prefetched_ = next + feed_->prefetch(std::span(ground_.others).subspan(next), ground_.targets);
     other_rows_.push_back(0);
     TH_TRY(feed_->open(*ground_.others[next].version, ground_.targets, ground_.others[next].position));
     return true;

@@ -18,30 +18,27 @@ Feed::Feed(const Job& job) : job_(job) {
   for (const ScanSpec& input : job.inputs) scanners_.emplace_back(input);
 }
 
-std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets, std::span<const Counted> counted) {
+std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets) {
   std::size_t count = std::min(shards.size(), Scanner::kMostUpcoming);
   absl::InlinedVector<Scanner::Upcoming, Scanner::kMostUpcoming> upcoming(count);
   for (std::size_t at = 0; at < count; ++at) {
     const auto [position, version] = shards[at];
     upcoming[at].version = version;
-    if (!counted.empty()) upcoming[at].except = &counted[at].mark;
     if (targets.keys) upcoming[at].keys = integer_keys(targets, position);
   }
   for (Scanner& scanner : scanners_) count = scanner.prefetch(std::span(upcoming).first(count));
   return count;
 }
 
-Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position,
-                    const Counted* counted) {
+Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position) {
   joined_rows_ = 0;
-  rows_ = counted != nullptr ? counted->rows : 0;
-  const rows::Bookmark* const except = counted != nullptr ? &counted->mark : nullptr;
-  if (targets.keys && except == nullptr && scanners_.size() == 1) {
+  rows_ = 0;
+  if (targets.keys && scanners_.size() == 1) {
     const auto keys = integer_keys(targets, position);
     if (!keys.empty() && scanners_[0].open_located(version, keys)) return {};
   }
   if (targets.keys) targets.copy_keys(position, keys_);
-  for (Scanner& scanner : scanners_) TH_TRY(scanner.open(version, targets.keys ? &keys_ : nullptr, except));
+  for (Scanner& scanner : scanners_) TH_TRY(scanner.open(version, targets.keys ? &keys_ : nullptr));
   return {};
 }
 

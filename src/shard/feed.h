@@ -12,24 +12,15 @@ class Feed {
   // The job outlives the feed.
   explicit Feed(const Job& job);
 
-  // Rows of one partition that a function has seen before.
-  struct Counted {
-    rows::Bookmark mark;
-    LogIndex index;
-    std::uint64_t rows = 0;
-  };
-
   struct Shard {
     std::size_t position;  // In the targets.
     const PartitionVersion* version;
   };
 
   // Says, between partitions, that these come next. Returns how many of them it took.
-  // `counted` is empty, or by shard.
-  std::size_t prefetch(std::span<const Shard> shards, const Targets& targets, std::span<const Counted> counted);
-  // Moves to the partition at `position` of `targets`. The version outlives its scan, as does `counted`.
-  Result<> open(const PartitionVersion& version, const Targets& targets, std::size_t position,
-                const Counted* counted = nullptr);
+  std::size_t prefetch(std::span<const Shard> shards, const Targets& targets);
+  // Moves to the partition at `position` of `targets`. The version outlives its scan.
+  Result<> open(const PartitionVersion& version, const Targets& targets, std::size_t position);
   // With one input: when the partition's rows end before the chunk is full, `go_on` may be called. It returns true if
   // it has moved to another with join(), whose rows then follow in the same chunk.
   Result<std::uint32_t> next_chunk(
@@ -37,7 +28,7 @@ class Feed {
   // Like open(), for a partition of the last prefetch() whose keys have so few rows that, with those since open(), they
   // make at most `most_rows`. Otherwise it returns false, and only open() may follow.
   bool join(const PartitionVersion& version, const Targets& targets, std::size_t position, std::uint64_t most_rows);
-  // Delivered since open(), or counted before.
+  // Delivered since open().
   std::uint64_t rows() const { return rows_; }
 
  private:

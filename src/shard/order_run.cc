@@ -15,12 +15,6 @@ constexpr std::uint64_t kMostJoinedRows = 16384;
 constexpr Duration kQuickPartition = 100us;
 constexpr std::uint64_t kRowsLikeAVisit = 500;  // Finding a partition's rows takes as long as reading this many.
 
-// Deeper local tops take more room, so the order may yet pass without them.
-bool may_come_of_depth(const Error& error) {
-  return error.code == Code::budget &&
-         (error.reason == "keys" || error.reason == "partial_bytes" || error.reason == "memory");
-}
-
 }  // namespace
 
 // One worker's turn: as many partitions as it gets through in Limits::scan_slice.
@@ -30,7 +24,7 @@ class OrderRun::Slice final : RowSource {
       : run_(run), setup_(run.setup_), feed_(setup_.job), began_(run.env_.loop.now()), now_(began_) {}
 
   Result<Partial> scan() {
-    Partial partial(depth());
+    Partial partial;
     while (std::exchange(claimed_ahead_, false) || claim()) {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
@@ -109,26 +103,22 @@ class OrderRun::Slice final : RowSource {
     first_fed_ = last_fed_ = shard_;
     prefetch();
     const Shard& shard = setup_.shards[shard_];
-    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position, counted().data()));
+    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position));
     return true;
   }
 
   const abi::Stage& stage() const { return setup_.program->manifest().stages[setup_.job.stage]; }
 
-  std::span<const Feed::Counted> counted() const {
-    return setup_.reuse.base ? std::span(setup_.reuse.base->parts).subspan(shard_) : std::span<const Feed::Counted>();
-  }
-
   void prefetch() {
     if (shard_ < prefetched_) return;
-    prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets, counted());
+    prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets);
   }
 
   // What a row adds to an additive stage depends on no other row, so the function may as well take the few rows of many
   // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
     const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
-    if (!stage().additive || !stage().combine || setup_.plain || setup_.reuse.base || !quick) return false;
+    if (!stage().additive || !stage().combine || setup_.plain || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();
@@ -140,8 +130,6 @@ class OrderRun::Slice final : RowSource {
     last_fed_ = shard_;
     return true;
   }
-
-  std::uint32_t depth() const override { return run_.depth(); }
 
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (fresh_instance_ || claimed_ahead_ || !open_) return 0;
@@ -217,48 +205,18 @@ void OrderRun::run_slice() {
   if (--slices_ == 0) finish();
 }
 
-std::uint32_t OrderRun::depth() const {
-  if (setup_.reuse.base) return BasePartial::kFurtherDepth;
-  return setup_.reuse.keep ? BasePartial::kDepth : 1;
-}
-
-// Nothing if the base did not suffice.
-Result<std::optional<Disclosure>> OrderRun::conclude(std::shared_ptr<const CachedPartial>& made) {
+Result<Disclosure> OrderRun::conclude() {
   if (error_) return std::unexpected(*error_);
   TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
   const Job& job = setup_.job;
-  Partial all(depth());
+  Partial all;
   for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));
-  if (setup_.reuse.base) {
-    std::optional<Partial> sum = TH_TRY(setup_.reuse.base->partial.plus(std::move(all), job.budget));
-    if (!sum) return std::nullopt;
-    return TH_TRY(std::move(*sum).disclose(setup_.order.sources, job.budget, job.forecast));
-  }
-  if (setup_.reuse.keep) {
-    made = std::make_shared<const CachedPartial>(TH_TRY(BasePartial::of(all)), job.inputs[0].table, setup_.reuse.window,
-                                                 setup_.shards, details_);
-  }
-  return TH_TRY(std::move(all).disclose(setup_.order.sources, job.budget, job.forecast));
+  return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
 }
 
 void OrderRun::finish() {
   const Instant start = env_.loop.now();
-  std::shared_ptr<const CachedPartial> made;
-  auto concluded = conclude(made);
-  if (concluded ? !*concluded : depth() > 1 && may_come_of_depth(concluded.error())) {
-    TH_PROBE("partial_cache.fell_back");
-    Setup again = setup_;
-    again.reuse.keep = std::exchange(again.reuse.base, nullptr) && concluded;
-    again.fell_back = true;
-    return std::make_shared<OrderRun>(env_, scheduler_, std::move(again), std::move(done_))
-        ->add_worker(Scheduler::Place::front, setup_.expected);
-  }
-  Outcome outcome{concluded ? Result<Disclosure>(**std::move(concluded)) : std::unexpected(concluded.error()),
-                  std::move(details_),
-                  worked_ + (env_.loop.now() - start),
-                  setup_.fell_back,
-                  std::move(made),
-                  cold_};
+  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start), cold_};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -8,7 +8,6 @@
 #include "partition/partition.h"
 #include "sandbox/program.h"
 #include "shard/feed.h"
-#include "shard/partial_cache.h"
 #include "shard/scheduler.h"
 
 namespace th {
@@ -28,18 +27,14 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Instant deadline;
     Duration expected;        // Of one worker doing it all.
     Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
-    Reuse reuse;
-    bool fell_back = false;  // From a way of using the cache that did not work out.
-    bool guessed = false;    // `expected` rests on no measurement.
-    bool plain = false;      // Each partition gets a fresh instance and all its rows, whatever the stage allows.
+    bool guessed = false;     // `expected` rests on no measurement.
+    bool plain = false;       // Each partition gets a fresh instance and all its rows, whatever the stage allows.
   };
 
   struct Outcome {
     Result<Disclosure> disclosure;
     std::vector<CoveredDetail> details;  // By shard.
     Duration worked{};
-    bool fell_back = false;
-    std::shared_ptr<const CachedPartial> made;
     bool cold = false;  // It read blocks past the row cache, or into it.
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
@@ -59,8 +54,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   void add_worker(Scheduler::Place place, Duration expected);
   void run_slice();
   void finish();
-  std::uint32_t depth() const;
-  Result<std::optional<Disclosure>> conclude(std::shared_ptr<const CachedPartial>& made);
+  Result<Disclosure> conclude();
   std::size_t shards_left() const;
 
   Env& env_;

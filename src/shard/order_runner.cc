@@ -15,10 +15,10 @@ const abi::Stage& stage_of(const OrderRun::Setup& setup) { return setup.program-
 
 }  // namespace
 
-OrderRunner::OrderRunner(Env& env, Scheduler& scheduler)
+OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Versions versions)
     : env_(env),
       scheduler_(scheduler),
-      partials_(env),
+      slicer_(env, scheduler, std::move(versions), std::bind_front(&OrderRunner::run_on_partitions, this)),
       copies_(env),
       on_copy_(env.metrics.counter("table_copy_orders_total", "Orders that ran on a copy of a table's recent rows")) {}
 
@@ -29,13 +29,19 @@ void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
 }
 
 void OrderRunner::choose_way(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (stage_of(setup).additive && stage_of(setup).combine && !setup.plain) {
+  if (stage_of(setup).additive && stage_of(setup).combine && !setup.plain &&
+      setup.shards.size() >= env_.limits.table_copy_partitions) {
     if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
       if (!plan->copy.coming) return start_on_copy(std::move(setup), *std::move(plan), std::move(done));
       return waiting_.push_back({std::move(setup), *std::move(plan), std::move(done)});
     }
   }
-  run_on_partitions(std::move(setup), std::move(done));
+  run_without_copy(std::move(setup), std::move(done));
+}
+
+void OrderRunner::run_without_copy(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (setup.plain) return run_on_partitions(std::move(setup), std::move(done));
+  slicer_.run(std::move(setup), std::move(done));
 }
 
 void OrderRunner::release_waiting() {
@@ -58,7 +64,7 @@ void OrderRunner::release_waiting() {
     if (plan.copy.rows) {
       start_on_copy(std::move(setup), std::move(plan), std::move(then));
     } else {
-      run_on_partitions(std::move(setup), std::move(then));
+      run_without_copy(std::move(setup), std::move(then));
     }
   }
 }
@@ -68,28 +74,15 @@ Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
 }
 
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (stage_of(setup).additive && !setup.plain)
-    setup.reuse = partials_.plan(setup.job, setup.order.targets, setup.shards);
-  const Way way = setup.plain                ? Way::plain
-                  : setup.order.targets.keys ? Way::keys
-                  : setup.reuse.base         ? Way::beside_partial
-                                             : Way::all_rows;
+  const Way way = setup.plain ? Way::plain : setup.order.targets.keys ? Way::keys : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
   setup.expected =
       setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
-  auto on_outcome = [this, flow = setup.job.flow, way, reuse = setup.reuse,
-                     done = std::move(done)](OrderRun::Outcome outcome) mutable {
+  auto on_outcome = [this, flow = setup.job.flow, way, done = std::move(done)](OrderRun::Outcome outcome) mutable {
     if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
       CostEstimate& estimate = shard_costs_[{flow, way}];
       const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();
       outcome.cold ? estimate.add_cold(each, env_.loop.now()) : estimate.add(each);
-    }
-    if (outcome.disclosure && (reuse.base || reuse.keep)) {
-      std::uint64_t rows = 0;
-      for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
-      partials_.learn(reuse, outcome.fell_back, rows, std::move(outcome.made));
-      outcome.reused = reuse.base && !outcome.fell_back;
-      if (outcome.reused) outcome.cached_rows = reuse.base->rows;
     }
     done(std::move(outcome));
   };
@@ -109,7 +102,7 @@ void OrderRunner::start_on_copy(OrderRun::Setup setup, CopyPlan plan, Fn<void(Or
       TH_PROBE("copy_run.fell_back");
       if (result.error().reason != "no_copy" && result.error().code != Code::deadline)
         attempt.plan.standing->set_back();
-      return run_on_partitions(std::move(attempt.setup), std::move(attempt.done));
+      return run_without_copy(std::move(attempt.setup), std::move(attempt.done));
     }
     on_copy_.Increment();
     shard_costs_[{attempt.setup.job.flow, Way::on_copy}].add(CostEstimate::Cost(attempt.worked) /

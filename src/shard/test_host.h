@@ -58,6 +58,7 @@ class Host {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
     world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
     if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
+    world_.limits().table_copy_partitions = 1;
     for (std::uint32_t i = 0; i < kPartitions; ++i) {
       replicas_.emplace_back(env_, store_, std::to_string(i));
       TH_CHECK(replicas_.back().apply(PutTable{kTable, 1, schema()}));
@@ -143,26 +144,6 @@ class Host {
             .budget = budget};
   }
 
-  // Returns whether the order built on a cached partial.
-  bool expect_same_with_cache(const Job& job, const Versions& versions) {
-    OrderRun::Setup setup = setup_for(job, versions);
-    const Seen plain = seen(run(setup), job);
-    setup.reuse = cache_.plan(job, setup.order.targets, setup.shards);
-    const OrderRun::Outcome outcome = run(setup);
-    const Seen cached = seen(outcome, job);
-    EXPECT_EQ(cached, plain) << "stage " << job.stage << " at " << clock();
-    if (outcome.disclosure && (setup.reuse.base || setup.reuse.keep)) {
-      cache_.learn(setup.reuse, outcome.fell_back, std::accumulate(cached.rows.begin(), cached.rows.end(), 0UL),
-                   outcome.made);
-    }
-    fall_backs += outcome.fell_back ? 1 : 0;
-    return setup.reuse.base && !outcome.fell_back;
-  }
-  // Enough times for the cache to take it.
-  void warm(const Job& job) {
-    for (int i = 0; i < 4; ++i) expect_same_with_cache(job, versions());
-  }
-
   // Orders with keys, whose partitions may be joined for the function, against a filter on all rows.
   void expect_same_with_keys(const Job& job, const std::set<std::int64_t>& accounts) {
     OrderRun::Setup keyed = setup_for(job, versions());
@@ -184,16 +165,20 @@ class Host {
 
   // The way that a host would choose. It may answer from any versions that it was given since these were taken.
   OrderRun::Outcome expect_same_with_runner(const Job& job, const Versions& versions,
-                                            std::span<const Versions> newer = {}) {
-    auto outcome = world_.await<OrderRun::Outcome>([&](auto done) { runner_.run(setup_for(job, versions), done); });
-    const auto in_all = [](Seen one) {
-      one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
+                                            std::span<const Versions> newer = {}, int tries_left = 2) {
+    auto outcome = world_.await<OrderRun::Outcome>([&](auto done) { runner().run(setup_for(job, versions), done); });
+    const auto in_all = [&job](Seen one) {
+      if (!job.wants_receipt) one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
       return one;
     };
     const Seen got = in_all(seen(outcome, job));
+    // A coordinator orders the partitions again.
+    if (got.partial == "tallies_gone" && tries_left > 0)
+      return expect_same_with_runner(job, versions, newer, tries_left - 1);
     const auto gives_it = [&](const Versions& some) { return in_all(seen(run(setup_for(job, some)), job)) == got; };
-    EXPECT_TRUE(gives_it(versions) || (outcome.on_copy && std::ranges::any_of(newer, gives_it)))
-        << "stage " << job.stage << " at " << clock();
+    EXPECT_TRUE(gives_it(versions) || (outcome.reused && std::ranges::any_of(newer, gives_it)))
+        << "stage " << job.stage << " at " << clock() << ": " << got.rows[0] << " rows, "
+        << testing::PrintToString(got.partial.substr(0, 400));
     return outcome;
   }
   // All arrive before any has run.
@@ -202,7 +187,7 @@ class Host {
     std::vector<OrderRun::Outcome> outcomes(jobs.size());
     std::size_t left = jobs.size();
     for (std::size_t at = 0; at < jobs.size(); ++at) {
-      runner_.run(setup_for(jobs[at], all), [&, at](OrderRun::Outcome outcome) {
+      runner().run(setup_for(jobs[at], all), [&, at](OrderRun::Outcome outcome) {
         outcomes[at] = std::move(outcome);
         --left;
       });
@@ -215,14 +200,18 @@ class Host {
   }
   bool prepare_for(const Versions& versions) {
     const OrderRun::Setup setup = setup_for({}, versions);
-    return runner_.copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
+    return runner().copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
   }
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
-  int fall_backs = 0;
-
  private:
+  // Made when it is first needed, so that a test can set the limits before.
+  OrderRunner& runner() {
+    const auto version = [this](PartitionId id) { return replicas_[id.value].partition().version(); };
+    return runner_ ? *runner_ : runner_.emplace(env_, scheduler_, version);
+  }
+
   OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
     OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
     setup.expected = random().one_of<Duration>({1ms, 5ms});
@@ -257,7 +246,9 @@ class Host {
 
   static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {
     if (!outcome.disclosure) return {outcome.disclosure.error().reason};
-    Seen result{settle({&*outcome.disclosure, 1}, job.budget).value().partial};
+    const auto settled = settle({&*outcome.disclosure, 1}, job.budget);
+    if (!settled) return {settled.error().reason};
+    Seen result{settled->partial};
     for (const CoveredDetail& detail : outcome.details) result.rows.push_back(detail.rows);
     return result;
   }
@@ -266,8 +257,7 @@ class Host {
   Env& env_ = world_.boot(NodeId(1));
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
-  PartialCache cache_{env_};
-  OrderRunner runner_{env_, scheduler_};
+  std::optional<OrderRunner> runner_;
   std::deque<rig::Replica> replicas_;
   bool skewed_;
   double refunds_;

@@ -55,6 +55,8 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(doubt_host_after, 0.2, 20ms);
   TH_SHRINK(give_up_host_after, 0.2, 120ms);
   TH_SHRINK(scan_slice, 0.3, 0ms);
+  TH_SHRINK(slice_rows, 0.8, 2, 8, 64);
+  TH_SHRINK(table_copy_partitions, 0.4, 1);
   TH_SHRINK(table_copy_price, 0.8, 1, 2);
   TH_SHRINK(whole_tally_keys, 0.7, 2, 16);
   TH_SHRINK(trial_rows, 0.8, 1, 8);

@@ -1,0 +1,68 @@
+#include "partial/rosters.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace th {
+namespace {
+
+// Under Zipf's law the first key left out then has an eighth of the last winner's total.
+constexpr std::size_t kKeysForAWinner = 8;
+// Keys beyond the roster hold about half of a Zipf total, and this many buckets a winner share it out thinly enough.
+constexpr std::size_t kBucketsForAWinner = 32;
+constexpr std::size_t kBucketsForAKey = kBucketsForAWinner / kKeysForAWinner;
+// Bounds take two bytes a bucket in every slice.
+constexpr std::size_t kMostBuckets = 1 << 16;
+
+bool is_ranked(const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; }
+
+}  // namespace
+
+bool Rosters::empty() const { return std::ranges::none_of(rosters_, &std::optional<Roster>::has_value); }
+
+std::size_t Rosters::wanted_keys(const abi::TallyHeader& header) const {
+  return std::max(kKeysForAWinner * header.keep, buckets_ / kBucketsForAKey);
+}
+
+std::size_t Rosters::enrol(std::size_t position, const abi::TallyView& tally, std::size_t count,
+                           std::uint32_t edition) {
+  if (rosters_.size() <= position) rosters_.resize(position + 1);
+  std::optional<Roster>& slot = rosters_[position];
+  const std::size_t buckets = std::min(kBucketsForAKey * wanted_keys(tally.header), kMostBuckets);
+  Roster& roster = slot ? *slot
+                        : slot.emplace(KeySet(tally.header.key_kind), std::vector<std::uint32_t>(),
+                                       static_cast<std::uint32_t>(std::bit_ceil(buckets)));
+  if (roster.keys.kind() != tally.header.key_kind) return 0;
+  has_local_top_ = has_local_top_ || tally.header.ranking == abi::Ranking::local;
+
+  const std::size_t before = roster.keys.size();
+  const Bytes best = rewrite({&tally, 1}, [count](const abi::TallyView& all) { return best_rows(all, count); });
+  if (const auto views = read_tallies(best)) roster.keys.insert(views->front());
+  roster.editions.resize(roster.keys.size(), edition);
+  return roster.keys.size() - before;
+}
+
+Rosters Rosters::seeded(std::span<const abi::TallyView> sample) const {
+  Rosters next = *this;
+  for (std::size_t position = 0; position < sample.size(); ++position) {
+    const abi::TallyView& tally = sample[position];
+    if (tally.header.ranking == abi::Ranking::local || (is_ranked(tally) && of(position) == nullptr)) {
+      next.enrol(position, tally, wanted_keys(tally.header), 0);
+    }
+  }
+  return next;
+}
+
+std::optional<Rosters> Rosters::taught(std::span<const abi::TallyView> whole, Lesson lesson) const {
+  Rosters next = *this;
+  ++next.edition_;
+  for (std::size_t position = 0; position < whole.size(); ++position) {
+    const abi::TallyView& tally = whole[position];
+    if (!is_ranked(tally)) continue;
+    const std::size_t count = lesson == Lesson::winners ? tally.header.keep : wanted_keys(tally.header);
+    next.learnt_keys_ += next.enrol(position, tally, count, next.edition_);
+  }
+  return next.learnt_keys_ > learnt_keys_ ? std::optional(std::move(next)) : std::nullopt;
+}
+
+}  // namespace th

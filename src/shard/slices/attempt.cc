@@ -1,0 +1,136 @@
+#include "shard/slices/attempt.h"
+
+#include "base/check.h"
+
+namespace th::slices {
+namespace {
+
+Scope scope_of(Shelf& shelf, const SliceOrder& order) {
+  const TableId table = order.family->table();
+  std::vector<Moment::Member> members;
+  members.reserve(order.setup.shards.size());
+  for (const auto& [position, version] : order.setup.shards) {
+    members.push_back(
+        {order.setup.order.targets.partitions[position], version->shared_from_this(), version->find(table)});
+  }
+  return shelf.timelines.reach(table, members, order.family->columns(), shelf.env.loop.now());
+}
+
+// A receipt has each partition's rows, so each is added up on its own.
+Result<Slice> sum_apart(WindowSum& sums, const Scope& scope, const SliceOrder& order,
+                        std::span<CoveredDetail> details) {
+  std::vector<SlicePartial> partials;
+  std::vector<const SlicePartial*> parts;
+  partials.reserve(details.size());
+  std::uint64_t rows = 0;
+  for (std::size_t member = 0; member < details.size(); ++member) {
+    Slice alone = TH_TRY(sums.sum(sums.member_scope(scope, member), order.window));
+    rows += details[member].rows = alone.rows;
+    parts.push_back(&partials.emplace_back(std::move(alone.partial)));
+  }
+  return Slice{TH_TRY(SlicePartial::sum(parts, sums.rosters(), order.setup.job.budget)), rows};
+}
+
+// By the partitions' sizes. The rows add up.
+void share_out(const Moment& moment, std::optional<std::uint64_t> rows, Duration worked,
+               std::span<CoveredDetail> details) {
+  std::uint64_t rows_left = rows.value_or(0);
+  for (std::size_t at = 0; at < details.size(); ++at) {
+    const Moment::Member& member = moment.members()[at];
+    const double share = static_cast<double>(member.table->live_rows()) / static_cast<double>(moment.rows() + 1);
+    const auto part = [share](auto whole) { return static_cast<std::uint64_t>(share * static_cast<double>(whole)); };
+    details[at].index = member.version->index();
+    details[at].run_us = part(worked.count());
+    if (rows) rows_left -= details[at].rows = std::min(rows_left, part(*rows));
+  }
+  details[0].rows += rows_left;
+}
+
+void learn_from(Shelf& shelf, Family& family, Range window, const Slice& whole) {
+  if (family.learn(whole.partial, static_cast<double>(whole.rows))) shelf.store.drop_abridged(family.id(), window);
+}
+
+// For a top-K question that the listed keys cannot answer: the same moment again, with whole tallies.
+std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope,
+                                            double expected_rows) {
+  return [shelf = std::move(shelf), family = order.family, program = order.setup.program, scope = std::move(scope),
+          window = order.window, budget = order.setup.job.budget, deadline = order.setup.deadline,
+          expected_rows]() -> Result<Partial> {
+    TH_PROBE("slices.made_whole");
+    WindowSum sums(*shelf, {*family, *program, budget, deadline, shelf->sizes.turn});
+    const Result<Slice> whole = sums.sum(scope, window);
+    family->note_failure(expected_rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
+    // The coordinator then orders the partitions again, and that order does not abridge.
+    if (!whole) return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
+    learn_from(*shelf, *family, window, *whole);
+    return whole->partial.listed();
+  };
+}
+
+Attempt stall_of(WindowSum& sums, const Scope& scope) {
+  if (!sums.stall()) return Plainly{};
+  if (sums.stall()->timeline == scope.timeline) return Stalled{{scope.timeline}};
+  // If one partition lacks its own slices, the others do too.
+  Stalled stalled;
+  for (std::size_t member = 0; member < scope.moment->members().size(); ++member) {
+    stalled.timelines.push_back(sums.member_scope(scope, member).timeline);
+  }
+  return stalled;
+}
+
+// A cap on rows that a route has lowered is for the rows that match, read or not.
+bool may_pass_a_lowered_cap(const Limits& limits, const abi::Budget& budget, const Slice& sum) {
+  return budget.rows < limits.default_budget.rows && sum.rows > budget.rows;
+}
+
+}  // namespace
+
+Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
+  const Loop& loop = shelf->env.loop;
+  const Instant began = loop.now();
+  const Job& job = order.setup.job;
+  Family& family = *order.family;
+  const Scope scope = scope_of(*shelf, order);
+  const double rows = scope.moment->guess_rows(order.window);
+  const double expected_rows = rows * family.selectivity();
+  if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
+
+  WindowSum sums(*shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows});
+  if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
+  std::vector<CoveredDetail> details(order.setup.shards.size());
+  const auto add_up = [&] {
+    return job.wants_receipt ? sum_apart(sums, scope, order, details) : sums.sum(scope, order.window);
+  };
+  Result<Slice> sum = add_up();
+  // Bounds that would not prove this host's own top will not prove that of all hosts.
+  if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
+    TH_PROBE("slices.bounds_too_loose");
+    family.note_failure(expected_rows, Family::Failure::mended);
+    order.abridges = false;
+    sums.stop_abridging();
+    sum = add_up();
+  }
+  if (!sum) return stall_of(sums, scope);
+  if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
+  if (rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
+  if (sums.rosters() == nullptr) learn_from(*shelf, family, order.window, *sum);
+
+  Abridgement abridgement = sum->partial.abridgement(sum->rows);
+  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows);
+  OrderRun::Outcome outcome{
+      .disclosure =
+          sum->partial.listed().disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement)),
+      .details = std::move(details),
+      .worked = loop.now() - began,
+      .cached_rows = sum->rows - std::min(sum->rows, sums.rows_read()),
+      .reused = true,
+      .newer = !std::ranges::equal(order.setup.shards, scope.moment->members(), [&](auto& shard, auto& member) {
+        return shard.version == member.version.get() ||
+               shard.version->find(family.table())->position == member.table->position;
+      })};
+  share_out(*scope.moment, job.wants_receipt ? std::nullopt : std::optional(sum->rows), outcome.worked,
+            outcome.details);
+  return outcome;
+}
+
+}  // namespace th::slices

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "shard/order_run.h"
+#include "shard/slices/window_sum.h"
+
+namespace th::slices {
+
+// An order that is to be answered from slices.
+struct SliceOrder {
+  OrderRun::Setup setup;
+  std::shared_ptr<Family> family;
+  Range window;
+  double allowance_rows = 0;
+  std::optional<bool> abridges;  // Decided by its first attempt.
+};
+
+// The order lacks more slices than one attempt may make, on these timelines.
+struct Stalled {
+  std::vector<std::shared_ptr<Timeline>> timelines;
+};
+// The order is for a plain run, whose outcome stands. Errors come to this too.
+struct Plainly {};
+
+using Attempt = std::variant<OrderRun::Outcome, Stalled, Plainly>;
+
+// On a worker. The outcome is of the order's versions or of later ones, which the fence allows as well.
+Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order);
+
+}  // namespace th::slices

@@ -1,0 +1,94 @@
+#include "shard/slices/builder.h"
+
+#include "base/metrics.h"
+
+namespace th::slices {
+namespace {
+
+// Sizes::turn rows, for the scheduler to count with until the turn has run.
+constexpr Duration kUsualTurn = 5ms;
+
+// Turns come no further back while they mend newer slices, or take partitions one by one. After this many, slices are
+// being evicted as fast as they are made.
+constexpr int kMostVainTurns = 64;
+
+// How far back it came, or nothing if no more is to be done.
+std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
+                                      const std::shared_ptr<Timeline>& timeline) {
+  const Instant now = shelf.env.loop.now();
+  const Scope scope{timeline, timeline->catch_up({}, wish.family->columns(), now)};
+  WindowSum sums(shelf, {*wish.family, *wish.program, wish.family->job().budget,
+                         now + shelf.env.limits.longest_deadline, shelf.sizes.turn});
+  if (wish.abridges && !sums.abridge(scope, wish.window)) return std::nullopt;
+  if (sums.prepare(scope, wish.window) || !sums.stall()) return std::nullopt;
+  return sums.stall()->order;
+}
+
+}  // namespace
+
+Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
+    : shelf_(std::move(shelf)),
+      scheduler_(scheduler),
+      worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
+                                            "Workers' time in making slices apart from any call")) {}
+
+void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done) {
+  const auto waiter = std::make_shared<Waiter>(wish.window, timelines.size(), std::move(done));
+  for (const std::shared_ptr<Timeline>& timeline : timelines) {
+    Chore& chore =
+        chores_.try_emplace({wish.family->id(), timeline->id(), wish.abridges}, wish, timeline).first->second;
+    chore.wish.window = chore.wish.window | wish.window;
+    chore.waiters.push_back(waiter);
+  }
+  start_turns();
+}
+
+bool Builder::is_building(const Family& family) const {
+  const auto first = chores_.lower_bound({family.id()});
+  return first != chores_.end() && first->first.family == family.id();
+}
+
+void Builder::start_turns() {
+  Env& env = shelf_->env;
+  while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
+    const auto urgency = [](const auto& each) { return std::pair(!each.second.running, each.second.reached); };
+    auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
+    chore.running = true;
+    ++running_;
+    scheduler_.submit(kUpkeepFlow, kUsualTurn, Scheduler::Place::back,
+                      [this, &loop = env.loop, shelf = shelf_, key, wish = chore.wish, timeline = chore.timeline] {
+                        const Instant began = loop.now();
+                        const auto reached = take_turn(*shelf, wish, timeline);
+                        loop.post([this, key, window = wish.window, reached, took = loop.now() - began] {
+                          worked_s_.Increment(std::chrono::duration<double>(took).count());
+                          end_turn(key, window, reached);
+                        });
+                      });
+  }
+}
+
+void Builder::end_turn(const Key& key, Range window, std::optional<std::int64_t> reached) {
+  --running_;
+  Chore& chore = chores_.at(key);
+  chore.running = false;
+  if (reached && *reached < chore.reached) {
+    chore.reached = *reached;
+    chore.vain_turns = 0;
+  } else if (++chore.vain_turns > kMostVainTurns) {
+    reached.reset();
+  }
+
+  std::vector<std::shared_ptr<Waiter>> served;
+  std::erase_if(chore.waiters, [&](const std::shared_ptr<Waiter>& waiter) {
+    if (!window.contains(waiter->window) || (reached && *reached >= waiter->window.min)) return false;
+    served.push_back(waiter);
+    return true;
+  });
+  if (!reached && chore.waiters.empty()) chores_.erase(key);
+  start_turns();
+  for (const std::shared_ptr<Waiter>& waiter : served) {
+    if (--waiter->chores_left == 0) waiter->done();
+  }
+}
+
+}  // namespace th::slices

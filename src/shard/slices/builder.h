@@ -1,0 +1,64 @@
+#pragma once
+
+#include "shard/scheduler.h"
+#include "shard/slices/window_sum.h"
+
+namespace prometheus {
+class Counter;
+}
+
+namespace th::slices {
+
+// Slicing that is no order's own work shares the workers as one flow, so it slows a route no more than another would.
+inline constexpr FlowId kUpkeepFlow{UINT32_MAX};
+
+// Makes the slices of long windows in short turns, whether or not anybody still waits for them. Of all its chores, the
+// one that has come least far back goes next. So families go through a table side by side, and its rows are decoded
+// once for all of them. Loop thread only.
+class Builder {
+ public:
+  struct Wish {
+    std::shared_ptr<Family> family;
+    std::shared_ptr<const Program> program;
+    Range window;
+    bool abridges = false;
+  };
+
+  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler);
+
+  // Calls `done` later, once the window's slices are made on all the timelines, or cannot be.
+  void build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done);
+  bool is_building(const Family& family) const;
+
+ private:
+  struct Waiter {
+    Range window;
+    std::size_t chores_left = 0;
+    Task done;
+  };
+  struct Key {
+    std::uint64_t family = 0;
+    std::uint64_t timeline = 0;
+    bool abridges = false;
+    auto operator<=>(const Key&) const = default;
+  };
+  struct Chore {
+    Wish wish;  // Its window contains those of all its waiters.
+    std::shared_ptr<Timeline> timeline;
+    std::int64_t reached = INT64_MAX;
+    int vain_turns = 0;
+    bool running = false;
+    std::vector<std::shared_ptr<Waiter>> waiters;
+  };
+
+  void start_turns();
+  void end_turn(const Key& key, Range window, std::optional<std::int64_t> reached);
+
+  std::shared_ptr<Shelf> shelf_;
+  Scheduler& scheduler_;
+  std::map<Key, Chore> chores_;
+  unsigned running_ = 0;
+  prometheus::Counter& worked_s_;
+};
+
+}  // namespace th::slices

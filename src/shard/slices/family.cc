@@ -1,0 +1,135 @@
+#include "shard/slices/family.h"
+
+#include <cmath>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "rows/predicate.h"
+
+namespace th::slices {
+namespace {
+
+// An order that abridges in vain costs a round and whole tallies besides. So a failure weighs as much as 16 successes,
+// two in a row stop the abridging, and it is tried again after some hundreds of orders.
+constexpr int kDoubtOfAFailure = 256;
+constexpr int kTrustOfASuccess = 16;
+constexpr int kMostDoubt = 4 * kDoubtOfAFailure;
+// Learnt keys lengthen every slice, so beyond this many times the buckets the rosters start afresh.
+constexpr std::uint64_t kMostLearntKeysForABucket = 1;
+// A new era costs all of a family's slices, which only a window of this many leaves is worth.
+constexpr double kLeavesWorthAnEra = 16;
+// Each step shrinks the ceiling about as much, and multiplies a slice's size. Beyond the last, the data counts as flat.
+constexpr std::uint32_t kFinerBy = 4;
+constexpr std::uint32_t kFinest = 16;
+
+}  // namespace
+
+std::optional<Question> Question::of(const Job& job, const rows::Shape& shape) {
+  const ScanSpec& input = job.inputs[0];
+  Question question{.input = {input.table, input.columns}};
+  if (!std::ranges::all_of(input.columns, [&](ColumnId id) { return shape.position_of(id).has_value(); })) return {};
+  for (const BoundFilter& filter : input.filters) {
+    const auto position = shape.position_of(filter.column);
+    if (!position || !check_filter(shape.schema.columns[*position], filter.compare, filter.values)) return {};
+    const auto range = position == shape.order
+                           ? rows::Predicate(shape, *position, filter.compare, filter.values).range()
+                           : std::nullopt;
+    if (range) {
+      question.window = question.window & *range;
+    } else {
+      question.input.filters.push_back(filter);
+    }
+  }
+  question.name = encode(job.native) + encode(job.stage) + encode(job.args) + encode(question.input);
+  return question;
+}
+
+Family::Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes)
+    : id_(id),
+      sizes_(sizes),
+      job_{job.native, job.flow, job.stage, job.args, {question.input}, job.budget},
+      rosters_(std::make_shared<const Rosters>(1, sizes.buckets)) {
+  std::set<ColumnId> ids(question.input.columns.begin(), question.input.columns.end());
+  for (const BoundFilter& filter : question.input.filters) ids.insert(filter.column);
+  ids.insert(shape.order ? shape.schema.order_by : shape.schema.partition_by);
+  for (std::uint32_t position = 0; position < shape.columns(); ++position) {
+    if (ids.contains(shape.schema.columns[position].id)) columns_.push_back(position);
+  }
+}
+
+std::size_t Family::octave(double rows) {
+  return std::min(static_cast<std::size_t>(std::ilogb(std::max(rows, 1.0))), kOctaves - 1);
+}
+
+bool Family::should_abridge(double rows) {
+  if (rows < sizes_.abridged) return false;
+  const std::lock_guard lock(mutex_);
+  int& doubt = doubts_[octave(rows)];
+  const bool trusted = doubt <= kDoubtOfAFailure;
+  doubt = std::max(doubt - (trusted ? kTrustOfASuccess : 1), 0);
+  return trusted;
+}
+
+void Family::note_failure(double rows, Failure failure) {
+  const std::lock_guard lock(mutex_);
+  int& doubt = doubts_[octave(rows)];
+  doubt = failure == Failure::mended ? std::min(doubt + kDoubtOfAFailure, kMostDoubt) : kMostDoubt;
+  owes_lesson_ = owes_lesson_ || rows >= sizes_.leaf;
+}
+
+Family::Seeding Family::rosters_for(std::span<const PartitionId> partitions) {
+  const std::lock_guard lock(mutex_);
+  Seeding seeding{rosters_};
+  // Only the leaders of a local top differ from partition to partition.
+  const bool samples = sampled_.empty() || rosters_->has_local_top();
+  for (const PartitionId partition : partitions) {
+    if (samples ? !sampled_.contains(partition) : (sampled_.insert(partition), false)) {
+      seeding.unsampled.push_back(partition);
+    }
+  }
+  return seeding;
+}
+
+void Family::seed(const Seeding& seeding, const SlicePartial& sample) {
+  auto seeded = std::make_shared<const Rosters>(seeding.rosters->seeded(sample.views()));
+  const std::lock_guard lock(mutex_);
+  if (rosters_ != seeding.rosters) return;
+  rosters_ = std::move(seeded);
+  sampled_.insert(seeding.unsampled.begin(), seeding.unsampled.end());
+}
+
+// The cheapest change with which these tallies, abridged, would have had clear winners.
+std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePartial& whole, double rows) const {
+  const auto suffice = [&](const Rosters& rosters) {
+    const auto abridged = whole.abridged_by(rosters, job_.budget);
+    return abridged && abridged->abridged() && abridged->has_clear_winners(abi::Ranking::spanning) &&
+           abridged->has_clear_winners(abi::Ranking::local);
+  };
+  for (const auto lesson : {Rosters::Lesson::winners, Rosters::Lesson::leaders}) {
+    if (lesson == Rosters::Lesson::leaders && suffice(old)) return std::nullopt;
+    std::optional<Rosters> taught = old.taught(whole.views(), lesson);
+    if (taught && taught->learnt_keys() <= kMostLearntKeysForABucket * old.buckets() && suffice(*taught)) return taught;
+  }
+  if (rows < kLeavesWorthAnEra * sizes_.leaf) return std::nullopt;
+  for (std::uint32_t buckets = old.buckets(); buckets <= kFinest * sizes_.buckets; buckets *= kFinerBy) {
+    if (Rosters fresh = Rosters(old.era() + 1, buckets).seeded(whole.views()); suffice(fresh)) return fresh;
+  }
+  return std::nullopt;
+}
+
+bool Family::learn(const SlicePartial& whole, double rows) {
+  std::unique_lock lock(mutex_);
+  if (rows < sizes_.leaf || !std::exchange(owes_lesson_, false)) return false;
+  const auto old = rosters_;
+  lock.unlock();
+  std::optional<Rosters> better = better_rosters(*old, whole, rows);
+  lock.lock();
+  if (!better || rosters_ != old) return false;
+  TH_PROBE("slices.leaders_learnt");
+  if (better->era() != old->era()) sampled_.clear();
+  rosters_ = std::make_shared<const Rosters>(*std::move(better));
+  doubts_[octave(rows)] = 0;
+  return true;
+}
+
+}  // namespace th::slices

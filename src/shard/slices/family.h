@@ -1,0 +1,82 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "partial/slice_partial.h"
+#include "rows/packed.h"
+#include "rows/shape.h"
+#include "shard/protocol.h"
+#include "shard/slices/sizes.h"
+
+namespace th::slices {
+
+// A job, taken apart into its window of the order column and all else.
+struct Question {
+  // Nothing if the job does not fit the table, which a plain run then reports.
+  static std::optional<Question> of(const Job& job, const rows::Shape& shape);
+
+  rows::Range window = rows::Range::all();
+  ScanSpec input;  // Without the window.
+  Bytes name;      // The same for all the jobs of a family.
+};
+
+// The jobs that differ only in their window, and so share slices. It also holds what their orders have shown about the
+// best way to slice them; none of that has any effect on an answer. Safe from any thread.
+class Family {
+ public:
+  Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes);
+
+  std::uint64_t id() const { return id_; }
+  const Job& job() const { return job_; }
+  TableId table() const { return job_.inputs[0].table; }
+  // The positions of the columns that it reads or filters by, ascending.
+  std::span<const std::uint32_t> columns() const { return columns_; }
+
+  // How large a slice of about this many rows was last time, or 0.
+  std::uint64_t slice_bytes(bool abridged, double rows) const { return slice_bytes_[abridged ? 1 : 0][octave(rows)]; }
+  void note_slice(bool abridged, double rows, std::uint64_t bytes) {
+    slice_bytes_[abridged ? 1 : 0][octave(rows)] = bytes;
+  }
+  // The share of the rows that pass its filters.
+  double selectivity() const { return selectivity_; }
+  void note_selectivity(double share) { selectivity_ = share; }
+
+  // Whether an order with about this many matching rows should abridge its tops. Counts the order.
+  bool should_abridge(double rows);
+  enum class Failure : std::uint8_t { mended, too_large_to_mend };
+  // Abridged tops of that size did not prove the answer.
+  void note_failure(double rows, Failure failure);
+
+  struct Seeding {
+    std::shared_ptr<const Rosters> rosters;
+    std::vector<PartitionId> unsampled;  // The rosters may be used for the partitions only if this is empty.
+  };
+  Seeding rosters_for(std::span<const PartitionId> partitions);
+  // The sample is of `seeding.unsampled` alone. It does nothing if the rosters have changed meanwhile.
+  void seed(const Seeding& seeding, const SlicePartial& sample);
+  // From the whole tallies of an order with this many matching rows. Returns whether the window's abridged slices lack
+  // keys that it has learnt.
+  bool learn(const SlicePartial& whole, double rows);
+
+ private:
+  // Tables by size have an entry for each power of two.
+  static constexpr std::size_t kOctaves = 64;
+  static std::size_t octave(double rows);
+  std::optional<Rosters> better_rosters(const Rosters& old, const SlicePartial& whole, double rows) const;
+
+  const std::uint64_t id_;
+  const Sizes sizes_;
+  Job job_;
+  std::vector<std::uint32_t> columns_;
+  std::array<std::array<std::atomic<std::uint64_t>, kOctaves>, 2> slice_bytes_{};
+  std::atomic<double> selectivity_ = 1;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::array<int, kOctaves> doubts_{};
+  std::shared_ptr<const Rosters> rosters_;
+  std::set<PartitionId> sampled_;
+  bool owes_lesson_ = true;
+};
+
+}  // namespace th::slices

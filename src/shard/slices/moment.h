@@ -1,0 +1,56 @@
+#pragma once
+
+#include "partition/partition.h"
+
+namespace th::slices {
+
+// One version of each of some partitions, and about how one table's rows lie along its order column there. Immutable.
+// The estimates choose the sizes of slices, and have no effect on any answer.
+class Moment {
+ public:
+  struct Member {
+    PartitionId partition;
+    std::shared_ptr<const PartitionVersion> version;
+    const rows::TableVersion* table = nullptr;  // Inside the version.
+  };
+
+  // At least one. `earlier` is of the same partitions, or null.
+  Moment(std::vector<Member> members, const Moment* earlier);
+
+  std::span<const Member> members() const { return members_; }
+  // Rises with every change of a row.
+  std::uint64_t position() const { return position_; }
+  std::uint64_t rows() const { return rows_; }
+  bool ordered() const { return members_[0].table->layout->shape->order.has_value(); }
+  // Contains the order of every row.
+  rows::Range orders() const { return orders_; }
+
+  // Rows for each order, over the middle half of the rows. So a few wild orders change nothing.
+  double density() const { return density_; }
+  // The orders over which that density may hold: the middle half, and as much again on either side.
+  rows::Range dense() const { return dense_; }
+  // By the density alone.
+  double guess_rows(rows::Range range) const;
+  // Also by the blocks that overlap the range, which takes time for each block. Over all orders it adds up to a few
+  // times the rows at most.
+  double estimate_rows(rows::Range range) const;
+
+ private:
+  struct Overlap {
+    double if_even = 0;  // The rows inside, if each block's were spread evenly.
+    double at_most = 0;
+  };
+
+  Overlap overlap(rows::Range range) const;
+  std::int64_t quantile(double share) const;
+
+  std::vector<Member> members_;
+  std::uint64_t position_ = 0;
+  std::uint64_t rows_ = 0;
+  rows::Range orders_;
+  double density_ = 0;
+  rows::Range dense_;
+  std::uint64_t measured_rows_ = 0;  // When the last two were worked out.
+};
+
+}  // namespace th::slices

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace th::slices {
+
+// Every size in rows that slicing goes by. All follow from Limits::slice_rows, which tests shrink; the comments give
+// the values at its default. Reading a row takes 2 to 10 ns, and adding a slice to a sum 1 to 3 µs.
+struct Sizes {
+  explicit Sizes(const Limits& limits) : leaf(limits.slice_rows) {}
+
+  // 262,144. A slice with more is made from its children. A partition's year then has some thousands of slices.
+  double leaf;
+  // 32,768. With this many for each partition, a slice belongs to the partition and so outlives a change of leader.
+  double of_a_partition = leaf / 8;
+  // 16,384. A smaller slice is made only where a window has been cut before, as its fixed cost would show.
+  double made_at_first_sight = leaf / 16;
+  // 4,096. With fewer rows that match, whole tallies cost no more than abridged ones.
+  double abridged = leaf / 64;
+  // 1,024. An edge of up to this many costs about as much as the invocation that reads it.
+  double edge = leaf / 256;
+  // About a million: what one task reads before it gives way to other calls, 5 ms or so.
+  double turn = leaf * 4;
+  // 8 million. A slice that cannot be made from children is not made beyond this, to stay within a function's CPU cap.
+  double largest_leaf = leaf * 32;
+  // 2. A slice is worth keeping if it takes at most this many bytes for each row that it saves reading.
+  double bytes_for_a_row = 2 * Limits().slice_rows / leaf;
+  // 1,024. See Rosters.
+  std::uint32_t buckets = std::max(static_cast<std::uint32_t>(edge), 1U);
+};
+
+}  // namespace th::slices

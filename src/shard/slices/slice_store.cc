@@ -1,0 +1,79 @@
+#include "shard/slices/slice_store.h"
+
+#include <cmath>
+
+#include "base/check.h"
+
+namespace th::slices {
+namespace {
+
+// The entry, its place in the map, and the allocator's headers.
+constexpr std::uint64_t kEntryBytes = 320;
+
+}  // namespace
+
+SliceStore::Found SliceStore::find(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  const auto place = places_.find(key);
+  if (place == places_.end()) return {};
+  Entry& entry = entries_[place->second];
+  entry.lives = entry.full_lives;
+  return entry.found;
+}
+
+void SliceStore::put(const Key& key, std::shared_ptr<const Slice> slice, std::uint64_t position, double cost_rows) {
+  const std::uint64_t size_bytes = kEntryBytes + slice->partial.size_bytes();
+  const std::lock_guard lock(mutex_);
+  const auto [place, is_new] = places_.try_emplace(key, entries_.size());
+  Entry& entry = is_new ? entries_.emplace_back(key) : entries_[place->second];
+  if (entry.found.position > position) return;
+  entry.found.slice.swap(slice);
+  entry.found.position = position;
+  size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
+  if (cost_rows > 0) {
+    entry.full_lives = static_cast<std::uint8_t>(1 + std::log2(1 + cost_rows / static_cast<double>(size_bytes)));
+  }
+  entry.lives = entry.full_lives;
+  while (!entries_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) step();
+}
+
+void SliceStore::step() {
+  if (hand_ >= entries_.size()) hand_ = 0;
+  if (entries_[hand_].lives-- == 0) {
+    TH_PROBE("slices.evicted");
+    drop(hand_);
+  }
+  ++hand_;
+}
+
+void SliceStore::drop(std::size_t at) {
+  size_bytes_ -= entries_[at].size_bytes;
+  places_.erase(entries_[at].key);
+  if (at + 1 < entries_.size()) {
+    entries_[at] = std::move(entries_.back());
+    places_[entries_[at].key] = at;
+  }
+  entries_.pop_back();
+}
+
+void SliceStore::drop_abridged(std::uint64_t family, rows::Range inside) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t at = entries_.size(); at-- > 0;) {
+    const Key& key = entries_[at].key;
+    if (key.family == family && key.era != 0 && inside.contains(rows::Range{key.min, key.max})) drop(at);
+  }
+}
+
+void SliceStore::age(double turns, std::uint64_t other_bytes) {
+  const std::lock_guard lock(mutex_);
+  other_bytes_ = other_bytes;
+  steps_due_ += turns * static_cast<double>(entries_.size());
+  for (; steps_due_ >= 1 && !entries_.empty(); --steps_due_) step();
+}
+
+std::uint64_t SliceStore::size_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return size_bytes_ + other_bytes_;
+}
+
+}  // namespace th::slices

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <mutex>
+
+#include "partial/slice_partial.h"
+#include "rows/packed.h"
+
+namespace th::slices {
+
+// What one family's function made of the rows in a range of the order column. Immutable.
+struct Slice {
+  SlicePartial partial;
+  std::uint64_t rows = 0;  // That passed the filters.
+};
+
+// All the slices of a node, within one budget. Safe from any thread.
+//
+// Eviction is a clock. Each use gives a slice a number of lives that grows with the work that it saves for each of its
+// bytes, and the hand takes one life at each pass.
+class SliceStore {
+ public:
+  struct Key {
+    std::uint64_t family = 0;
+    std::uint64_t timeline = 0;
+    std::uint64_t era = 0;  // Of the rosters, or 0 for whole tallies.
+    std::int64_t min = 0;
+    std::int64_t max = 0;
+
+    bool operator==(const Key&) const = default;
+    template <class Hash>
+    friend Hash AbslHashValue(Hash hash, const Key& key) {
+      return Hash::combine(std::move(hash), key.family, key.timeline, key.era, key.min, key.max);
+    }
+  };
+  struct Found {
+    std::shared_ptr<const Slice> slice;  // Null if there is none.
+    std::uint64_t position = 0;
+  };
+
+  explicit SliceStore(std::uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  Found find(const Key& key);
+  // Unless it has one of a later position. Making it again would cost about as much as scanning `cost_rows`; zero keeps
+  // the cost that is known.
+  void put(const Key& key, std::shared_ptr<const Slice> slice, std::uint64_t position, double cost_rows = 0);
+  // The family's abridged slices that lie inside the range.
+  void drop_abridged(std::uint64_t family, rows::Range inside);
+
+  // Moves the hand by this share of a turn, so that unused slices go even while there is room. `other_bytes` count
+  // against the budget from now on.
+  void age(double turns, std::uint64_t other_bytes);
+  std::uint64_t size_bytes() const;
+
+ private:
+  struct Entry {
+    Key key;
+    Found found;
+    std::uint64_t size_bytes = 0;
+    std::uint8_t full_lives = 1;
+    std::uint8_t lives = 1;
+  };
+
+  void step();
+  void drop(std::size_t at);
+
+  const std::uint64_t budget_bytes_;
+  mutable std::mutex mutex_;
+  std::deque<Entry> entries_;
+  absl::flat_hash_map<Key, std::size_t> places_;
+  std::size_t hand_ = 0;
+  double steps_due_ = 0;
+  std::uint64_t size_bytes_ = 0;
+  std::uint64_t other_bytes_ = 0;
+};
+
+}  // namespace th::slices

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "shard/slices/attempt.h"
+#include "shard/slices/builder.h"
+
+namespace prometheus {
+class Gauge;
+}
+
+namespace th::slices {
+
+// Answers the orders of additive stages from slices (docs/slices.md). An order makes the few slices that it lacks by
+// itself, and waits for the Builder if it lacks many. Loop thread only.
+class Slicer {
+ public:
+  using Setup = OrderRun::Setup;
+  using Done = Fn<void(OrderRun::Outcome)>;
+  // Null unless the node has a sound replica.
+  using Versions = std::function<std::shared_ptr<const PartitionVersion>(PartitionId)>;
+
+  // `run_plainly` takes the orders that slices cannot serve.
+  Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<void(Setup, Done)> run_plainly);
+
+  // Calls `done` on the loop, later.
+  void run(Setup setup, Done done);
+
+ private:
+  struct Known {
+    std::shared_ptr<Family> family;
+    Instant asked;
+    Duration cost{};  // Of its last order.
+  };
+  struct Pending {
+    SliceOrder order;
+    Done done;  // Null once it has been called.
+    int stalls = 0;
+    Loop::TimerId expiry = 0;
+  };
+
+  Known* family_of(const Setup& setup, const Question& question, const rows::Shape& shape);
+  bool is_small(const Setup& setup, Range window) const;
+  void submit(std::shared_ptr<Pending> pending, Duration expected);
+  void conclude(std::shared_ptr<Pending> pending, Attempt result);
+  void wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& stalled);
+  void tend();
+
+  Env& env_;
+  Scheduler& scheduler_;
+  Versions versions_;
+  std::function<void(Setup, Done)> run_plainly_;
+  const std::shared_ptr<Shelf> shelf_;
+  Builder builder_;
+  std::map<Bytes, Known> families_;  // By name.
+  std::uint64_t last_family_ = 0;
+  Timer tender_;
+  bool tending_ = false;
+  prometheus::Counter& orders_;
+  prometheus::Counter& waits_;
+  prometheus::Gauge& size_gauge_;
+};
+
+}  // namespace th::slices

@@ -1,0 +1,256 @@
+#include "shard/slices/window_sum.h"
+
+#include "base/check.h"
+
+namespace th::slices {
+namespace {
+
+// A slice has about this many children.
+constexpr double kChildren = 4;
+// Adding a byte of a slice to a sum takes about as long as reading this many rows, and adding to one that many bytes.
+constexpr double kRowsLikeASummedByte = 0.25;
+constexpr double kRowsLikeACopiedByte = 0.01;
+
+auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
+
+// A window with the same rows at this moment, and as few slices as may be. It ends at the newest row, so that rows
+// which come in order fall into no slice.
+Range fitted(Range window, const Moment& moment) {
+  const Range orders = moment.orders();
+  if (!window.overlaps(orders)) return {};
+  if (window.min <= orders.min) window.min = slice_start(orders.min, level_within(length(orders & window)));
+  return {window.min, std::min(window.max, orders.max)};
+}
+
+}  // namespace
+
+WindowSum::WindowSum(Shelf& shelf, Setup setup)
+    : shelf_(shelf),
+      sizes_(shelf.sizes),
+      setup_(setup),
+      runner_(shelf.env.loop, setup.program, setup.family.job(), setup.budget, setup.deadline) {}
+
+Result<> WindowSum::abridge(const Scope& scope, Range window) {
+  const Moment& moment = *scope.moment;
+  std::vector<PartitionId> partitions(moment.members().size());
+  std::ranges::transform(moment.members(), partitions.begin(), &Moment::Member::partition);
+  while (true) {
+    Family::Seeding seeding = setup_.family.rosters_for(partitions);
+    if (seeding.unsampled.empty()) {
+      if (!seeding.rosters->empty()) rosters_ = std::move(seeding.rosters);
+      return {};
+    }
+    std::vector<Moment::Member> members;
+    std::ranges::copy_if(moment.members(), std::back_inserter(members), [&](const Moment::Member& member) {
+      return std::ranges::count(seeding.unsampled, member.partition) > 0;
+    });
+    // The newest rows of the window, and more of them if few pass the filters.
+    const auto sample_of = [&](double rows) {
+      const std::int64_t newest = std::min({window.max, moment.orders().max, moment.dense().max});
+      const double from = static_cast<double>(newest) - rows / moment.density();
+      const bool all = !moment.ordered() || !(from > static_cast<double>(moment.orders().min));
+      return read(members, std::array{Range{all ? INT64_MIN : static_cast<std::int64_t>(from), window.max}}, rows);
+    };
+    Slice sample = TH_TRY(sample_of(sizes_.leaf / 2));
+    const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
+    if (static_cast<double>(sample.rows) < sizes_.leaf / 8 && std::ranges::any_of(sample.partial.views(), ranked)) {
+      sample = TH_TRY(sample_of(sizes_.turn));
+    }
+    setup_.family.seed(seeding, sample.partial);
+  }
+}
+
+Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
+  const Moment& moment = *scope.moment;
+  if (!moment.ordered()) return *TH_TRY(slice(scope, Range::all(), 0));
+  window = fitted(window, moment);
+
+  // Most of a window stays the same while it slides, so the sum of that inside is kept as well. The larger it is, the
+  // dearer it is to make, and the longer the edges may be.
+  const double rows = moment.guess_rows(window);
+  const auto bytes = static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows));
+  const double edge_rows = std::max(sizes_.edge, kRowsLikeACopiedByte * bytes);
+  const Cut parts = cut(window, level_within(edge_rows / moment.density()));
+  Terms terms;
+  if (Shared kept = parts.slices.empty() ? nullptr : TH_TRY(inside(scope, parts.slices))) {
+    terms = {{std::move(kept)}, {parts.before, parts.after}};
+  } else {
+    TH_TRY(cover(scope, window, level_within(length(window)), terms));
+  }
+  return add_up(scope, terms);
+}
+
+Result<> WindowSum::prepare(const Scope& scope, Range window) {
+  Terms terms;
+  if (!scope.moment->ordered()) return add_slices(scope, Range::all(), 0, terms);
+  window = fitted(window, *scope.moment);
+  return cover(scope, window, level_within(length(window)), terms);
+}
+
+SliceStore::Key WindowSum::key_of(const Scope& scope, Range range) const {
+  return {setup_.family.id(), scope.timeline->id(), rosters_ ? rosters_->era() : 0, range.min, range.max};
+}
+
+bool WindowSum::is_worth_keeping(double rows) const {
+  return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <= rows * sizes_.bytes_for_a_row;
+}
+
+// Null the first time that the family has an inside of this length, as the window may never come again.
+Result<WindowSum::Shared> WindowSum::inside(const Scope& scope, Range range) {
+  if (Shared found = TH_TRY(find(scope, range))) return found;
+  if (!shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), range.spread()})) return nullptr;
+  Terms terms;
+  TH_TRY(cover(scope, range, level_within(length(range)), terms));
+  double cost_rows = 0;
+  for (const Range edge : terms.edges) cost_rows += scope.moment->guess_rows(edge);
+  for (const Shared& each : terms.slices) {
+    cost_rows += kRowsLikeASummedByte * static_cast<double>(each->partial.size_bytes());
+  }
+  const double rows = scope.moment->guess_rows(range);
+  const bool is_a_slice = terms.slices.size() == 1 && terms.edges.empty();
+  return keep(scope, range, TH_TRY(add_up(scope, terms)), rows, is_a_slice ? rows : cost_rows);
+}
+
+// With slices of this level and lower ones, and edges where those would be too small.
+Result<> WindowSum::cover(const Scope& scope, Range range, Level level, Terms& terms) {
+  if (range.empty()) return {};
+  const double rows = level < 0 ? 0 : scope.moment->density() * static_cast<double>(width(level));
+  if (rows > sizes_.edge && is_worth_keeping(rows)) {
+    const Cut parts = cut(range, level);
+    if (parts.slices.empty()) return cover(scope, range, level - 1, terms);
+    const auto parent = static_cast<std::uint64_t>(slice_start(range.min, std::min(level + 1, kTopLevel)));
+    if (rows >= sizes_.made_at_first_sight ||
+        shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), parent, std::uint64_t(level)})) {
+      TH_TRY(cover(scope, parts.after, level - 1, terms));
+      TH_TRY(add_slices(scope, parts.slices, level, terms));
+      return cover(scope, parts.before, level - 1, terms);
+    }
+  }
+  // Partials that are as large as their rows gain nothing here, and a plain run has all the workers.
+  const double edge_rows = scope.moment->guess_rows(range);
+  if (edge_rows > (terms.slices.empty() && level >= level_within(length(range)) ? sizes_.turn : sizes_.largest_leaf)) {
+    return not_by_slices();
+  }
+  terms.edges.push_back(range);
+  return {};
+}
+
+Result<> WindowSum::add_slices(const Scope& scope, Range slices, Level level, Terms& terms) {
+  const Moment& moment = *scope.moment;
+  const std::size_t members = moment.members().size();
+  const double rows = moment.ordered() ? moment.density() * static_cast<double>(width(level)) : 0;
+  const bool apart = members > 1 && rows >= sizes_.of_a_partition * static_cast<double>(members);
+  for (Range each = slices;; each.max = each.min - 1) {
+    if (moment.ordered()) each.min = each.max - (width(level) - 1);
+    for (std::size_t member = 0; member < (apart ? members : 1); ++member) {
+      terms.slices.push_back(TH_TRY(slice(apart ? member_scope(scope, member) : scope, each, level)));
+    }
+    if (each.min <= slices.min) return {};
+  }
+}
+
+const Scope& WindowSum::member_scope(const Scope& scope, std::size_t member) {
+  member_scopes_.resize(scope.moment->members().size());
+  Scope& alone = member_scopes_[member];
+  if (!alone.timeline) {
+    alone = shelf_.timelines.reach_alone(setup_.family.table(), scope.moment->members()[member],
+                                         setup_.family.columns(), shelf_.env.loop.now());
+  }
+  return alone;
+}
+
+Result<WindowSum::Shared> WindowSum::slice(const Scope& scope, Range range, Level level) {
+  if (Shared found = TH_TRY(find(scope, range))) return found;
+  const double rows = scope.moment->estimate_rows(range);
+  Terms terms;
+  if (level > 0 && rows > sizes_.leaf && is_worth_keeping(rows / kChildren)) {
+    TH_TRY(add_slices(scope, range, level - 1, terms));
+  } else if (rows > sizes_.largest_leaf) {
+    return not_by_slices();
+  } else if (spent_rows_ >= setup_.allowance_rows && rows > sizes_.made_at_first_sight) {
+    stall_ = {range.max, scope.timeline};
+    return not_by_slices();
+  } else {
+    spent_rows_ += rows;
+    terms.edges = {range};
+  }
+  return keep(scope, range, TH_TRY(add_up(scope, terms)), rows, rows);
+}
+
+WindowSum::Shared WindowSum::keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows) {
+  setup_.family.note_slice(rosters_ != nullptr, rows, made.partial.size_bytes());
+  auto shared = std::make_shared<const Slice>(std::move(made));
+  shelf_.store.put(key_of(scope, range), shared, scope.moment->position(), cost_rows);
+  return shared;
+}
+
+// At the scope's moment. Null if it has to be made.
+Result<WindowSum::Shared> WindowSum::find(const Scope& scope, Range range) {
+  const SliceStore::Key key = key_of(scope, range);
+  auto [found, position] = shelf_.store.find(key);
+  if (found && position != scope.moment->position()) {
+    const auto patch = scope.timeline->patch(range, position, scope.moment->position());
+    found = patch ? TH_TRY(patched(found, *patch)) : nullptr;
+    if (found) shelf_.store.put(key, found, scope.moment->position());
+  }
+  reused_ = reused_ || found;
+  return found;
+}
+
+// Null if the removed rows cannot be subtracted. Rows are added first, since some that went may be among them.
+Result<WindowSum::Shared> WindowSum::patched(const Shared& old, const ChangeLog::Patch& patch) {
+  const auto run = [this](const rows::TableVersion& table) -> Result<Slice> {
+    if (table.memory_rows == 0) return Slice();
+    return runner_.run(std::array{&table}, std::array{Range::all()}, SlicePartial::kListed);
+  };
+  const Slice added = TH_TRY(run(patch.added));
+  const Slice removed = TH_TRY(run(patch.removed));
+  if (added.rows == 0 && removed.rows == 0) return old;
+  TH_PROBE("slices.patched");
+  Slice sum = added.rows == 0 ? *old : TH_TRY(plus(*old, added, rosters_.get()));
+  if (removed.rows == 0) return std::make_shared<const Slice>(std::move(sum));
+
+  if (!blank_) blank_ = TH_TRY(runner_.run({}, {}, SlicePartial::kTallied));
+  const SlicePartial gone = TH_TRY(plus({}, removed, nullptr)).partial;
+  auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters_.get(), setup_.budget));
+  TH_CHECK(sum.rows >= removed.rows);
+  if (!rest) {
+    TH_PROBE("slices.cannot_subtract");
+    return nullptr;
+  }
+  TH_PROBE("slices.subtracted");
+  return std::make_shared<const Slice>(*std::move(rest), sum.rows - removed.rows);
+}
+
+Result<Slice> WindowSum::plus(const Slice& base, const Slice& further, const Rosters* rosters) const {
+  return Slice{TH_TRY(SlicePartial::sum(std::array{&base.partial, &further.partial}, rosters, setup_.budget)),
+               base.rows + further.rows};
+}
+
+Result<Slice> WindowSum::add_up(const Scope& scope, const Terms& terms) {
+  absl::InlinedVector<Range, 2> edges;
+  std::ranges::copy_if(terms.edges, std::back_inserter(edges), [](Range edge) { return !edge.empty(); });
+  double edge_rows = 0;
+  for (const Range edge : edges) edge_rows += scope.moment->guess_rows(edge);
+  const bool runs = !edges.empty() || terms.slices.empty();
+  const Slice edge = runs ? TH_TRY(read(scope.moment->members(), edges, edge_rows)) : Slice();
+
+  absl::InlinedVector<const SlicePartial*, 4> parts;
+  std::uint64_t rows = edge.rows;
+  for (const Shared& each : terms.slices) {
+    parts.push_back(&each->partial);
+    rows += each->rows;
+  }
+  if (edge.rows > 0 || parts.empty()) parts.push_back(&edge.partial);
+  return Slice{TH_TRY(SlicePartial::sum(parts, rosters_.get(), setup_.budget)), rows};
+}
+
+// Few rows have few keys in common, so the function need not tally them.
+Result<Slice> WindowSum::read(Timeline::Members members, std::span<const Range> ranges, double rows) {
+  absl::InlinedVector<const rows::TableVersion*, 8> tables(members.size());
+  std::ranges::transform(members, tables.begin(), &Moment::Member::table);
+  const bool few = rows * setup_.family.selectivity() < sizes_.abridged && rows < sizes_.leaf / 2;
+  return runner_.run(tables, ranges, few ? SlicePartial::kListed : SlicePartial::kTallied);
+}
+
+}  // namespace th::slices
