@@ -10,6 +10,7 @@ DEBIAN_PROGRAMS = {
     "clickhouse": ("clickhouse-server", Path("/usr/sbin/clickhouse-server")),
 }
 CONDA_PACKAGES = ("python=3.12", "python-duckdb", "numpy", "pyarrow", "msgpack-python")
+CHDB_PACKAGE = "chdb@3.4.0"
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tallyhost"
 SERVICE_POLICY = "/usr/sbin/policy-rc.d"
 
@@ -38,6 +39,17 @@ def ensure_debian_peers(peers: list[str]) -> None:
         for package in missing:
             if any(Path("/etc/systemd/system").glob(f"*.wants/{package}.service")):
                 as_root("systemctl", "disable", "--now", package)
+
+
+def ensure_chdb() -> Path:
+    """Current ClickHouse as a library. None of the package's scripts is run."""
+    folder = CACHE / "chdb"
+    library = folder / "node_modules/@chdb/lib-linux-x64-gnu/libchdb.so"
+    if not library.exists():
+        if not shutil.which("npm"):
+            raise SystemExit("npm is needed to install chDB")
+        subprocess.run(["npm", "install", "--ignore-scripts", "--prefix", str(folder), CHDB_PACKAGE], check=True)
+    return library
 
 
 def has_peer_modules(python: Path) -> bool:

@@ -99,12 +99,14 @@ def open_cluster(args: argparse.Namespace, driver: Path, scratch: Path, *limits:
     if args.size in share_cluster.PARTITIONS:
         with share_cluster.share_cluster(args, driver, folder, *limits) as cluster:
             yield cluster
+            cluster.check_reuse()
     else:
         with (
             ledger_cluster(args, driver, folder, args.ledger) as cluster,
             cluster.restarted_with(*limits) if limits else contextlib.nullcontext(),
         ):
             yield cluster
+            cluster.check_reuse()
 
 
 def keep(file: Path, report: dict[str, Any]) -> None:
@@ -140,14 +142,21 @@ def run_product(args: argparse.Namespace, driver: Path, scratch: Path, out: Path
 
 
 def run_peers(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) -> list[Line]:
-    install.ensure_debian_peers(args.peers)
+    peers, cores = args.peers, args.server_cores
+    if args.mix == "history":
+        peers = [f"{peer}-rollups" for peer in peers if peer != "tarantool"]
+    if args.size in share_cluster.PARTITIONS:
+        cores = args.host_cores
+    if "clickhouse-rollups" in peers:
+        os.environ["TALLYBENCH_CHDB"] = str(install.ensure_chdb())
+    install.ensure_debian_peers(peers)
     python = install.ensure_peer_python()
-    execute(driver, "export", scratch / "export", *args.ledger)
+    execute(driver, "export", scratch / "export", "--mix", args.mix, *args.ledger)
     seconds = args.seconds or (QUICK_PEER_S if args.quick else 10)
     options = ["--classes", *args.classes, "--seconds", seconds, "--base-port", args.base_port]
-    options += ["--server-cores", *args.server_cores, "--client-cores", *args.driver_cores]
+    options += ["--server-cores", *cores, "--client-cores", *args.driver_cores]
     lines = []
-    for peer in args.peers:
+    for peer in peers:
         file = out / f"{peer}.json"
         execute(python, "-m", "peers", peer, scratch / "export", *options, "--json", file, folder=BENCH)
         report = json.loads(file.read_text())
@@ -159,9 +168,9 @@ def run_peers(args: argparse.Namespace, driver: Path, scratch: Path, out: Path) 
 
 
 def print_table(lines: list[Line]) -> None:
-    print(f"\n{'system':<20}{'class':<11}{'calls/s':>8}{'p50 ms':>8}{'p99 ms':>8}{'cores':>6}{'checked':>8}")
+    print(f"\n{'system':<30}{'class':<11}{'calls/s':>8}{'p50 ms':>8}{'p99 ms':>8}{'cores':>6}{'checked':>8}")
     for line in lines:
-        print("{:<20}{:<11}{:>8.0f}{:>8.1f}{:>8.1f}{:>6.1f}{:>8}  {}".format(*line))
+        print("{:<30}{:<11}{:>8.0f}{:>8.1f}{:>8.1f}{:>6.1f}{:>8}  {}".format(*line))
 
 
 def main() -> None:

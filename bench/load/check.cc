@@ -47,19 +47,24 @@ std::vector<Item> choose(const Records& records, size_t sample) {
   return items;
 }
 
+// How many answers like this one are compared in full, if `wanted` is the usual number.
+size_t quota(const Item& item, size_t wanted) {
+  constexpr int64_t kDearRows = 200'000'000;  // the oracle takes about a second to rank so many
+  const Call& call = item.record->question.call;
+  if (call.is_summary()) return call.type == 'B' ? wanted : 10 * wanted;
+  const bool class_has_summaries = call.type == 'H' || call.type == 'I';
+  return class_has_summaries && item.bounds.low > kDearRows ? (wanted + 9) / 10 : wanted;
+}
+
 void mark_exact(std::vector<Item>& items, size_t wanted) {
-  std::map<std::pair<char, bool>, std::vector<Item*>> groups;
+  std::map<std::pair<char, size_t>, std::vector<Item*>> groups;
   for (Item& item : items) {
     if (item.bounds.raced()) continue;
-    const Call& call = item.record->question.call;
     item.exact = item.bounds.low == 0;
-    if (!item.exact) groups[{call.type, call.is_summary() && call.type != 'B'}].push_back(&item);
+    if (!item.exact) groups[{item.record->question.call.type, quota(item, wanted)}].push_back(&item);
   }
   for (const auto& [group, members] : groups) {
-    const bool cheap = group.second;
-    for (size_t i = 0; i < members.size(); ++i) {
-      members[i]->exact = is_sampled(i, members.size(), cheap ? 10 * wanted : wanted);
-    }
+    for (size_t i = 0; i < members.size(); ++i) members[i]->exact = is_sampled(i, members.size(), group.second);
   }
 }
 

@@ -9,7 +9,7 @@ struct CheckOptions {
   // write can race, and those that were retried or slow, since a fault makes those. 0 checks all.
   size_t sample = 10'000;
   // Of each class, this many unraced answers are compared in full. Summaries are cheap, but for class B, and
-  // get ten times as many besides.
+  // get ten times as many besides. The dearest tops of classes H and I get a tenth.
   size_t exact = 150;
   size_t threads = std::max(1U, std::thread::hardware_concurrency());
 };

@@ -11,13 +11,21 @@ from dataclasses import asdict
 from pathlib import Path
 
 from .clickhouse_peer import ClickHouse
+from .clickhouse_rollups import ClickHouseRollups
 from .duckdb_peer import DuckDb
+from .duckdb_rollups import DuckDbRollups
 from .measure import Trial
 from .peer import Peer
 from .tarantool_peer import Tarantool
 from .workload import Workload
 
-PEERS: dict[str, type[Peer]] = {"tarantool": Tarantool, "clickhouse": ClickHouse, "duckdb": DuckDb}
+PEERS: dict[str, type[Peer]] = {
+    "tarantool": Tarantool,
+    "clickhouse": ClickHouse,
+    "duckdb": DuckDb,
+    "clickhouse-rollups": ClickHouseRollups,
+    "duckdb-rollups": DuckDbRollups,
+}
 
 
 def main() -> None:

@@ -84,6 +84,8 @@ class Trial:
 
     def best(self, seconds: float) -> Point:
         """Probes each thread setting at rising concurrency, then holds the best probe that keeps the deadline."""
+        if len(self.peer.cores) == 1 and os.getpid() in self.peer.pids:  # one client keeps its core busy
+            return self.closed_loop(1, 1, seconds)
         probes: list[Point] = []
         for threads in self.peer.thread_choices:
             peak = 0.0
