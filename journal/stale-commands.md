@@ -5,7 +5,7 @@ next. A write came back 40 s later, after its row had been deleted. Rows expired
 of four dropped 83 of 120 fresh rows. A revoked token worked for as long as two nodes ran without the catalog.
 
 The fault run missed them because its clients never gave up on a request and then undid it, it had no table with a retention, and its
-checker excused the nodes that an answer called `unheard`. The cases are now in `src/sim/stale_cases_test.cc`, and those that need real sockets in
+checker excused the nodes that an answer called `unheard` or that ran on an old disk, which it no longer does. The cases are now in `src/sim/stale_cases_test.cc`, and those that need real sockets in
 `tests/test_stale_requests.py`.
 
 ## Every command, and what makes a late copy harmless
@@ -38,7 +38,7 @@ a slow client takes is not counted.
 
 The same wait can happen between nodes, for instance on a paused follower that passes a detour on. Dating each hop would miss the time in the
 sender's own buffers. So a proposal carries its deadline on the *receiver's* clock, worked out from the receiver's last answer. The first
-proposal to a host costs one more round trip. An entry that is already in a log may still commit late, but never after a later one.
+proposal to a host must first ask for its time, at the cost of a round trip. Letting the host refuse that proposal instead was simpler, but sent a large write twice. An entry that is already in a log may still commit late, but never after a later one.
 
 ## Expiry
 

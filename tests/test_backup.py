@@ -306,13 +306,13 @@ def test_an_unfinished_damaged_or_newer_backup_is_refused_before_anything_change
         file.write_bytes(whole)
     tallyhost("restore", "--check", copy)
 
-    # Three fields: format 2, the checksum of no content, and no content.
+    # Three fields: format 99, the checksum of no content, and no content.
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
     xxh3.restype = ctypes.c_uint64
-    checksum = xxh3(b"", ctypes.c_size_t(0), ctypes.c_uint64(2))
+    checksum = xxh3(b"", ctypes.c_size_t(0), ctypes.c_uint64(99))
     varint = bytes(checksum >> shift & 127 | 128 for shift in range(0, 63, 7)) + bytes([checksum >> 63])
-    (copy / "index").write_bytes(b"\3\2" + varint + b"\0")
-    assert "has format 2, and this release reads up to 1" in refusal(cluster, "restore", copy)
+    (copy / "index").write_bytes(bytes([3, 99]) + varint + b"\0")
+    assert "has format 99, and this release reads up to 2" in refusal(cluster, "restore", copy)
     assert cluster.request("GET", "/v1/tables").ok() == {"tables": []}
 
 

@@ -85,7 +85,7 @@ def guest(kind, at, status, url="node"):
 CALL = result("call", 5, A, B, C)
 SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
 EVENTS = [{"event": "setup", **SETUP}, {"event": "last_reads", "at": 100}, {"event": "end", "at": 110}]
-EVENTS += [{"event": "nodes", "ids": {"node": 1, "far": 2}}, {"event": "insisted", "ops": ["note"]}]
+EVENTS += [{"event": "insisted", "ops": ["note"]}]
 EVENTS += [{"event": "fault", "fault": "old disk", "nodes": [1], "at": 50}]
 CORRECT = {
     "old deploy": answered(Request("deploy", "d1", "PUT", "", "one"), 0, {}),
@@ -116,9 +116,9 @@ CORRECT = {
     "live token": guest("read", 42, 200),
     "revoke": answered(Request("revoke", "t1", "DELETE", ""), 43, {"unheard": [2]}),
     "revoked token": guest("read", 46, 401),
-    "token at an unheard node": guest("read", 46, 200, "far"),
+    "token at an unheard node": guest("read", 46, 401, "far"),
     "change at an unheard node": guest("change", 47, 401, "far"),
-    "token on an old disk": guest("read", 52, 200),
+    "token on an old disk": guest("read", 52, 401),
     "detour": answered(Request("note", "note", "POST", ""), 55, {}),
     "expired": refused(CALL.request, 70, 410, "expired"),
     "last rows": listing(1, 101, A, C),
@@ -171,7 +171,8 @@ DOCTORED = {
     "a read without a new column": ("columns", edited("columns", rows=[{"account": 1}])),
     "a stale schema": ("columns", edited("schema", **json.loads(notes_schema(0)))),
     "a revoked token that reads": ("revoked", {"revoked token": guest("read", 46, 200)}),
-    "a node that is not named": ("revoked", edited("revoke", unheard=[])),
+    "a token at an unheard node": ("revoked", {"token at an unheard node": guest("read", 46, 200, "far")}),
+    "a token on an old disk": ("revoked", {"token on an old disk": guest("read", 52, 200)}),
     "a revoked token that deploys": ("revoked", {"change at an unheard node": guest("change", 47, 404, "far")}),
     "a token too new to revoke": ("revoked", {"revoke": refused(CORRECT["revoke"].request, 43, 404, "not_found")}),
     "no way around a cut": ("detour", {"detour": refused(CORRECT["detour"].request, 55, 503, "unavailable")}),

@@ -91,6 +91,45 @@ TEST_F(Commands, AChangeAppliesAtMostOnceHoweverLateItsCopy) {
   EXPECT_EQ(catalog().services.at("other").versions.back().number, 301);
 }
 
+TEST_F(Commands, L1AKeyIsKeptFor4096ChangesAndNotUsedUpByARefusalThatMayBeRetried) {
+  const auto under = [this](std::uint16_t number, const CatalogChange& change) {
+    const ChangeKey key{{static_cast<std::uint8_t>(number), static_cast<std::uint8_t>(number >> 8)}};
+    return run(RequestChange{++last_id_, catalog().version, change, key});
+  };
+  ask(DefineTable{"t", schema_with()});
+  EXPECT_EQ(under(0, RemoveTable{"t"}), "table_busy");
+  finish("t");
+  EXPECT_EQ(under(0, RemoveTable{"t"}), "");
+  finish("t");
+  ask(DefineTable{"t", schema_with()});
+  finish("t");
+  for (std::uint16_t number = 1; number < 4096; ++number) under(number, PutPrincipal{"p"});
+  EXPECT_EQ(under(0, RemoveTable{"t"}), "");
+  EXPECT_TRUE(catalog().tables.contains("t"));
+  under(4096, PutPrincipal{"p"});
+  EXPECT_EQ(catalog().keyed_changes.size(), 4096);
+}
+
+TEST_F(Commands, L1ALossThatIsCommittedLateSparesADiskThatJoinedSince) {
+  EXPECT_EQ(run(JoinNode{{NodeId(2), Incarnation(11)}, {}, Incarnation(10)}), "");
+  EXPECT_EQ(ask(DeclareLost{.node = NodeId(2), .on_record = Incarnation(10)}), "node_rejoined");
+  EXPECT_TRUE(catalog().lost.empty());
+}
+
+TEST_F(Commands, A1OnlyTakingARightAwayCountsAsNarrowing) {
+  const auto narrows = [this](const Rights& rights) {
+    EXPECT_EQ(ask(PutPrincipal{"p", rights}), "");
+    return catalog().principals.at("p").narrowed_at == catalog().version;
+  };
+  EXPECT_FALSE(narrows({.read = {"a"}}));
+  EXPECT_FALSE(narrows({.read = {"b", "a"}}));
+  EXPECT_TRUE(narrows({.write = {"a"}, .read = {"b"}}));
+  EXPECT_FALSE(narrows({.write = {"*"}, .read = {"b"}}));
+  EXPECT_TRUE(narrows({.write = {"a"}, .read = {"b"}}));
+  EXPECT_FALSE(narrows({.admin = true}));
+  EXPECT_TRUE(narrows({.call = {"*"}, .write = {"*"}, .read = {"*"}, .deploy = {"*"}}));
+}
+
 TEST_F(Commands, TheLastAdminTokenStays) {
   EXPECT_EQ(ask(RevokeToken{"admin", sha256("first")}), "last_admin");
   EXPECT_EQ(ask(PutPrincipal{"admin", {}}), "last_admin");

@@ -146,12 +146,15 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
     request.headers.emplace_back("idempotency-key", make_secret());
   const auto give_up = Clock::now() + patience;
   auto reached = Clock::now();
+  bool told = false;
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {
     auto delivered = deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now())));
     if (delivered || delivered.error().reason != "unreachable") reached = Clock::now();
     auto response = successful(std::move(delivered));
     if (response || !response.error().retryable()) return response;
     if (Clock::now() + 2 * pause > give_up || Clock::now() - reached > kUnreachablePatience) return response;
+    if (response.error().reason == "not_everywhere" && !std::exchange(told, true))
+      fmt::print(stderr, "Retrying, as {}.\n", response.error().detail);
     std::this_thread::sleep_for(pause);
   }
 }

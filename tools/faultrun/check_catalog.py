@@ -8,7 +8,6 @@ from .record import Exchange, Record
 from .verdict import Verdict
 
 STALE_LIST_S = 0.5  # A node that has waited this long for the catalog's leader may show what it last heard.
-STOP_S = 1  # A fault is noted just before its node is stopped.
 
 
 def column_names(schema: str) -> set[str]:
@@ -37,8 +36,6 @@ class TokenChecker:
     def __init__(self, record: Record, verdict: Verdict) -> None:
         self._record = record
         self._verdict = verdict
-        self._ids = {url: node for event in record.named("nodes") for url, node in event["ids"].items()}
-        self._faults = record.named("fault")
         self._revocations = by_op(record.of_kind("revoke"))
         self._acknowledged = [each for each in record.of_kind("revoke") if each.status == 200]
 
@@ -56,21 +53,8 @@ class TokenChecker:
     def _check_use(self, use: Exchange) -> None:
         last = self._revocations[use.request.op][-1]
         since = math.inf if last.inconclusive() else last.sent
-        earlier = [each for each in self._acknowledged if since <= each.sent and each.done < use.sent]
-        if any(use.request.kind == "guest change" or self._binds(each, use) for each in earlier):
+        if any(since <= each.sent and each.done < use.sent for each in self._acknowledged):
             self._verdict.expect("revoked", use.status == 401, lambda: f"{use}: honoured after {last}")
-
-    def _binds(self, revocation: Exchange, use: Exchange) -> bool:
-        node = self._ids.get(use.url)
-        if node is None or node in json.loads(revocation.answer).get("unheard", []):
-            return False
-        if not self._faults:  # They were applied from outside, so the node may be on an old disk by now.
-            return use.sent < revocation.done + STOP_S
-        return not any(
-            fault["fault"].startswith("old disk") and node in fault["nodes"]
-            for fault in self._faults
-            if revocation.sent - STOP_S < fault["at"] < use.done
-        )
 
 
 def check_detours(record: Record, verdict: Verdict) -> None:

@@ -40,7 +40,6 @@ class Steward:
         self._columns = 0
         self._live: collections.deque[dict[str, str]] = collections.deque()
         self._revoked: collections.deque[dict[str, str]] = collections.deque(maxlen=8)
-        self._named: set[str] = set()
 
     def add_column(self) -> bool:
         self._columns = min(self._columns + 1, MOST_COLUMNS)
@@ -55,7 +54,6 @@ class Steward:
         return True
 
     def rotate_token(self) -> bool:
-        self._name_nodes()
         issued = self._client.retry(fresh("issue", "POST", f"{GUEST}/tokens"), ATTEMPTS)
         if issued.status == 200:
             self._live.append(json.loads(issued.answer))
@@ -63,7 +61,8 @@ class Steward:
             return True
         token = self._live.popleft()
         self._use(token, random.choice(self._client.urls))
-        self._client.retry(Request("revoke", token["id"], "DELETE", f"{GUEST}/tokens/{token['id']}"), ATTEMPTS)
+        path = f"{GUEST}/tokens/{token['id']}"
+        self._client.retry(Request("revoke", token["id"], "DELETE", path, key=token["id"]), ATTEMPTS)
         self._revoked.append(token)
         with ThreadPoolExecutor(THREADS) as pool:
             for each in (token, random.choice(self._revoked)):
@@ -87,17 +86,8 @@ class Steward:
         return fresh("columns", "GET", f"{NOTES}/rows?key={account}")
 
     def _use(self, token: dict[str, str], url: str) -> None:
-        """If the token is honoured, the reads get 200 and the removal 404. A node gives the schema even when alone."""
+        """If the token is honoured, the reads get 200 and the removal 404. The schema needs no other node."""
         reads = [Request("guest read", token["id"], "GET", path) for path in (NOTES, f"{NOTES}/rows?key=0")]
         change = Request("guest change", token["id"], "DELETE", f"/v1/services/{ABSENT_SERVICE}")
         for request in (*reads, change):
             self._client.once(request, url, token=token["token"])
-
-    def _name_nodes(self) -> None:
-        if set(self._client.urls) <= self._named:
-            return
-        state = self._client.once(fresh("setup", "GET", "/v1/cluster"))
-        if state.status == 200:
-            ids = {node["url"]: node["id"] for node in json.loads(state.answer)["nodes"]}
-            self._client.record.event("nodes", ids=ids)
-            self._named |= set(ids)
