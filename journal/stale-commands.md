@@ -59,3 +59,6 @@ in a socket. It renews from the node's answer to the sweep before, which provabl
 
 A node that starts alone cannot tell whether it missed a revocation or is the last one left, and then its operator needs `status` most. So the
 cluster's state and the metrics need no lease. `declare-lost` may be what ends the outage, so it asks half of the nodes instead.
+
+The first fault run after this broke `detour` 8 times in 1,032: a grant that took nothing away waited behind a revocation of the same
+principal's token. A grant now waits only for rights that were taken from that principal.

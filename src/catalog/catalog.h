@@ -86,7 +86,7 @@ struct PrincipalInfo {
   PrincipalId id;  // Never reused.
   Rights rights;
   std::vector<TokenInfo> tokens;
-  std::uint64_t narrowed_at = 0;  // The version that last took a right or a token away.
+  std::uint64_t narrowed_at = 0;  // The version that last took a right away.
 };
 
 // How a recent change ended, so that a repeat of it gets the same answer.

@@ -115,16 +115,14 @@ bool takes_away(const Rights& before, const Rights& after) {
          loses(&Rights::deploy);
 }
 
-void note_narrowing(Catalog& catalog, const std::string& principal) {
-  catalog.principals.at(principal).narrowed_at = catalog.narrowed_at = catalog.version + 1;
-}
+std::uint64_t note_narrowing(Catalog& catalog) { return catalog.narrowed_at = catalog.version + 1; }
 
 Result<> run(Catalog& catalog, const PutPrincipal& put) {
   TH_TRY(check_room(catalog.principals, put.name, "principals"));
   if (!put.rights.admin) TH_TRY(check_other_admin(catalog, put.name));
   PrincipalInfo& principal = catalog.principals[put.name];
   if (!principal.id) principal.id = catalog.last_principal = catalog.last_principal.next();
-  if (takes_away(principal.rights, put.rights)) note_narrowing(catalog, put.name);
+  if (takes_away(principal.rights, put.rights)) principal.narrowed_at = note_narrowing(catalog);
   principal.rights = put.rights;
   return {};
 }
@@ -132,7 +130,7 @@ Result<> run(Catalog& catalog, const PutPrincipal& put) {
 Result<> run(Catalog& catalog, const RemovePrincipal& remove) {
   std::ignore = TH_TRY(find_principal(catalog, remove.name));
   TH_TRY(check_other_admin(catalog, remove.name));
-  note_narrowing(catalog, remove.name);
+  note_narrowing(catalog);
   catalog.principals.erase(remove.name);
   return {};
 }
@@ -156,7 +154,7 @@ Result<> run(Catalog& catalog, const RevokeToken& revoke) {
   const auto token = std::ranges::find(tokens, revoke.hash, &TokenInfo::hash);
   if (token == tokens.end()) return fail(Code::not_found, "unknown_token", "{} has no such token", revoke.principal);
   if (tokens.size() == 1) TH_TRY(check_other_admin(catalog, revoke.principal));
-  note_narrowing(catalog, revoke.principal);
+  note_narrowing(catalog);
   tokens.erase(token);
   return {};
 }

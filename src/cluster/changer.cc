@@ -23,19 +23,16 @@ bool affects_calls(const CatalogChange& change) {
          std::holds_alternative<RemoveService>(change);
 }
 
-// Whose rights or tokens the change may take away.
-const std::string* principal_of(const CatalogChange& change) {
-  if (const auto* put = std::get_if<PutPrincipal>(&change)) return &put->name;
-  if (const auto* remove = std::get_if<RemovePrincipal>(&change)) return &remove->name;
-  if (const auto* revoke = std::get_if<RevokeToken>(&change)) return &revoke->principal;
-  return nullptr;
+bool affects_rights(const CatalogChange& change) {
+  return std::holds_alternative<PutPrincipal>(change) || std::holds_alternative<RemovePrincipal>(change) ||
+         std::holds_alternative<RevokeToken>(change);
 }
 
 // A version that holds all that the change, or an earlier try of it, took away. Zero if it took nothing.
-std::uint64_t narrowed_at(const Catalog& catalog, const std::string& name, const std::optional<ChangeKey>& key) {
-  const auto principal = catalog.principals.find(name);
-  const std::uint64_t latest =
-      principal != catalog.principals.end() ? principal->second.narrowed_at : catalog.narrowed_at;
+std::uint64_t narrowed_at(const Catalog& catalog, const CatalogChange& change, const std::optional<ChangeKey>& key) {
+  std::uint64_t latest = catalog.narrowed_at;
+  if (const auto* put = std::get_if<PutPrincipal>(&change); put != nullptr && catalog.principals.contains(put->name))
+    latest = catalog.principals.at(put->name).narrowed_at;
   const KeyedChange* first = key ? catalog.find(*key) : nullptr;
   return first != nullptr ? std::min(first->version, latest) : latest;
 }
@@ -87,7 +84,7 @@ void Changer::commit(JobPtr job) {
   submit_command(proposer_, request, timeout, [this, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
     // "Not found" may answer the repeat of a removal that was cut short, and so is as good as an acknowledgement.
-    const bool removes = affects_calls(job->change) || principal_of(job->change) != nullptr;
+    const bool removes = affects_calls(job->change) || affects_rights(job->change);
     if (outcome || (outcome.error().code == Code::not_found && removes)) {
       return await_effect(std::move(job));
     }
@@ -111,7 +108,7 @@ void Changer::await_effect(JobPtr job) {
       return;
     }
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
-    if (principal_of(job->change) != nullptr) return outlast_leases(std::move(job));
+    if (affects_rights(job->change)) return outlast_leases(std::move(job));
     // A node that the catalog's leader has given up on may still serve the others.
     sweeper_.spread(context_.catalog->current_nodes(),
                     [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
@@ -123,7 +120,7 @@ void Changer::await_effect(JobPtr job) {
 
 // Most nodes must have heard in any case, so that Lease::consult() finds one of them.
 void Changer::outlast_leases(JobPtr job) {
-  const std::uint64_t version = narrowed_at(*context_.catalog, *principal_of(job->change), job->origin.key);
+  const std::uint64_t version = narrowed_at(*context_.catalog, job->change, job->origin.key);
   const std::vector<NodeId> holders = lease_.holders();
   sweeper_.spread(holders, [this, version, asked = holders.size(), job = std::move(job)](Unheard unheard) mutable {
     const Duration left = lease_.left_before(version);

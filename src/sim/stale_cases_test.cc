@@ -381,6 +381,22 @@ TEST_P(Stale, A1ARevocationDoesNotWaitForANodeThatIsLongDead) {
   EXPECT_THAT(once(entry, revoke), HasStatus(200));
 }
 
+TEST_P(Stale, A1ARevocationThatWaitsHoldsUpNoGrant) {
+  const auto [token, revoke] = make_token();
+  keep_in_the_dark(sleeper);
+  EXPECT_THAT(once(entry, revoke), HasStatus(503));
+  EXPECT_THAT(once(entry, put_ops(R"({"admin": true})")), HasStatus(200));
+}
+
+TEST_P(Stale, A1ARemovalStillWaitsOnceItsNameIsUsedAgain) {
+  make_token();
+  keep_in_the_dark(sleeper);
+  const HttpRequest removal = keyed({"DELETE", "/v1/principals/ops"});
+  EXPECT_THAT(once(entry, removal), HasStatus(503));
+  must(put_ops("{}"));
+  EXPECT_THAT(once(entry, removal), HasStatus(503));
+}
+
 TEST_P(Stale, A1CallsAskNothingOfTheCatalog) {
   world.run_for(5s);
   drop("fetches", [](const Packet& it) {

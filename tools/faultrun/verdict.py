@@ -17,7 +17,7 @@ PROMISES = {
     "artifact": "a call runs one artifact, the one that it names",
     "deploy": "a call runs the last acknowledged deploy, or a later one",
     "columns": "a read of a key or a schema has every acknowledged column",
-    "revoked": "a revoked token is refused wherever the answer says so, and changes nothing anywhere",
+    "revoked": "a token is refused everywhere once its revocation is acknowledged",
     "detour": "both ends of one cut link serve calls, writes, reads and changes of the catalog",
     "errors": "refusals and headers are as documented",
     "progress": "no node crashes, and all serve again when the faults end",
