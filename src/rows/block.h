@@ -10,6 +10,7 @@ namespace th::rows {
 
 class BlockCache;
 class CachedBlock;
+class KeyShelf;
 
 // What the blocks of one partition share.
 struct BlockHome {
@@ -17,6 +18,7 @@ struct BlockHome {
   std::string folder;
   std::shared_ptr<BlockCache> cache;
   std::function<void(const Error&)> report_damage;
+  std::shared_ptr<KeyShelf> keys;  // Without it, tables have no key files.
 };
 
 // Immutable rows of one table, sorted by the order column. A block starts as an image in memory and moves to a file at

@@ -1,25 +1,9 @@
 #include "rows/row_selector.h"
 
-#include "base/check.h"
 #include "rows/kernels.h"
 #include "rows/search.h"
 
 namespace th::rows {
-namespace {
-
-// The newest blocks get a key index at once. An older one earns it, at about the point where the index would have paid.
-constexpr std::size_t kRecentSegments = 4;
-constexpr std::uint32_t kExcerptsBeforeIndex = 3;
-
-// Small blocks that wait to be merged do not make a large one old.
-bool is_recent(std::span<const Segment> it_and_newer) {
-  if (it_and_newer.size() <= kRecentSegments) return true;
-  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
-  std::uint64_t rows = 0;
-  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
-}
-
-}  // namespace
 
 RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
                          std::span<const BoundFilter> filters)
@@ -39,20 +23,14 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std
 void RowSelector::open(const TableVersion& version, const abi::Values* keys, Range within) {
   version_ = &version;
   keys_ = keys;
-  tokens_ = {};
-  if (const auto* integers = std::get_if<std::vector<std::int64_t>>(keys)) tokens_ = *integers;
-  if (const auto* texts = std::get_if<std::vector<std::string>>(keys)) {
-    text_tokens_.clear();
-    for (const std::string& text : *texts) text_tokens_.push_back(token_of(text));
-    std::ranges::sort(text_tokens_);
-    tokens_ = std::span(text_tokens_.begin(), std::ranges::unique(text_tokens_).begin());
-  }
   runs_.clear();
   fetched_ = 0;
   window_ = whole_window_ & within;
-  const bool hopeless = window_.empty() || (keys_ != nullptr && tokens_.empty());
+  const bool hopeless =
+      window_.empty() || (keys != nullptr && std::visit([](const auto& list) { return list.empty(); }, *keys));
   memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
-  segments_due_ = hopeless ? 0 : version_->layout->segments.size();
+  segments_due_ = hopeless || keys != nullptr ? 0 : version_->layout->segments.size();
+  if (keys != nullptr) keyed_.open(version, *keys, window_, positions_);
 }
 
 void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
@@ -101,21 +79,19 @@ Result<bool> RowSelector::next_run() {
   }
   segments_due_ = 0;
   leave();
-  return false;
+  return keys_ != nullptr ? keyed_.next({views_.data(), views_.size()}, runs_) : false;
 }
 
 void RowSelector::leave() {
   ++source_;
   pinned_ = nullptr;
-  excerpt_ = nullptr;
-  key_index_ = nullptr;
   key_column_ = nullptr;
   order_column_ = nullptr;
   dead_ = nullptr;
 }
 
 std::shared_ptr<const void> RowSelector::owner() const {
-  if (excerpt_) return excerpt_;
+  if (keys_ != nullptr) return keyed_.owner();
   return pinned_;
 }
 
@@ -132,62 +108,27 @@ void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_
   runs_.push_back(run);
 }
 
-Result<> RowSelector::enter_excerpt(const Segment& segment) {
-  TH_PROBE("rows_excerpt");
-  excerpt_ = std::make_shared<const Excerpt>(TH_TRY(Excerpt::read(segment, *shape_, *keys_, window_, positions_)));
-  for (std::size_t at = 0; at < excerpt_->columns.size(); ++at) views_[at] = &excerpt_->columns[at].view();
-  if (excerpt_->rows > 0) runs_.push_back({0, excerpt_->rows});
-  return {};
-}
-
 Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
-  const Block& block = *segment.block;
-  pinned_ = block.cached();
-  if (keys_ != nullptr && (!pinned_ || pinned_->loaded_key_index() == nullptr)) {
-    const bool recent = is_recent(std::span(version_->layout->segments).subspan(segments_due_));
-    if (!recent && block.count_key_miss() <= kExcerptsBeforeIndex) return enter_excerpt(segment);
-  }
-  if (!pinned_) pinned_ = block.pin();
+  pinned_ = segment.block->pin();
   pinned_->mark_scanned();
   dead_ = segment.dead.get();
 
-  const RowOrder order = keys_ != nullptr ? RowOrder::by_key : RowOrder::stored;
-  if (keys_ != nullptr) {
-    TH_TRY(find_key_runs());
-  } else {
-    runs_.push_back({0, segment.rows});
-  }
-  if (!runs_.empty() && shape_->order && !window_.contains(segment.order)) {
-    const Packed& sorted = TH_TRY(pinned_->column(*shape_->order, order))->values;
-    for (Run& run : runs_) run = narrow(sorted, run, segment.order, window_);
-    std::erase_if(runs_, [](Run run) { return run.size() == 0; });
-  }
-  return runs_.empty() ? Result<>() : load_columns(order);
-}
-
-Result<> RowSelector::find_key_runs() {
-  key_index_ = TH_TRY(pinned_->key_index());
-  for (const std::int64_t token : tokens_) {
-    if (const Run run = key_index_->find(token); run.size() > 0) runs_.push_back(run);
-  }
-  // Different strings may share a token.
-  if (!runs_.empty() && shape_->type(shape_->partition) == ColumnType::string) {
-    key_column_ = TH_TRY(pinned_->column(shape_->partition, RowOrder::by_key));
-  }
-  return {};
-}
-
-Result<> RowSelector::load_columns(RowOrder order) {
-  for (std::size_t at = 0; at < positions_.size(); ++at) {
-    views_[at] = TH_TRY(pinned_->column(positions_[at], order));
-  }
+  Run run{0, segment.rows};
+  if (shape_->order && !window_.contains(segment.order))
+    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, segment.order, window_);
+  if (run.size() == 0) return {};
+  for (std::size_t at = 0; at < positions_.size(); ++at)
+    views_[at] = TH_TRY(pinned_->column(positions_[at], RowOrder::stored));
+  runs_.push_back(run);
   return {};
 }
 
 // False if there is nothing to apply, and mask_ is not set.
 bool RowSelector::apply_filters(Run run) {
-  if (predicates_.empty() && key_column_ == nullptr && order_column_ == nullptr && dead_ == nullptr) return false;
+  const bool thinned = keys_ != nullptr && keyed_.thins();
+  if (predicates_.empty() && !thinned && key_column_ == nullptr && order_column_ == nullptr && dead_ == nullptr)
+    return false;
   std::uint64_t* mask = mask_.data();
   fill_mask(run.size(), mask);
   if (key_column_ != nullptr) {
@@ -195,8 +136,8 @@ bool RowSelector::apply_filters(Run run) {
     if (count_mask(run.size(), mask) == 0) return true;
   }
   if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
-  if (dead_ != nullptr && key_index_ == nullptr) dead_->clear_from(run, mask);
-  if (dead_ != nullptr && key_index_ != nullptr) key_index_->clear_dead(*dead_, run, mask);
+  if (dead_ != nullptr) dead_->clear_from(run, mask);
+  if (thinned) keyed_.thin(run, mask);
   keep_passing(views_.data(), run, mask);
   return true;
 }

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "rows/cached_block.h"
-#include "rows/excerpt.h"
+#include "rows/keyed_rows.h"
 #include "rows/predicate.h"
 #include "rows/scan_spec.h"
 #include "rows/table_version.h"
@@ -60,9 +60,6 @@ class RowSelector {
   void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
   Result<> enter_block(const Segment& segment);
-  Result<> enter_excerpt(const Segment& segment);
-  Result<> find_key_runs();
-  Result<> load_columns(RowOrder order);
   bool apply_filters(Run run);
 
   std::shared_ptr<const Shape> shape_;
@@ -73,19 +70,16 @@ class RowSelector {
 
   const TableVersion* version_ = nullptr;
   const abi::Values* keys_ = nullptr;
-  std::span<const std::int64_t> tokens_;
-  std::vector<std::int64_t> text_tokens_;
-  Range window_;  // Of the current scan.
+  KeyedRows keyed_;  // Takes the place of the blocks if there are keys.
+  Range window_;     // Of the current scan.
   bool memory_due_ = false;
   std::size_t segments_due_ = 0;
 
   std::shared_ptr<CachedBlock> pinned_;
-  std::shared_ptr<const Excerpt> excerpt_;
   std::uint64_t source_ = 0;
   absl::InlinedVector<const ColumnView*, 6> views_;  // For positions_.
-  const KeyIndex* key_index_ = nullptr;
-  const ColumnView* key_column_ = nullptr;  // Set if each row's key must be checked.
-  const Packed* order_column_ = nullptr;    // Set if each row must be checked against the window.
+  const ColumnView* key_column_ = nullptr;           // Set if each row's key must be checked.
+  const Packed* order_column_ = nullptr;             // Set if each row must be checked against the window.
   const RowSet* dead_ = nullptr;
   std::vector<Run> runs_;      // Still to read here, none empty.
   std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
