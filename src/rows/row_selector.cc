@@ -23,6 +23,7 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std
 void RowSelector::open(const TableVersion& version, const abi::Values* keys, Range within) {
   version_ = &version;
   keys_ = keys;
+  stretches_due_ = {};
   runs_.clear();
   fetched_ = 0;
   window_ = whole_window_ & within;
@@ -31,6 +32,15 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
   segments_due_ = hopeless || keys != nullptr ? 0 : version_->layout->segments.size();
   if (keys != nullptr) keyed_.open(version, *keys, window_, positions_);
+}
+
+void RowSelector::open(std::span<const Stretch> stretches) {
+  keys_ = nullptr;
+  runs_.clear();
+  fetched_ = 0;
+  memory_due_ = false;
+  segments_due_ = 0;
+  stretches_due_ = stretches;
 }
 
 void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
@@ -67,6 +77,10 @@ void RowSelector::fetch_ahead(Run wanted) {
 }
 
 Result<bool> RowSelector::next_run() {
+  if (!stretches_due_.empty()) {
+    enter_stretch();
+    return true;
+  }
   if (std::exchange(memory_due_, false)) {
     enter_memory();
     return true;
@@ -93,6 +107,19 @@ void RowSelector::leave() {
 std::shared_ptr<const void> RowSelector::owner() const {
   if (keys_ != nullptr) return keyed_.owner();
   return pinned_;
+}
+
+void RowSelector::enter_stretch() {
+  leave();
+  const Stretch& stretch = stretches_due_.front();
+  stretches_due_ = stretches_due_.subspan(1);
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &(*stretch.columns)[positions_[at]];
+  window_ = whole_window_ & stretch.orders;
+  if (shape_->order && !window_.contains(Range::all())) order_column_ = &(*stretch.columns)[*shape_->order].values;
+  if (stretch.run.size() > 0 && !window_.empty()) runs_.push_back(stretch.run);
+  if (stretches_due_.empty()) return;
+  const Stretch& next = stretches_due_.front();
+  for (const std::uint32_t position : positions_) (*next.columns)[position].values.prefetch(next.run.first(kPieceRows));
 }
 
 void RowSelector::enter_memory() {

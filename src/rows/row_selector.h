@@ -19,6 +19,13 @@ struct Piece {
   std::uint32_t selected = 0;
 };
 
+// Rows that are kept apart from their table: those of a run whose orders are in a range.
+struct Stretch {
+  std::shared_ptr<const std::vector<ColumnView>> columns;  // By position in the table. Only those read need be set.
+  Run run;
+  Range orders = Range::all();
+};
+
 // Finds the rows of a table that a scan wants: the memory table first, then the blocks from the newest. Filters on the
 // order column become a window, which prunes blocks and narrows runs by search; the others are applied to what is left.
 // Once it has warmed up it allocates nothing. One thread.
@@ -34,6 +41,8 @@ class RowSelector {
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
   // `within` narrows the window.
   void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // For these rows in place of a version's. They outlive the scan.
+  void open(std::span<const Stretch> stretches);
   // For a run of a memory table alone, which has no dead rows.
   void open_arrivals(const MemoryTable& table, Run run, Range within);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
@@ -56,6 +65,7 @@ class RowSelector {
  private:
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
+  void enter_stretch();
   void enter_memory();
   void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
@@ -74,6 +84,7 @@ class RowSelector {
   Range window_;     // Of the current scan.
   bool memory_due_ = false;
   std::size_t segments_due_ = 0;
+  std::span<const Stretch> stretches_due_;
 
   std::shared_ptr<CachedBlock> pinned_;
   std::uint64_t source_ = 0;

@@ -55,6 +55,13 @@ Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, R
   return {};
 }
 
+void TableScan::open(std::span<const Stretch> stretches) {
+  located_ = false;
+  selector_.open(stretches);
+  list_.clear();
+  started_ = false;
+}
+
 std::optional<std::uint64_t> TableScan::open_located(const TableVersion& version, std::span<const std::int64_t> keys) {
   located_ = !grouped_;
   return grouped_ ? std::nullopt : key_scan_.open(version, keys);
