@@ -11,7 +11,6 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -34,8 +33,8 @@ STEPS = 60
 AT_ONCE = 6
 # A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
 MOST_ROWS_MODELLED = 12_000_000
-# Retention's horizon moves on with the clock. It is put at the start of a gap between rows that it will not cross.
-EXPIRY_GAP_US = 900 * SECOND
+# Retention's horizon moves on with the clock. The rows just after it are deleted, so that it meets none.
+EXPIRY_GAP_US = 300 * SECOND
 # Horizons lie between 1970 and the middle of 2024, which is in the past on any machine.
 LATEST_HORIZON_US = YEAR_2024_US + 2 * 10**13
 
@@ -87,7 +86,8 @@ class Run:
         random = self._random
         # Each table has its own mix, without most kinds of change: together they would keep all caches cold.
         writes = {self._append: 6, self._backfill: 2, self._replace: 2, self._delete: 2, self._delete_key: 0.5}
-        rare = {self._expire: 0.3, self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
+        writes[self._expire] = 0.7
+        rare = {self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
         rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05}
         steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
         steps |= {step: weight for step, weight in writes.items() if random.random() < 0.5}
@@ -140,7 +140,11 @@ class Run:
     def _draw_question(self) -> StandingQuestion:
         stage = self._random.choice([1, *range(1, STAGES)] * 3 + [0])
         timeline, sample = self._table.source.timeline, self._table.sample
-        return StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
+        for _ in range(3):  # Questions that select no rows would otherwise be nearly half of all.
+            drawn = StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
+            if model.answer(self._stages, self._table.rows.values(), replace(drawn.next(), stage=0)) != [0]:
+                break
+        return drawn
 
     def _new_question(self) -> None:
         self._questions[self._random.randrange(len(self._questions))] = self._draw_question()
@@ -272,23 +276,28 @@ class Run:
         table = self._table
         if table.schema.order_by != AXIS or table.schema.columns[AXIS].type is not Type.TIME:
             return
-        times = sorted({row[AXIS] for row in table.rows.values()})
-        gaps = [last for last, first in pairwise([*times, 2**63]) if first - last > EXPIRY_GAP_US]
-        gaps = [last for last in gaps if 0 <= last < LATEST_HORIZON_US]
-        if not gaps or self._changed_column() is not None:
+        times = sorted(row[AXIS] for row in table.rows.values() if 0 <= row[AXIS] < LATEST_HORIZON_US)
+        if not times or self._changed_column() is not None:
             return
-        last = gaps[int(self._random.random() ** 2 * len(gaps))]
+        last = times[int(self._random.random() ** 3 * len(times))]
+        in_the_way = [row for row in table.rows.values() if last < row[AXIS] <= last + EXPIRY_GAP_US]
+        if len(in_the_way) > len(times) // 10:
+            return
+        table.delete_rows(in_the_way)
+        questions = self._several_questions()
+        self._ask(questions)
         self._note(f"expire up to {last}")
         self._heal()
         table.put(retention_s=int(time.time()) - last // SECOND - 2)
         table.rows = {key: row for key, row in table.rows.items() if row[AXIS] > last}
         # Calls go on while the rows expire, to keep the caches warm. Only those on later rows have one right answer.
         later = Condition(AXIS, Compare.GT, (last,))
-        questions = [replace(each, conditions=(*each.conditions, later)) for each in self._several_questions()]
-        self._ask(questions)
+        self._ask([replace(each, conditions=(*each.conditions, later)) for each in questions])
         census = calls.to_call(self._schema, Question(0, (Condition(AXIS, Compare.LE, (last,)),)), False)
         harness.eventually(lambda: self._target.call(census).ok() == [0], "rows to expire")
         table.put()
+        self._ask(questions)
+        self.outcome.counts["expiries"] += 1
 
     # ---- Deploys
 

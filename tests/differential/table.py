@@ -61,7 +61,10 @@ class Table:
         self._write(rows, self._random.choice(["replace"] * 7 + ["skip"]))
 
     def delete(self, count: int) -> None:
-        victims = {self._key_of(row): row for row in self._victims(count)}
+        self.delete_rows(self._victims(count))
+
+    def delete_rows(self, rows: list[Row]) -> None:
+        victims = {self._key_of(row): row for row in rows}
         if victims:
             body = self.schema.body(list(victims.values()))
             given = self._target.change("POST", f"{PATH}/deletions?decimal_mark=point", body, NDJSON)

@@ -27,7 +27,7 @@ DEADLINE = "Tallyhost-Deadline-Ms"
 CALL_DEADLINE_MS = 5000
 # Counters that are printed with the total, to show which paths the seeds reached.
 PATH_COUNTERS = re.compile(
-    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|reuse|relay|hand_over|election)\w*)_total\S* (\d+)", re.M
+    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|reuse|relay|hand_over|election)\w*)(?<!seconds)_total\S* (\d+)", re.M
 )
 
 
