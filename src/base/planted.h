@@ -14,6 +14,7 @@ enum class PlantedFault : std::uint8_t {
   vote_from_old_disk,
   second_result,
   no_floor,
+  stale_slice,
 };
 
 #ifdef TH_PLANTED

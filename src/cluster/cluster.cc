@@ -91,6 +91,9 @@ void Cluster::set_stocked(bool stocked) { parts_->reporter.set_stocked(stocked);
 void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
   parts_->steward.on_leader_notice(std::move(prepare));
 }
+void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
+  parts_->steward.on_coming_partitions(std::move(prepare));
+}
 void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
 
 void Cluster::on_inspection(Fn<void(NodeReport&)> fill_in) { parts_->reporter.on_inspection(std::move(fill_in)); }

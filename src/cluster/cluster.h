@@ -62,6 +62,8 @@ class Cluster {
   // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
   // a while if it returns true.
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);
+  // `prepare` is told again and again of the partitions that this node is about to lead, and returns whether to wait.
+  void on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare);
   // `fill_in` adds what higher modules know to this node's report.
   void on_inspection(Fn<void(NodeReport&)> fill_in);
   // Hands over every leadership before a stop, and calls `done` within a few seconds.

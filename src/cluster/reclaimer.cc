@@ -84,7 +84,7 @@ void Reclaimer::tick(bool willing) {
 bool Reclaimer::prepare(std::vector<GroupId> coming) {
   coming_ = std::move(coming);
   warm();
-  return !coming_.empty() && warmer_.working();
+  return !coming_.empty() && (warmer_.working() || preparing_);
 }
 
 void Reclaimer::warm() {
@@ -92,11 +92,18 @@ void Reclaimer::warm() {
   std::set<GroupId> groups = away_;
   groups.insert(coming_.begin(), coming_.end());
   warmer_.warm(groups, away_.empty() && !coming_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
+  std::vector<PartitionId> partitions;
+  for (const GroupId group : groups) {
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (kind_of(group) == GroupKind::partition && status && status->caught_up)
+      partitions.push_back(partition_of(group));
+  }
+  preparing_ = preparer_ && preparer_(partitions);
 }
 
 void Reclaimer::reclaim_if_due() {
   warm();
-  if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy())) return;
+  if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy() || preparing_)) return;
   std::map<NodeId, Reclaim> requests;
   for (const GroupId group : away_) {
     const std::optional<GroupStatus> status = context_.replicas.status(group);

@@ -13,6 +13,10 @@ class Reclaimer {
  public:
   Reclaimer(Context context, Warmer& warmer);
 
+  // Is told again and again of the partitions that this node is about to lead. Returns whether to wait for it.
+  using Preparer = Fn<bool(std::span<const PartitionId>)>;
+  void set_preparer(Preparer preparer) { preparer_ = std::move(preparer); }
+
   void tick(bool willing);
   // The placement is about to give it these groups. Returns whether it is still warming up for them.
   bool prepare(std::vector<GroupId> coming);
@@ -28,6 +32,8 @@ class Reclaimer {
 
   Context context_;
   Warmer& warmer_;
+  Preparer preparer_;
+  bool preparing_ = false;
   std::set<GroupId> away_;       // Preferred here and led elsewhere.
   std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
   std::vector<GroupId> coming_;

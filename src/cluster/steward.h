@@ -23,6 +23,7 @@ class Steward {
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
+  void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
   void step_aside(Task done);
 
  private:

@@ -26,9 +26,9 @@ std::set<Digest> live_natives(const Catalog& catalog) {
 Artifacts::Artifacts(Env& env, Bus& bus, Cluster& cluster)
     : env_(env), cluster_(cluster), blobs_(env, bus, cluster), retry_(env.loop), next_tidy_(env.loop) {
   bus.serve<deploy::Warm>([this](NodeId /*from*/, const deploy::Warm& request, Done<deploy::Warm::Reply> done) {
-    load(request.native, request.source, [done = std::move(done)](const auto& program) mutable {
+    load(request.native, request.source, [this, request, done = std::move(done)](const auto& program) mutable {
       if (!program) return done(std::unexpected(program.error()));
-      done({});
+      done(deploy::Warm::Reply{request.replaces && is_preparing(*request.replaces, request.native)});
     });
   });
   cluster.on_catalog([this] { load_live(); });
@@ -53,6 +53,17 @@ void Artifacts::load(const Digest& native, NodeId source, Done<std::shared_ptr<c
         env_, Pool::request, [blob = *blob] { return Program::load(*blob); },
         [this, native](const auto& program) { finish_load(native, program); });
   });
+}
+
+bool Artifacts::is_preparing(const Digest& live, const Digest& next) {
+  std::shared_ptr<const bool>& preparing = entries_.at(next).preparing;
+  if (!preparing && prepare_ && live != next) {
+    const auto at_work = std::make_shared<bool>(true);
+    preparing = at_work;
+    prepare_(live, next, [at_work] { *at_work = false; });
+  }
+  if (preparing && !*preparing) preparing = nullptr;
+  return preparing != nullptr;
 }
 
 void Artifacts::finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program) {

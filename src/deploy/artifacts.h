@@ -21,6 +21,10 @@ class Artifacts {
   // `done` is called at once.
   void load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done);
 
+  // Is told of a loaded artifact that a deploy is to put in the place of a live one. The deploy waits for `done`.
+  using Successor = Fn<void(const Digest& live, const Digest& next, Task done)>;
+  void on_successor(Successor prepare) { prepare_ = std::move(prepare); }
+
   deploy::Blobs& blobs() { return blobs_; }
 
  private:
@@ -29,8 +33,10 @@ class Artifacts {
     std::vector<Done<std::shared_ptr<const Program>>> waiters;  // Some exactly while it is loading.
     Instant last_wanted;
     unsigned failures = 0;
+    std::shared_ptr<const bool> preparing;  // Set while a deploy asks, and true until it may go on.
   };
 
+  bool is_preparing(const Digest& live, const Digest& next);
   void finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program);
   void load_live();
   void report_warmth();
@@ -40,6 +46,7 @@ class Artifacts {
   Cluster& cluster_;
   deploy::Blobs blobs_;
   std::map<Digest, Entry> entries_;
+  Successor prepare_;
   Timer retry_;
   Timer next_tidy_;
 };

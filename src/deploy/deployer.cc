@@ -214,7 +214,10 @@ void Deployer::warm(const JobPtr& job) {
     if (info.state == NodeState::active || info.state == NodeState::draining) nodes.push_back(node);
   }
   const std::size_t asked = nodes.size();
-  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, [this, job, asked](std::size_t warmed) {
+  const auto service = cluster_.catalog()->services.find(job->service);
+  const bool replaces = service != cluster_.catalog()->services.end() && !service->second.versions.empty();
+  const auto live = replaces ? std::optional(service->second.versions.back().native) : std::nullopt;
+  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, live, [this, job, asked](std::size_t warmed) {
     log::info("deploy of {}: compiled in {} ms, then stored and warm on {} of {} nodes in {} ms", job->service,
               (job->storing_began - job->began) / 1ms, warmed, asked, (env_.loop.now() - job->storing_began) / 1ms);
     activate(job);

@@ -24,9 +24,12 @@ struct Keep {
 // Answered once the program is loaded. By then the node can pass it on.
 struct Warm {
   static constexpr MessageKind kKind{502, Lane::calls};
-  using Reply = std::monostate;
+  struct Reply {
+    bool preparing = false;  // It is still doing ahead what calls will need of the program. Ask again.
+  };
   Digest native{};
   NodeId source;
+  std::optional<Digest> replaces;
 };
 
 }  // namespace th::deploy

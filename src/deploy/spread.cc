@@ -10,11 +10,20 @@ constexpr std::size_t kFirstFanOut = 16;
 constexpr std::size_t kFanOut = 6;
 // After this, nodes no longer wait for their turn, in case the earlier ones are silent.
 constexpr Duration kAskAllAfter = 400ms;
+// Small beside the seconds that compiling has taken.
+constexpr Duration kAskAgainAfter = 250ms;
 
 class Warming : public std::enable_shared_from_this<Warming> {
  public:
-  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, Fn<void(std::size_t)> done)
-      : env_(env), bus_(bus), unasked_(std::move(nodes)), native_(native), done_(std::move(done)) {}
+  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
+          Fn<void(std::size_t)> done)
+      : env_(env),
+        bus_(bus),
+        unasked_(std::move(nodes)),
+        native_(native),
+        replaces_(replaces),
+        patient_until_(env.loop.now() + env.limits.slicing_patience),
+        done_(std::move(done)) {}
 
   void start() {
     if (unasked_.empty()) return done_(0);
@@ -28,10 +37,8 @@ class Warming : public std::enable_shared_from_this<Warming> {
       const NodeId node = unasked_.back();
       unasked_.pop_back();
       ++unanswered_;
-      bus_.ask(node, Warm{native_, source}, env_.limits.warm_timeout,
-               [self = shared_from_this(), node](const Result<Warm::Reply>& reply) {
-                 self->on_reply(node, reply.has_value());
-               });
+      bus_.ask(node, Warm{native_, source, replaces_}, env_.limits.warm_timeout,
+               [self = shared_from_this(), node](const Result<Warm::Reply>& reply) { self->on_reply(node, reply); });
     }
   }
 
@@ -40,11 +47,21 @@ class Warming : public std::enable_shared_from_this<Warming> {
       ask(1, warm_.empty() ? env_.self : warm_[turn % warm_.size()]);
   }
 
-  void on_reply(NodeId node, bool is_warm) {
-    --unanswered_;
-    if (is_warm) warm_.push_back(node);
-    ask(is_warm ? kFanOut : 1, is_warm ? node : env_.self);
-    if (unanswered_ == 0) done_(warm_.size());
+  void on_reply(NodeId node, const Result<Warm::Reply>& reply) {
+    if (reply) warm_.push_back(node);
+    ask(reply ? kFanOut : 1, reply ? node : env_.self);
+    await_preparation(node, reply);
+  }
+
+  void await_preparation(NodeId node, const Result<Warm::Reply>& reply) {
+    if (!reply || !reply->preparing || env_.loop.now() >= patient_until_) {
+      if (--unanswered_ == 0) done_(warm_.size());
+      return;
+    }
+    env_.loop.start_timer(kAskAgainAfter, [self = shared_from_this(), node] {
+      self->bus_.ask(node, Warm{self->native_, self->env_.self, self->replaces_}, self->env_.limits.warm_timeout,
+                     [self, node](const Result<Warm::Reply>& next) { self->await_preparation(node, next); });
+    });
   }
 
   Env& env_;
@@ -53,6 +70,8 @@ class Warming : public std::enable_shared_from_this<Warming> {
   std::vector<NodeId> warm_;
   std::size_t unanswered_ = 0;
   Digest native_;
+  std::optional<Digest> replaces_;
+  Instant patient_until_;
   Fn<void(std::size_t)> done_;
 };
 
@@ -81,8 +100,9 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
   }
 }
 
-void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, Fn<void(std::size_t)> done) {
-  std::make_shared<Warming>(env, bus, std::move(nodes), native, std::move(done))->start();
+void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
+                Fn<void(std::size_t)> done) {
+  std::make_shared<Warming>(env, bus, std::move(nodes), native, replaces, std::move(done))->start();
 }
 
 }  // namespace th::deploy

@@ -20,6 +20,7 @@ class OrderRunner {
 
   // Fills in `expected`. Calls `done` on the loop, later.
   void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+  slices::Slicer& slicer() { return slicer_; }
   CopyKeeper& copy_keeper() { return copies_.keeper(); }
 
  private:

@@ -25,7 +25,8 @@ constexpr Duration kAdvance = 100ms;
 // So that audits also come at a bounded rate where the clock is too coarse to see the work.
 constexpr Duration kLeastOrderCost = 100us;
 constexpr Duration kLeastAuditCost = 1ms;
-// An order waits for its audit, so that gives up soon. Nothing waits for a trial, which a slow function must also pass.
+// An order waits for its audit, so that gives up soon. Only large orders wait for a trial, which a slow function must
+// also pass.
 constexpr Duration kLongestAudit = 50ms;
 constexpr Duration kLongestTrial = 2s;
 // A sample has one chunk of each of its partitions. The function sees each row about five times, in about five
@@ -79,6 +80,11 @@ void ReuseAudit::run(Setup setup, Fn<void(Outcome)> done) {
   if (!stage_of(setup).combine && !stage_of(setup).additive) return runner_(std::move(setup), std::move(done));
   const std::shared_ptr<Record> record = record_of(setup);
   const bool may_reuse = stage_of(setup).additive && !setup.order.targets.keys;
+  if (record->trust == Trust::on_trial && may_reuse &&
+      rows_in_window(setup.job.inputs[0], setup.shards) > env_.limits.audited_rows) {
+    record->held.emplace_back(std::move(setup), std::move(done));
+    return try_held(record);
+  }
   if (record->trust == Trust::plain || !is_due(*record, setup, may_reuse)) {
     return run_and_earn(record, std::move(setup), std::move(done));
   }
@@ -94,6 +100,23 @@ void ReuseAudit::run(Setup setup, Fn<void(Outcome)> done) {
                  if (!has_time || !can_tell || !is_due(*record, copy, outcome.reused)) return done(std::move(outcome));
                  audit(record, std::move(copy), std::move(outcome), std::move(done));
                });
+}
+
+// Each held order lends its rows to one trial, and then runs as the stage stands.
+void ReuseAudit::try_held(const std::shared_ptr<Record>& record) {
+  while (!record->held.empty() && !(record->auditing && record->trust == Trust::on_trial)) {
+    auto [setup, done] = std::move(record->held.front());
+    record->held.pop_front();
+    auto go_on = [this, record, setup, done = std::move(done)]() mutable {
+      if (record->trust == Trust::on_trial) return run_and_earn(record, std::move(setup), std::move(done));
+      run(std::move(setup), std::move(done));
+    };
+    if (record->trust == Trust::on_trial && is_due(*record, setup, true)) {
+      examine(record, std::move(setup), std::nullopt, kLongestTrial, std::move(go_on));
+    } else {
+      go_on();
+    }
+  }
 }
 
 void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done) {
@@ -176,6 +199,7 @@ void ReuseAudit::examine(std::shared_ptr<Record> record, Setup setup, std::optio
       audit_s_.Increment(std::chrono::duration<double>(took).count());
       learn(*record, finding);
       done();
+      try_held(record);
     });
   };
   scheduler_.submit(flow, kLeastAuditCost, place, std::move(work));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -19,7 +20,8 @@ namespace th {
 // caches behind that. Loop thread only.
 //
 //   on trial   Orders run plainly. Beside them, check_stage() tries the function on samples of their rows, until it has
-//              held up on Limits::trial_rows of them.
+//              held up on Limits::trial_rows of them. A large order waits for that, which is quicker than its plain
+//              run.
 //   trusted    Orders take shortcuts. Now and then one is held back for the same check, and if it reused anything, to
 //              compare its partial with a plain run of the same versions. Of a large order, a part of the window is
 //              run both ways instead.
@@ -47,6 +49,7 @@ class ReuseAudit {
     std::string slip;
     Duration credit{};  // What audits may still take. The stage's orders earn it.
     bool auditing = false;
+    std::deque<std::pair<Setup, Fn<void(Outcome)>>> held;  // Large orders that wait for the trial.
     std::uint64_t trial_rows = 0;
     std::set<std::uint64_t> trial_samples;  // The fingerprints of those rows.
     std::set<std::uint64_t> audited_args;   // The checksums of recent arguments whose reuse was audited.
@@ -59,6 +62,7 @@ class ReuseAudit {
   };
 
   std::shared_ptr<Record> record_of(const Setup& setup);
+  void try_held(const std::shared_ptr<Record>& record);
   void run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done);
   bool is_due(const Record& record, const Setup& setup, bool reused) const;
   void audit(const std::shared_ptr<Record>& record, Setup setup, Outcome outcome, Fn<void(Outcome)> done);

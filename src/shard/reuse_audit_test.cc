@@ -85,9 +85,11 @@ TEST(ReuseAudit, S1_ACacheThatLosesRowsIsCaughtBeforeItsFirstAnswer) {
     host.insert(kRows);
     host.loses_rows = true;
     const Job job = Host::job_for(0, R"("k":3)");
-    const Bytes plain = host.ask(job);
-    EXPECT_EQ(host.shortcuts, 0);
-    for (int i = 0; i < 5; ++i) EXPECT_EQ(host.ask(job), plain);
+    AuditedHost twin(audited_rows);
+    twin.insert(kRows);
+    const Bytes plain = twin.ask(job);
+    EXPECT_EQ(twin.shortcuts, 0);
+    for (int i = 0; i < 6; ++i) EXPECT_EQ(host.ask(job), plain);
     EXPECT_EQ(host.shortcuts, audited_rows < kRows ? 2 : 1);
     ASSERT_EQ(host.audit.demoted().size(), 1);
     EXPECT_TRUE(host.audit.demoted()[0].why.starts_with("Totals gives another partial from cached results"));

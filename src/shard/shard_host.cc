@@ -46,6 +46,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       runner_(env, scheduler_,
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
+      standby_(env, bus, replicas, artifacts, runner_.slicer()),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),

@@ -8,6 +8,7 @@
 #include "shard/order_runner.h"
 #include "shard/reply_box.h"
 #include "shard/reuse_audit.h"
+#include "shard/slices/standby.h"
 
 namespace prometheus {
 class Counter;
@@ -35,6 +36,7 @@ class ShardHost {
   ReplyBox& box(NodeId coordinator);
   // For the partitions, ascending, that this host is about to lead. Returns whether it is still at work.
   bool prepare_to_lead(std::vector<PartitionId> partitions);
+  slices::Standby& standby() { return standby_; }
   KeptStore& kept() { return kept_; }
   const ReuseAudit& audit() const { return audit_; }
 
@@ -65,6 +67,7 @@ class ShardHost {
   KeptStore kept_;
   OrderRunner runner_;
   ReuseAudit audit_;
+  slices::Standby standby_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;

@@ -76,7 +76,8 @@ void declare_options(CLI::App& app, Options& options) {
                                                    {"missing_slot", PlantedFault::missing_slot},
                                                    {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
                                                    {"second_result", PlantedFault::second_result},
-                                                   {"no_floor", PlantedFault::no_floor}};
+                                                   {"no_floor", PlantedFault::no_floor},
+                                                   {"stale_slice", PlantedFault::stale_slice}};
   app.add_option_function<std::string>(
          "--plant", [faults](const std::string& name) { planted_fault = faults.at(name); }, "Switch a bug on")
       ->check(CLI::IsMember(faults));

@@ -47,7 +47,10 @@ void share_out(const Moment& moment, std::optional<std::uint64_t> rows, Duration
 }
 
 void learn_from(Shelf& shelf, Family& family, Range window, const Slice& whole) {
-  if (family.learn(whole.partial, static_cast<double>(whole.rows))) shelf.store.drop_abridged(family.id(), window);
+  if (!family.learn(whole.partial, static_cast<double>(whole.rows))) return;
+  shelf.store.drop_if([&](const SliceStore::Key& key) {
+    return key.family == family.id() && key.era != 0 && window.contains(Range{key.min, key.max});
+  });
 }
 
 // For a top-K question that the listed keys cannot answer: the same moment again, with whole tallies.
@@ -91,7 +94,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const Job& job = order.setup.job;
   Family& family = *order.family;
   const Scope scope = scope_of(*shelf, order);
-  const double rows = scope.moment->guess_rows(order.window);
+  const double rows = order.rows = scope.moment->guess_rows(order.window);
   const double expected_rows = rows * family.selectivity();
   if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
 

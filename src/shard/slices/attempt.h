@@ -11,7 +11,9 @@ struct SliceOrder {
   std::shared_ptr<Family> family;
   Range window;
   double allowance_rows = 0;
-  std::optional<bool> abridges;  // Decided by its first attempt.
+  // Set by an attempt.
+  double rows = 0;  // About how many the window has, whether they match or not.
+  std::optional<bool> abridges;
 };
 
 // The order lacks more slices than one attempt may make, on these timelines.

@@ -12,11 +12,14 @@ constexpr Duration kUsualTurn = 5ms;
 // being evicted as fast as they are made.
 constexpr int kMostVainTurns = 64;
 
+constexpr int kGentleRest = 3;  // Times as long as the turn before it.
+
 // How far back it came, or nothing if no more is to be done.
 std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
                                       const std::shared_ptr<Timeline>& timeline) {
   const Instant now = shelf.env.loop.now();
   const Scope scope{timeline, timeline->catch_up({}, wish.family->columns(), now)};
+  if (!scope.moment) return std::nullopt;
   WindowSum sums(shelf, {*wish.family, *wish.program, wish.family->job().budget,
                          now + shelf.env.limits.longest_deadline, shelf.sizes.turn});
   if (wish.abridges && !sums.abridge(scope, wish.window)) return std::nullopt;
@@ -29,6 +32,7 @@ std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
 Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
+      rest_(shelf_->env.loop),
       worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
                                             "Workers' time in making slices apart from any call")) {}
 
@@ -38,21 +42,25 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
     Chore& chore =
         chores_.try_emplace({wish.family->id(), timeline->id(), wish.abridges}, wish, timeline).first->second;
     chore.wish.window = chore.wish.window | wish.window;
+    chore.wish.pace = std::max(chore.wish.pace, wish.pace);
     chore.waiters.push_back(waiter);
   }
   start_turns();
 }
 
 bool Builder::is_building(const Family& family) const {
-  const auto first = chores_.lower_bound({family.id()});
-  return first != chores_.end() && first->first.family == family.id();
+  return std::any_of(chores_.lower_bound({family.id()}), chores_.lower_bound({family.id() + 1}),
+                     [](const auto& each) { return each.second.wish.pace == Pace::urgent; });
 }
 
 void Builder::start_turns() {
   Env& env = shelf_->env;
   while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
-    const auto urgency = [](const auto& each) { return std::pair(!each.second.running, each.second.reached); };
+    const auto urgency = [](const auto& each) {
+      return std::tuple(!each.second.running, each.second.wish.pace, each.second.reached);
+    };
     auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
+    if (chore.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending())) return;
     chore.running = true;
     ++running_;
     scheduler_.submit(kUpkeepFlow, kUsualTurn, Scheduler::Place::back,
@@ -61,6 +69,7 @@ void Builder::start_turns() {
                         const auto reached = take_turn(*shelf, wish, timeline);
                         loop.post([this, key, window = wish.window, reached, took = loop.now() - began] {
                           worked_s_.Increment(std::chrono::duration<double>(took).count());
+                          rest_.start(kGentleRest * took, [this] { start_turns(); });
                           end_turn(key, window, reached);
                         });
                       });

@@ -10,24 +10,29 @@ class Counter;
 namespace th::slices {
 
 // Slicing that is no order's own work shares the workers as one flow, so it slows a route no more than another would.
-inline constexpr FlowId kUpkeepFlow{UINT32_MAX};
+inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 
 // Makes the slices of long windows in short turns, whether or not anybody still waits for them. Of all its chores, the
 // one that has come least far back goes next. So families go through a table side by side, and its rows are decoded
 // once for all of them. Loop thread only.
 class Builder {
  public:
+  // Gentle chores run one at a time, when there are no others, and leave most of a core to calls.
+  enum class Pace : std::uint8_t { gentle, urgent };
+
   struct Wish {
     std::shared_ptr<Family> family;
     std::shared_ptr<const Program> program;
     Range window;
     bool abridges = false;
+    Pace pace = Pace::urgent;
   };
 
   Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler);
 
   // Calls `done` later, once the window's slices are made on all the timelines, or cannot be.
   void build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done);
+  // Urgently.
   bool is_building(const Family& family) const;
 
  private:
@@ -58,6 +63,7 @@ class Builder {
   Scheduler& scheduler_;
   std::map<Key, Chore> chores_;
   unsigned running_ = 0;
+  Timer rest_;
   prometheus::Counter& worked_s_;
 };
 

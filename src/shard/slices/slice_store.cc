@@ -56,11 +56,10 @@ void SliceStore::drop(std::size_t at) {
   entries_.pop_back();
 }
 
-void SliceStore::drop_abridged(std::uint64_t family, rows::Range inside) {
+void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {
   const std::lock_guard lock(mutex_);
   for (std::size_t at = entries_.size(); at-- > 0;) {
-    const Key& key = entries_[at].key;
-    if (key.family == family && key.era != 0 && inside.contains(rows::Range{key.min, key.max})) drop(at);
+    if (unwanted(entries_[at].key)) drop(at);
   }
 }
 

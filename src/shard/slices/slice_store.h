@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <mutex>
@@ -46,8 +47,7 @@ class SliceStore {
   // Unless it has one of a later position. Making it again would cost about as much as scanning `cost_rows`; zero keeps
   // the cost that is known.
   void put(const Key& key, std::shared_ptr<const Slice> slice, std::uint64_t position, double cost_rows = 0);
-  // The family's abridged slices that lie inside the range.
-  void drop_abridged(std::uint64_t family, rows::Range inside);
+  void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
 
   // Moves the hand by this share of a turn, so that unused slices go even while there is room. `other_bytes` count
   // against the budget from now on.

@@ -17,6 +17,17 @@ constexpr int kMostStalls = 4;
 // A first order costs less on the plain way, which has all the workers, while each reads at most this many turns.
 constexpr double kPlainTurns = 2;
 
+// A question that is asked once or twice is not worth slicing on every replica.
+constexpr std::uint32_t kOrdersOfAHabit = 3;
+// At about a second of CPU each for a host's year, these take some minutes to make.
+constexpr std::size_t kMostHabits = 256;
+
+bool suits(const Job& job, const Program& program) {
+  const std::vector<abi::Stage>& stages = program.manifest().stages;
+  return job.stage < stages.size() && stages[job.stage].additive && stages[job.stage].combine &&
+         job.inputs.size() == 1 && !job.inputs[0].grouped;
+}
+
 }  // namespace
 
 Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<void(Setup, Done)> run_plainly)
@@ -32,37 +43,109 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
       size_gauge_(env.metrics.gauge("slice_cache_bytes", "Memory held by slices and the changes that patch them")) {}
 
 void Slicer::run(Setup setup, Done done) {
-  const abi::Stage& stage = setup.program->manifest().stages[setup.job.stage];
   const auto table_of = [&](const OrderRun::Shard& shard) { return shard.version->find(setup.job.inputs[0].table); };
-  const bool suits = env_.limits.partial_cache_bytes != 0 && stage.additive && stage.combine &&
-                     !setup.order.targets.keys && setup.job.inputs.size() == 1 && !setup.job.inputs[0].grouped &&
-                     std::ranges::all_of(setup.shards, table_of);
-  const rows::Shape* shape = suits ? table_of(setup.shards[0])->layout->shape.get() : nullptr;
-  const auto question = suits ? Question::of(setup.job, *shape) : std::nullopt;
+  const bool sliced = env_.limits.partial_cache_bytes != 0 && !setup.order.targets.keys &&
+                      suits(setup.job, *setup.program) && std::ranges::all_of(setup.shards, table_of);
+  const rows::Shape* shape = sliced ? table_of(setup.shards[0])->layout->shape.get() : nullptr;
+  auto question = sliced ? Question::of(setup.job, *shape) : std::nullopt;
   const Known* known = question ? family_of(setup, *question, *shape) : nullptr;
   if (known == nullptr) return run_plainly_(std::move(setup), std::move(done));
 
-  if (!tender_.pending() && !tending_) tender_.start(kTendEvery, [this] { tend(); });
-  submit(std::make_shared<Pending>(SliceOrder{std::move(setup), known->family, question->window}, std::move(done)),
-         known->cost);
+  submit(std::make_shared<Pending>(SliceOrder{std::move(setup), known->family, question->window},
+                                   std::move(question->name), std::move(done)));
 }
 
 // Null for a small job that has not been seen before.
 Slicer::Known* Slicer::family_of(const Setup& setup, const Question& question, const rows::Shape& shape) {
-  auto known = families_.find(question.name);
-  if (known == families_.end()) {
-    if (!shelf_->sightings.seen_before({checksum(question.name)}) && is_small(setup, question.window)) return nullptr;
-    if (families_.size() >= kMostFamilies) {
-      std::vector<Instant> asked;
-      for (const auto& [name, each] : families_) asked.push_back(each.asked);
-      std::ranges::nth_element(asked, asked.begin() + kMostFamilies / 2);
-      std::erase_if(families_, [&](const auto& each) { return each.second.asked <= asked[kMostFamilies / 2]; });
-    }
-    auto family = std::make_shared<Family>(++last_family_, setup.job, question, shape, shelf_->sizes);
-    known = families_.emplace(question.name, Known{std::move(family)}).first;
+  if (const auto known = families_.find(question.name); known != families_.end()) {
+    known->second.asked = env_.loop.now();
+    return &known->second;
   }
-  known->second.asked = env_.loop.now();
-  return &known->second;
+  if (!shelf_->sightings.seen_before({checksum(question.name)}) && is_small(setup, question.window)) return nullptr;
+  return &add_family(setup.job, question, shape);
+}
+
+Slicer::Known& Slicer::add_family(const Job& job, const Question& question, const rows::Shape& shape) {
+  if (families_.size() >= kMostFamilies) {
+    std::vector<Instant> asked;
+    for (const auto& [name, each] : families_) asked.push_back(each.asked);
+    std::ranges::nth_element(asked, asked.begin() + kMostFamilies / 2);
+    drop_families([median = asked[kMostFamilies / 2]](const Known& each) { return each.asked <= median; });
+  }
+  if (!tender_.pending() && !tending_) tender_.start(kTendEvery, [this] { tend(); });
+  auto family = std::make_shared<Family>(++last_family_, job, question, shape, shelf_->sizes);
+  return families_.emplace(question.name, Known{std::move(family), env_.loop.now()}).first->second;
+}
+
+void Slicer::drop_families(absl::FunctionRef<bool(const Known&)> unwanted) {
+  std::set<std::uint64_t> dropped;
+  std::erase_if(families_, [&](const auto& each) {
+    return unwanted(each.second) && dropped.insert(each.second.family->id()).second;
+  });
+  if (dropped.empty()) return;
+  scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, [shelf = shelf_, dropped = std::move(dropped)] {
+    shelf->store.drop_if([&](const SliceStore::Key& key) { return dropped.contains(key.family); });
+  });
+}
+
+void Slicer::keep_families_of(absl::FunctionRef<bool(const Digest&)> wanted) {
+  drop_families([&](const Known& each) { return !wanted(each.family->job().native); });
+}
+
+void Slicer::note_habit(const Pending& pending) {
+  const SliceOrder& order = pending.order;
+  if (order.rows < shelf_->sizes.of_a_partition * static_cast<double>(order.setup.shards.size())) return;
+  const auto found = families_.find(pending.family_name);
+  if (found == families_.end()) return;
+  Known& known = found->second;
+  known.long_orders = std::min(known.long_orders + 1, kOrdersOfAHabit);
+  known.covered = known.covered | order.window;
+  if (order.window.spread() < known.longest / 2) return;
+  known.longest = std::max(known.longest, order.window.spread());
+  known.abridges = order.abridges.value_or(false);
+}
+
+std::vector<Habit> Slicer::habits() const {
+  std::vector<const Known*> habitual;
+  for (const auto& [name, known] : families_) {
+    if (known.long_orders == kOrdersOfAHabit) habitual.push_back(&known);
+  }
+  if (habitual.size() > kMostHabits) {
+    std::ranges::stable_sort(habitual, std::greater(), &Known::asked);
+    habitual.resize(kMostHabits);
+  }
+  std::vector<Habit> all;
+  for (const Known* known : habitual) {
+    all.push_back({known->family->job(), known->covered.min, known->covered.max, known->abridges});
+  }
+  return all;
+}
+
+bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,
+                   Builder::Pace pace, Task done) {
+  if (env_.limits.partial_cache_bytes == 0 || !suits(habit.job, *program)) return false;
+  const TableId table = habit.job.inputs[0].table;
+  std::vector<std::shared_ptr<Timeline>> timelines;
+  std::shared_ptr<const rows::Shape> shape;
+  for (const PartitionId partition : partitions) {
+    const auto version = versions_(partition);
+    const Moment::Member member{partition, version, version ? version->find(table) : nullptr};
+    if (member.table == nullptr) continue;
+    shape = member.table->layout->shape;
+    timelines.push_back(shelf_->timelines.open(table, {&member, 1}, env_.loop.now()));
+  }
+  const auto question = shape ? Question::of(habit.job, *shape) : std::nullopt;
+  if (!question) return false;
+  const auto found = families_.find(question->name);
+  Known& known = found != families_.end() ? found->second : add_family(habit.job, *question, *shape);
+  const Range window{habit.first, habit.last};
+  if (std::exchange(known.long_orders, kOrdersOfAHabit) < kOrdersOfAHabit) {
+    known.covered = known.covered | window;
+    known.longest = window.spread();
+    known.abridges = habit.abridges;
+  }
+  builder_.build({known.family, std::move(program), window, habit.abridges, pace}, timelines, std::move(done));
+  return true;
 }
 
 bool Slicer::is_small(const Setup& setup, Range window) const {
@@ -77,21 +160,21 @@ bool Slicer::is_small(const Setup& setup, Range window) const {
   return rows <= kPlainTurns * shelf_->sizes.turn * static_cast<double>(workers);
 }
 
-void Slicer::submit(std::shared_ptr<Pending> pending, Duration expected) {
+void Slicer::submit(std::shared_ptr<Pending> pending) {
   // Orders that would all make the same slices wait for the builder instead.
   const bool defers = pending->stalls == 0 && builder_.is_building(*pending->order.family);
   pending->order.allowance_rows = defers ? 0 : shelf_->sizes.turn;
   const FlowId flow = pending->order.setup.job.flow;
-  scheduler_.submit(flow, expected, Scheduler::Place::back,
-                    [this, shelf = shelf_, pending = std::move(pending)]() mutable {
-                      Attempt result = attempt(shelf, pending->order);
-                      shelf->env.loop.post([this, pending = std::move(pending), result = std::move(result)]() mutable {
-                        conclude(std::move(pending), std::move(result));
-                      });
-                    });
+  scheduler_.submit(flow, {}, Scheduler::Place::back, [this, shelf = shelf_, pending = std::move(pending)]() mutable {
+    Attempt result = attempt(shelf, pending->order);
+    shelf->env.loop.post([this, pending = std::move(pending), result = std::move(result)]() mutable {
+      conclude(std::move(pending), std::move(result));
+    });
+  });
 }
 
 void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
+  if (pending->stalls == 0 && !std::holds_alternative<Plainly>(result)) note_habit(*pending);
   if (auto* outcome = std::get_if<OrderRun::Outcome>(&result)) {
     orders_.Increment();
     return pending->done(std::move(*outcome));
@@ -112,7 +195,7 @@ void Slicer::wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& s
                    const auto still = waiting.lock();
                    if (!still || !still->done) return;
                    env_.loop.cancel_timer(still->expiry);
-                   submit(still, {});
+                   submit(still);
                  });
   pending->expiry = env_.loop.start_timer(std::max(order.setup.deadline - env_.loop.now(), 0us), [this, pending] {
     std::exchange(pending->done, nullptr)(
@@ -124,7 +207,7 @@ void Slicer::wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& s
 
 void Slicer::tend() {
   const Instant now = env_.loop.now();
-  std::erase_if(families_, [&](const auto& each) { return each.second.asked + kIdleLife < now; });
+  drop_families([now](const Known& each) { return each.asked + kIdleLife < now; });
   struct Due {
     Timelines::Name name;
     std::shared_ptr<Timeline> timeline;

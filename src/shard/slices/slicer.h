@@ -2,6 +2,7 @@
 
 #include "shard/slices/attempt.h"
 #include "shard/slices/builder.h"
+#include "shard/slices/habit.h"
 
 namespace prometheus {
 class Gauge;
@@ -24,22 +25,37 @@ class Slicer {
   // Calls `done` on the loop, later.
   void run(Setup setup, Done done);
 
+  std::vector<Habit> habits() const;
+  // Makes the habit its own, and the habit's slices of these partitions. It returns true if it is to call `done`.
+  bool build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,
+             Builder::Pace pace, Task done);
+  // Forgets the families of all other artifacts.
+  void keep_families_of(absl::FunctionRef<bool(const Digest& native)> wanted);
+
  private:
   struct Known {
     std::shared_ptr<Family> family;
     Instant asked;
-    Duration cost{};  // Of its last order.
+    // Of its orders with long windows: how many, all that they covered, and how the longest was summed.
+    std::uint32_t long_orders = 0;
+    Range covered;
+    std::uint64_t longest = 0;
+    bool abridges = false;
   };
   struct Pending {
     SliceOrder order;
+    Bytes family_name;
     Done done;  // Null once it has been called.
     int stalls = 0;
     Loop::TimerId expiry = 0;
   };
 
   Known* family_of(const Setup& setup, const Question& question, const rows::Shape& shape);
+  Known& add_family(const Job& job, const Question& question, const rows::Shape& shape);
+  void drop_families(absl::FunctionRef<bool(const Known&)> unwanted);
+  void note_habit(const Pending& pending);
   bool is_small(const Setup& setup, Range window) const;
-  void submit(std::shared_ptr<Pending> pending, Duration expected);
+  void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& stalled);
   void tend();

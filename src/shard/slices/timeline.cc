@@ -32,6 +32,7 @@ std::shared_ptr<const Moment> Timeline::moment() const {
 
 std::shared_ptr<const Moment> Timeline::catch_up(Members members, std::span<const std::uint32_t> columns, Instant now) {
   const std::lock_guard lock(mutex_);
+  if (broken_) return nullptr;
   const Members held = moment_->members();
   std::vector<Moment::Member> newest;
   for (std::size_t at = 0; at < members.size(); ++at) {
@@ -51,6 +52,7 @@ std::shared_ptr<const Moment> Timeline::catch_up(Members members, std::span<cons
   for (std::size_t at = 0; at < held.size(); ++at) {
     if (newest[at].version != held[at].version) take_changes(at, *newest[at].table, position, now);
   }
+  if (broken_) return nullptr;
   auto next = std::make_shared<const Moment>(std::move(newest), moment_.get());
   TH_CHECK(next->position() == position);
   const auto last = moment_;  // Its versions are freed outside the lock.
@@ -70,7 +72,10 @@ void Timeline::take_changes(std::size_t member, const rows::TableVersion& table,
     }
   }
   // Rows that came or went unannounced would stay wrong in every slice.
-  TH_CHECK(!rows || *rows == table.live_rows());
+  if (!rows || *rows == table.live_rows()) return;
+  log::warn("partition {} has {} rows where its journal accounts for {}, so its slices are made again",
+            moment_->members()[member].partition, table.live_rows(), *rows);
+  broken_ = true;
 }
 
 std::optional<ChangeLog::Patch> Timeline::patch(rows::Range orders, std::uint64_t from, std::uint64_t to) const {
@@ -91,23 +96,23 @@ std::shared_ptr<Timeline> Timelines::find(const Name& name) const {
   return found == known_.end() ? nullptr : found->second.timeline;
 }
 
-Scope Timelines::reach(TableId table, Timeline::Members members, std::span<const std::uint32_t> columns, Instant now) {
+std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members members, Instant now,
+                                          const Timeline* outdated) {
   Name name{table, std::vector<PartitionId>(members.size())};
   std::ranges::transform(members, name.partitions.begin(), &Moment::Member::partition);
-  std::shared_ptr<Timeline> outdated;
-  while (true) {
-    std::unique_lock lock(mutex_);
-    Known& known = known_[name];
-    known.reached = now;
-    std::shared_ptr<Timeline> timeline = known.timeline;
-    if (!timeline || timeline == outdated) {
-      timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
-      if (members.size() > 1) make_room();
-    }
-    lock.unlock();
+  const std::lock_guard lock(mutex_);
+  Known& known = known_[std::move(name)];
+  known.reached = now;
+  if (known.timeline && known.timeline.get() != outdated) return known.timeline;
+  auto timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
+  if (members.size() > 1) make_room();
+  return timeline;
+}
+
+Scope Timelines::reach(TableId table, Timeline::Members members, std::span<const std::uint32_t> columns, Instant now) {
+  for (auto timeline = open(table, members, now);; timeline = open(table, members, now, timeline.get())) {
     if (auto moment = timeline->catch_up(members, columns, now)) return {std::move(timeline), std::move(moment)};
     TH_PROBE("slices.history_replaced");
-    outdated = std::move(timeline);
   }
 }
 

@@ -38,6 +38,7 @@ class Timeline {
   mutable std::mutex mutex_;  // Guards the rest, and changes of the moment.
   std::deque<rows::Journal::Reader> readers_;
   ChangeLog log_;
+  bool broken_ = false;
 };
 
 // A timeline at one moment, which need not be its newest.
@@ -58,6 +59,9 @@ class Timelines {
 
   // Null if there is none.
   std::shared_ptr<Timeline> find(const Name& name) const;
+  // At whatever moment it has. It starts a timeline if there is none.
+  std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
+                                 const Timeline* outdated = nullptr);
   // At least as new as the members. It starts a timeline if none has their history.
   Scope reach(TableId table, Timeline::Members members, std::span<const std::uint32_t> columns, Instant now);
   // At exactly this version.

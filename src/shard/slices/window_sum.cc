@@ -1,6 +1,8 @@
 #include "shard/slices/window_sum.h"
 
 #include "base/check.h"
+#include "base/ensure.h"
+#include "base/planted.h"
 
 namespace th::slices {
 namespace {
@@ -188,7 +190,7 @@ WindowSum::Shared WindowSum::keep(const Scope& scope, Range range, Slice made, d
 Result<WindowSum::Shared> WindowSum::find(const Scope& scope, Range range) {
   const SliceStore::Key key = key_of(scope, range);
   auto [found, position] = shelf_.store.find(key);
-  if (found && position != scope.moment->position()) {
+  if (found && position != scope.moment->position() && !planted(PlantedFault::stale_slice)) {
     const auto patch = scope.timeline->patch(range, position, scope.moment->position());
     found = patch ? TH_TRY(patched(found, *patch)) : nullptr;
     if (found) shelf_.store.put(key, found, scope.moment->position());
@@ -213,7 +215,7 @@ Result<WindowSum::Shared> WindowSum::patched(const Shared& old, const ChangeLog:
   if (!blank_) blank_ = TH_TRY(runner_.run({}, {}, SlicePartial::kTallied));
   const SlicePartial gone = TH_TRY(plus({}, removed, nullptr)).partial;
   auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters_.get(), setup_.budget));
-  TH_CHECK(sum.rows >= removed.rows);
+  TH_ENSURE(sum.rows >= removed.rows, "a slice has the rows that were removed from it");
   if (!rest) {
     TH_PROBE("slices.cannot_subtract");
     return nullptr;
