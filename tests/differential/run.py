@@ -86,7 +86,7 @@ class Run:
         random = self._random
         # Each table has its own mix, without most kinds of change: together they would keep all caches cold.
         writes = {self._append: 6, self._backfill: 2, self._replace: 2, self._delete: 2, self._delete_key: 0.5}
-        writes[self._expire] = 0.7
+        writes[self._expire] = 0.5
         rare = {self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
         rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05}
         steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
@@ -284,19 +284,23 @@ class Run:
         if len(in_the_way) > len(times) // 10:
             return
         table.delete_rows(in_the_way)
-        questions = self._several_questions()
-        self._ask(questions)
         self._note(f"expire up to {last}")
         self._heal()
-        table.put(retention_s=int(time.time()) - last // SECOND - 2)
-        table.rows = {key: row for key, row in table.rows.items() if row[AXIS] > last}
-        # Calls go on while the rows expire, to keep the caches warm. Only those on later rows have one right answer.
-        later = Condition(AXIS, Compare.GT, (last,))
-        self._ask([replace(each, conditions=(*each.conditions, later)) for each in questions])
+        # Altering a table may end its caches. So the last rows expire a second later, under calls that have warmed
+        # them again, and the retention stays until the same questions have been checked.
+        questions = self._several_questions() + self._several_questions()
+        warming = [self._prepare(question)[1] for question in questions]
         census = calls.to_call(self._schema, Question(0, (Condition(AXIS, Compare.LE, (last,)),)), False)
-        harness.eventually(lambda: self._target.call(census).ok() == [0], "rows to expire")
-        table.put()
+        table.put(retention_s=round(time.time() - last / SECOND) + 1)
+        table.rows = {key: row for key, row in table.rows.items() if row[AXIS] > last}
+
+        def expired() -> bool:
+            list(self._pool.map(self._target.call, warming))
+            return bool(self._target.call(census).ok() == [0])
+
+        harness.eventually(expired, "rows to expire")
         self._ask(questions)
+        table.put()
         self.outcome.counts["expiries"] += 1
 
     # ---- Deploys
