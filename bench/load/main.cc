@@ -192,6 +192,7 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   add_driver_options(command, args);
   command.add_option("--rate", args.rate, "Calls a second, or a schedule such as 2000:10s,12000:10s");
   command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
+  command.add_flag("!--unchecked", args.run.checked, "Check no answers: a trial, whose figures do not count");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
 }

@@ -131,7 +131,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   CallPolicy patient = options.policy;
   if (options.is_history()) patient = {.deadline_ms = kPatientDeadlineMs, .foreign_writes = patient.foreign_writes};
   Caller last(setup.target, traffic, progress, patient);
-  top_up(last, traffic, options, records);
+  if (options.checked) top_up(last, traffic, options, records);
   move_records(last, records);
   setup.record_writes(progress);
 
