@@ -279,6 +279,12 @@ class Cluster:
     def status(self, node: int | None = None) -> Any:
         return self.retrying("GET", "/v1/cluster", node=node).ok()
 
+    def metric(self, name: str, node: int) -> float:
+        """The sum over all labels of a metric, named without its prefix."""
+        lines = self.retrying("GET", "/metrics", node=node).body.decode().splitlines()
+        pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+        return sum(float(value) for series, value in pairs if series.split("{")[0] == f"tallyhost_{name}")
+
     def await_healthy(self) -> Any:
         """Waits until the cluster reports no problem, other than a disk that the machine has nearly filled."""
 

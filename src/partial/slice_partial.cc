@@ -162,6 +162,12 @@ Result<SlicePartial> SlicePartial::abridged_by(const Rosters& rosters, const abi
   return sum(std::array<const SlicePartial*, 1>{&term}, &rosters, budget);
 }
 
+bool SlicePartial::lists_like(const SlicePartial& other) const {
+  constexpr auto kIsAbridged = &std::optional<BucketBounds>::has_value;
+  return std::ranges::equal(bounds_, other.bounds_, {}, kIsAbridged, kIsAbridged) &&
+         (!abridged() || edition_ == other.edition_);
+}
+
 bool SlicePartial::has_clear_winners(abi::Ranking ranking) const {
   for (std::size_t position = 0; position < bounds_.size(); ++position) {
     const abi::TallyView& tally = views()[position];

@@ -32,6 +32,9 @@ class SlicePartial {
                                             const Rosters* rosters, const abi::Budget& budget) const;
 
   std::span<const abi::TallyView> views() const { return tallies_ ? tallies_->views() : decltype(views())(); }
+  Bytes bytes() const { return tallies_ ? tallies_->bytes() : Bytes(); }
+  // Whether the two would list the same keys of the same rows.
+  bool lists_like(const SlicePartial& other) const;
   bool abridged() const { return !bounds_.empty(); }
   // Whether each abridged tally of this ranking has its winners far enough above its ceiling to prove a top.
   bool has_clear_winners(abi::Ranking ranking) const;

@@ -121,9 +121,16 @@ void ReuseAudit::try_held(const std::shared_ptr<Record>& record) {
 
 void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done) {
   const bool plain = setup.plain = record->trust != Trust::trusted;
-  runner_(std::move(setup), [record, plain, done = std::move(done)](Outcome outcome) mutable {
+  const std::string_view name = stage_of(setup).name;
+  auto program = setup.program;  // It holds the name.
+  runner_(std::move(setup), [this, name, program = std::move(program), record, plain,
+                             done = std::move(done)](Outcome outcome) mutable {
     const std::int64_t one_in = record->trust == Trust::on_trial ? kTriedOneIn : kAuditedOneIn;
     record->credit = std::min(record->credit + std::max(outcome.worked, kLeastOrderCost) / one_in, kAdvance);
+    if (outcome.contradiction && record->trust != Trust::plain) {
+      learn(*record, {.slip = fmt::format("{} gives another partial for a window than for its two parts: {} differs",
+                                          name, *outcome.contradiction)});
+    }
     if (!plain && record->trust == Trust::plain) {
       // With this code, the coordinator asks for the partitions again.
       outcome.disclosure = fail(Code::io, "stage_demoted", "the stage's shortcuts proved wrong while it ran");

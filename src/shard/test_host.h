@@ -171,6 +171,7 @@ class Host {
       if (!job.wants_receipt) one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
       return one;
     };
+    EXPECT_EQ(outcome.contradiction, std::nullopt);
     const Seen got = in_all(seen(outcome, job));
     // A coordinator orders the partitions again.
     if (got.partial == "tallies_gone" && tries_left > 0)

@@ -11,6 +11,7 @@ struct SliceOrder {
   std::shared_ptr<Family> family;
   Range window;
   double allowance_rows = 0;
+  std::optional<std::uint64_t> check;  // A random number, if its sum is to be cross-checked.
   // Set by an attempt.
   double rows = 0;  // About how many the window has, whether they match or not.
   std::optional<bool> abridges;

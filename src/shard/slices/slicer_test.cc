@@ -76,9 +76,10 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
     }
   }
   for (const int count : reused) EXPECT_GT(count, 500);
-  for (const char* probe : {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract",
-                            "slices.made_whole", "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted",
-                            "slices.order_waited", "slices.changes_forgotten", "slices.history_replaced"}) {
+  for (const char* probe :
+       {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
+        "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted", "slices.order_waited",
+        "slices.changes_forgotten", "slices.history_replaced", "slices.cross_checked"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }

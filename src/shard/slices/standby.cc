@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "base/metrics.h"
 
 namespace th::slices {
 namespace {
@@ -27,7 +28,9 @@ Standby::Standby(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, S
       artifacts_(artifacts),
       slicer_(slicer),
       started_(env.loop.now()),
-      next_round_(env.loop) {
+      next_round_(env.loop),
+      rounds_(env.metrics.counter("slice_rounds_total",
+                                  "Passes that made the slices of repeated calls ahead on every replica here")) {
   saved_ = read_sealed(env.disk, kPath, kFormat).value_or(encode(std::vector<Habit>()));
   inherited_ = decode<std::vector<Habit>>(saved_).value_or(std::vector<Habit>());
   bus.serve<AskHabits>([this](NodeId /*from*/, AskHabits /*ask*/, Done<AskHabits::Reply> reply) { reply(habits()); });
@@ -125,6 +128,7 @@ void Standby::start_round() {
 void Standby::continue_round(std::vector<Habit> habits, std::vector<PartitionId> partitions) {
   if (partitions.empty()) {
     if (!slicer_.habits().empty() || env_.loop.now() > started_ + env_.limits.slicing_patience) inherited_.clear();
+    if (!habits.empty()) rounds_.Increment();
     return next_round_.start(kBetweenRounds, [this] { start_round(); });
   }
   const std::array one{partitions.back()};

@@ -43,6 +43,7 @@ class Standby {
   Bytes saved_;
   bool saving_ = false;
   Timer next_round_;
+  prometheus::Counter& rounds_;
 };
 
 }  // namespace th::slices
