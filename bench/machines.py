@@ -2,7 +2,7 @@
 
 Steps:
   start    hosts and gateways start their node, and drivers form the cluster; all begin to sample their CPU
-  load     each driver loads its part of the ledger, and the first one deploys the risk service
+  load     the machines of --load-from each load a part of the ledger, and the first driver deploys the risk service
   run      each driver offers calls, and the first one also writes
   goodput  the first driver searches for the goodput
   stop     ends what `start` began
@@ -33,6 +33,7 @@ Value = TypeVar("Value")
 
 PATIENCE_S = 300
 SEEDS = 3
+ROLES = ("hosts", "gateways", "drivers")
 # The writing driver keeps a copy of its state file in the cluster, from which the others learn what the ledger holds.
 STATE_TABLE = "/v1/tables/tallybench"
 STATE_SCHEMA = {
@@ -48,7 +49,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
     )
     parser.add_argument("step", choices=["start", "load", "run", "goodput", "stop", "report"])
-    for role in ("hosts", "gateways", "drivers"):
+    for role in ROLES:
         parser.add_argument(f"--{role}", nargs="+", default=[], metavar="NAME")
     parser.add_argument("--me", default=socket.gethostname(), help="this machine's name (default: its host name)")
     parser.add_argument("--bundle", type=Path, default=Path("build/bundle"), help="has bin/ and services/")
@@ -58,6 +59,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--port", type=int, default=7101, help="for clients; peers use the next one")
     parser.add_argument("--partitions", type=int, default=1200)
     parser.add_argument("--zones", type=int, default=3, help="nodes take them in turn")
+    parser.add_argument("--load-from", choices=ROLES, default="drivers", help="a node's machine loads through itself")
     parser.add_argument("--load-through", choices=["gateways", "hosts"], default="gateways")
     parser.add_argument("--name", default="run", help="of this run's result file")
     parser.add_argument("--sampler", action="store_true", help=argparse.SUPPRESS)
@@ -86,7 +88,7 @@ class Machine:
     def __init__(self, args: argparse.Namespace, options: list[str]) -> None:
         self.args, self.options = args, options
         self.nodes: list[str] = [*args.gateways, *args.hosts]
-        self.role = next((role for role in ("hosts", "gateways", "drivers") if args.me in getattr(args, role)), None)
+        self.role = next((role for role in ROLES if args.me in getattr(args, role)), None)
         if not self.role or not args.hosts or not args.drivers:
             raise SystemExit(f"name --hosts and --drivers, with this machine ({args.me}) in one of the roles")
         self.is_first_driver = args.me == args.drivers[0]
@@ -150,7 +152,7 @@ class Machine:
             raise SystemExit((self.args.out / "node.log").read_text()[-1000:])
 
     def form(self) -> None:
-        """Forming again changes nothing and prints the same token, which is how every driver gets it."""
+        """Forming again changes nothing and prints the same token, which is how every machine gets it."""
         shape = ["--nodes", len(self.nodes), "--partitions", self.args.partitions, "--secret-file", self.secret]
         self.token.write_bytes(keep_trying(lambda: self.tallyhost("cluster", "init", *shape)))
         if self.is_first_driver:
@@ -158,7 +160,8 @@ class Machine:
             print(f"formed {len(self.nodes)} nodes; the admin token is in {self.token}")
 
     def tallybench(self, command: str, role: str, *options: object) -> None:
-        words = [self.args.bundle / "bin/tallybench", command, "--url", ",".join(self.urls(role)), *options]
+        urls = self.urls(role) if self.role == "drivers" else [f"http://{self.args.me}:{self.args.port}"]
+        words = [self.args.bundle / "bin/tallybench", command, "--url", ",".join(urls), *options]
         words += ["--state", self.state, "--json", self.args.out / f"{self.args.name}.{command}.json", *self.options]
         environment = os.environ | {"TALLYHOST_TOKEN": self.token.read_text().strip()}
         try:
@@ -169,8 +172,15 @@ class Machine:
                 keep_trying(lambda: self.request("POST", f"{STATE_TABLE}/rows?on_conflict=replace", [row]))
 
     def load(self) -> None:
-        part = f"{self.args.drivers.index(self.args.me)}/{len(self.args.drivers)}"
-        self.tallybench("load", self.args.load_through, "--part", part)
+        """If the first driver has no part, it waits for those who do."""
+        loaders: list[str] = getattr(self.args, self.args.load_from)
+        if self.args.me not in loaders and not self.is_first_driver:
+            return
+        if not self.token.exists():
+            os.umask(0o077)
+            self.form()
+        part = loaders.index(self.args.me) if self.args.me in loaders else len(loaders)
+        self.tallybench("load", self.args.load_through, "--in-step", "--part", f"{part}/{len(loaders)}")
         if self.is_first_driver:
             service = self.args.bundle / "services/risk.wasm"
             print(keep_trying(lambda: self.tallyhost("deploy", service, "--token-file", self.token)).decode())
@@ -250,7 +260,7 @@ def main() -> None:
     machine = Machine(args, options)
     if args.sampler:
         machine.sample()
-    elif args.step in ("start", "stop") or machine.role == "drivers":
+    elif args.step in ("start", "load", "stop") or machine.role == "drivers":
         getattr(machine, args.step)()
 
 

@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "lockstep.h"
+
 namespace tallybench {
 namespace {
 
 constexpr int64_t kTimeoutUs = kMinuteUs;
 constexpr int64_t kPatienceUs = 3 * kMinuteUs;
 constexpr int64_t kUnreachablePatienceUs = 10 * kSecondUs;
-constexpr int64_t kProgressEveryUs = 10 * kSecondUs;
+// Two seconds at the best rate, which the news of progress takes, and a third of a block in each of 1,200 partitions.
+constexpr int64_t kLeadRows = 50'000'000;
 constexpr std::string_view kRowsPath = "/v1/tables/activity/rows";
 constexpr const char* kSchema = R"({"columns": [
   {"name": "txn_id", "type": "int64"}, {"name": "account_id", "type": "int64"}, {"name": "ts", "type": "timestamp"},
@@ -39,15 +42,21 @@ Json confirm_counts(const Response& response, int64_t rows, std::initializer_lis
 
 }  // namespace
 
-void create_table(const Target& target) {
+void put_table(const Target& target, std::string_view path, std::string_view schema) {
   Client client(target);
   std::atomic<int64_t> retries = 0;
-  const auto request = std::make_shared<Request>(Request{.method = "PUT", .path = "/v1/tables/activity"});
-  request->body = kSchema;
+  const auto request = std::make_shared<Request>(Request{.method = "PUT", .path = std::string(path)});
+  request->body = schema;
   const Response response = fetch_patiently(client, request, kUnreachablePatienceUs, retries);
   if (response.status / 100 != 2) {
     throw std::runtime_error(fmt::format("cannot create the table: status {}: {}", response.status, response.body));
   }
+}
+
+void create_table(const Target& target, const LoadOptions& options) {
+  if (options.in_step && options.part > 0) return await_lockstep_table(target);
+  put_table(target, "/v1/tables/activity", kSchema);
+  if (options.in_step) create_lockstep_table(target);
 }
 
 std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end, bool keep_stored) {
@@ -93,11 +102,17 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
   std::atomic<int64_t> retries = 0;
   const auto rate = [&] { return std::llround(static_cast<double>(rows) / seconds(now_us() - start_us + 1)); };
   const int64_t bodies = (end - first + options.body_rows - 1) / options.body_rows;
+  std::optional<Lockstep> lockstep;
+  if (options.in_step) {
+    const auto round_rows = static_cast<int64_t>(options.parts) * options.body_rows;
+    lockstep.emplace(target, options.part, options.parts, kLeadRows + round_rows);
+  }
   parallel_for(bodies, options.parallel, [&](size_t body) {
     if (body % options.parts != options.part) return;
     thread_local Client client(target);  // the threads end with this load
     const int64_t begin = first + (static_cast<int64_t>(body) * options.body_rows);
     const int64_t size = std::min(options.body_rows, end - begin);
+    if (lockstep) lockstep->reach(begin - first);
     const auto request = insert_request(ledger, begin, begin + size, options.keep_stored);
     duplicates += confirm_insert(fetch_patiently(client, request, kPatienceUs, retries), size);
     rows += size;
@@ -106,6 +121,8 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
       fmt::print(stderr, "{} rows so far, {} rows/s, {} retries\n", rows.load(), rate(), retries.load());
     }
   });
+  if (lockstep) lockstep->finish();
+  if (options.part == options.parts) rows = end - first;
   return {{"rows", rows.load()},
           {"duplicates", duplicates.load()},
           {"retries", retries.load()},

@@ -5,16 +5,21 @@
 
 namespace tallybench {
 
+constexpr int64_t kProgressEveryUs = 10 * kSecondUs;
+
 struct LoadOptions {
   int64_t body_rows = 100'000;
   size_t parallel = 16;
   // This process sends the bodies whose number leaves `part` when divided by `parts`.
   size_t part = 0;
   size_t parts = 1;
+  bool in_step = false;      // with the other parts, which run meanwhile; see Lockstep
   bool keep_stored = false;  // some of the rows may have been stored and replaced since
 };
 
-void create_table(const Target& target);
+void put_table(const Target& target, std::string_view path, std::string_view schema);
+// Of parts that load in step, the first makes the tables and the others wait for it.
+void create_table(const Target& target, const LoadOptions& options = {});
 // Writes rows [first, end) and returns {"rows", "duplicates", "retries", "seconds", "rows_s"}.
 Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_t end, const LoadOptions& options);
 

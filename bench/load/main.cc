@@ -141,9 +141,11 @@ void open_loaded_cluster(Arguments& args) {
 Json load(Arguments& args) {
   locate_cluster(args);
   Setup& setup = args.setup;
-  if (args.load.part >= args.load.parts) throw std::runtime_error("--part I/N needs 0 <= I < N");
+  if (args.load.parts == 0 || args.load.part >= args.load.parts + (args.load.in_step ? 1 : 0)) {
+    throw std::runtime_error("--part I/N needs 0 <= I < N");
+  }
   if (setup.state.ledger.accounts <= setup.state.ledger.first_rank) throw std::runtime_error("too few --accounts");
-  create_table(setup.target);
+  create_table(setup.target, args.load);
   const Json result = load_rows(setup.target, Ledger(setup.state.ledger), 0, setup.state.rows, args.load);
   setup.state.rows_sent = setup.state.rows;
   // Where the rows were already there, so are those that earlier runs wrote after them.
@@ -177,6 +179,7 @@ void add_load(CLI::App& app, Arguments& args, Json& result) {
   const auto set_part = [&args](std::pair<size_t, size_t> part) { std::tie(args.load.part, args.load.parts) = part; };
   command.add_option_function<std::pair<size_t, size_t>>("--part", set_part, "I/N: load share I of N, from 0")
       ->delimiter('/');
+  command.add_flag("--in-step", args.load.in_step, "Keep pace with the other parts; --part N/N only waits for them");
   command.callback([&] { result = load(args); });
 }
 

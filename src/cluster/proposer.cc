@@ -13,6 +13,17 @@ constexpr Duration kLongestPause = 100ms;  // Between flushes.
 constexpr Duration kLongestRest = 320ms;
 constexpr std::uint64_t kFullMessageBytes = 2_MiB;
 constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
+// The parts of a bulk load wait in queues on every busy host. Each suspicion sends four messages, and would repeat
+// them for all partitions just when the hosts have no time to spare.
+constexpr std::uint64_t kBytesForMorePatience = 1_MiB;
+constexpr std::uint64_t kMostPatiences = 8;
+
+Duration patience_for(std::span<const Proposal> proposals, const Limits& limits) {
+  std::uint64_t size_bytes = 0;
+  for (const Proposal& proposal : proposals) size_bytes += proposal.command.size();
+  return limits.suspect_after *
+         static_cast<std::int64_t>(std::min(1 + size_bytes / kBytesForMorePatience, kMostPatiences));
+}
 
 std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
   const std::string what = kind_of(group) == GroupKind::partition ? fmt::format("partition {}", partition_of(group))
@@ -47,8 +58,8 @@ Proposer::Proposer(cluster::Context context, Router& router)
 void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done) {
   const Limits& limits = context_.env.limits;
   const Instant now = context_.env.loop.now();
-  const auto batch =
-      std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now + timeout, std::move(done));
+  const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now + timeout,
+                                             patience_for(proposals, limits), std::move(done));
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
     const std::size_t size = proposals[slot].command.size();
@@ -60,7 +71,7 @@ void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void
       held_bytes_ += size;
       ++batch->open;
       items_.emplace_hint(items_.end(), ++last_attempt_,
-                          Item{std::move(proposals[slot]), batch, slot, Stage::queued, now + limits.suspect_after});
+                          Item{std::move(proposals[slot]), batch, slot, Stage::queued, now + batch->patience});
       queued_.push_back(last_attempt_);
     }
   }
@@ -109,7 +120,7 @@ void Proposer::flush() {
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;
-    item.due = now + limits.suspect_after;
+    item.due = now + item.batch->patience;
     return true;
   });
   for (const auto& [way, message] : messages) detour::send(context_.bus, way, message.first);
@@ -212,10 +223,10 @@ void Proposer::tick() {
     if (now >= item.batch->deadline) {
       finish(position, timed_out(item.proposal.group, item.overloaded));
     } else if (now >= item.due && item.stage == Stage::resting) {
-      item.due = now + context_.env.limits.suspect_after;
+      item.due = now + item.batch->patience;
       requeue(position);
     } else if (now >= item.due) {
-      item.due = now + context_.env.limits.suspect_after;
+      item.due = now + item.batch->patience;
       router_.doubt(item.proposal.group);
       if (item.stage == Stage::sent) inquiries[item.way].overdue.push_back(position->first);
     }

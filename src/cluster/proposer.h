@@ -40,6 +40,7 @@ class Proposer {
     std::vector<Result<Bytes>> outcomes;
     std::size_t open = 0;
     Instant deadline;
+    Duration patience;  // With a host, before it is suspected.
     Fn<void(std::vector<Result<Bytes>>)> done;
   };
 

@@ -101,6 +101,19 @@ TEST_F(Routing, ASlowHostIsNotSentTheCommandAgain) {
   EXPECT_LT(bytes_, 101'000);
 }
 
+TEST_F(Routing, AHostThatIsSlowWithABulkLoadIsAskedLessOften) {
+  const auto messages_for = [&](std::size_t size_bytes) {
+    messages_ = 0;
+    bed_.host(leader_).stall(Pool::apply);
+    bed_.world.after(1900ms, [&] { bed_.host(leader_).stall(Pool::apply, false); });
+    EXPECT_TRUE(bed_.submit(outsider_, {{kGroup, Bytes(size_bytes, 'x')}})[0]);
+    return messages_;
+  };
+  count_proposals();
+  EXPECT_GE(messages_for(100), 7);
+  EXPECT_LE(messages_for(4_MiB), 2);
+}
+
 TEST_F(Routing, LostMessagesAreMadeUpFor) {
   bed_.world.net().conditions.loss = 0.1;
   bed_.world.net().conditions.duplication = 0.1;

@@ -180,7 +180,7 @@ void Ingest::work_on(const JobPtr& job, Task work, Task then) {
   if (job->write.request().body.size() <= kSmallBodyBytes)
     return offload(env_, Pool::request, std::move(work), std::move(then));
   large_waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
-    offload(env_, Pool::storage, std::move(work), [this, then = std::move(then)]() mutable {
+    offload(env_, large_pool(), std::move(work), [this, then = std::move(then)]() mutable {
       --large_running_;
       start_large();
       then();
@@ -189,9 +189,17 @@ void Ingest::work_on(const JobPtr& job, Task work, Task then) {
   start_large();
 }
 
-// Half of the pool stays free for flushes and compactions.
+// A gateway has no rows to scan, so those threads are free, one for each core.
+Pool Ingest::large_pool() const {
+  const NodeInfo* self = noted_->find(env_.self);
+  return self != nullptr && self->profile.role == NodeRole::gateway ? Pool::scan : Pool::storage;
+}
+
+// Half of the storage pool stays free for flushes and compactions.
 void Ingest::start_large() {
-  while (!large_waiting_.empty() && large_running_ < std::max(1U, env_.executor.width(Pool::storage) / 2)) {
+  const Pool pool = large_pool();
+  const unsigned most_running = std::max(1U, env_.executor.width(pool) / (pool == Pool::storage ? 2 : 1));
+  while (!large_waiting_.empty() && large_running_ < most_running) {
     ++large_running_;
     large_waiting_.front()();
     large_waiting_.pop_front();

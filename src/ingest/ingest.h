@@ -38,6 +38,7 @@ class Ingest {
   void note_tables();
   void doubt_catalog(const JobPtr& job, Error error);
   void work_on(const JobPtr& job, Task work, Task then);
+  Pool large_pool() const;
   void start_large();
 
   Env& env_;
