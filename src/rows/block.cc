@@ -1,11 +1,9 @@
 #include "rows/block.h"
 
 #include "base/check.h"
-#include "base/hash.h"
 #include "rows/block_cache.h"
+#include "rows/block_reader.h"
 #include "rows/cached_block.h"
-#include "rows/column_codec.h"
-#include "rows/key_filter.h"
 
 namespace th::rows {
 namespace {
@@ -16,46 +14,6 @@ constexpr Duration kMissingFileGrace = 2s;
 thread_local std::uint64_t reads = 0;
 
 }  // namespace
-
-// The bytes of a block, wherever they are.
-class Block::Source {
- public:
-  Source(std::shared_ptr<const Bytes> image, std::shared_ptr<File> file)
-      : image_(std::move(image)), file_(std::move(file)) {}
-
-  // Valid until the next read.
-  Result<std::string_view> read(std::uint64_t offset, std::uint64_t size_bytes) {
-    if (image_) return std::string_view(*image_).substr(offset, size_bytes);
-    buffer_.resize(size_bytes);
-    TH_TRY(file_->read(offset, buffer_));
-    return buffer_;
-  }
-
-  Result<std::string_view> read_column(const BlockSummary& summary, std::uint32_t position) {
-    const Section section = TH_TRY(parse_head(TH_TRY(read(0, summary.head_bytes)), summary))[position];
-    const std::string_view bytes = TH_TRY(read(section.offset, section.size_bytes));
-    if (checksum(bytes) != section.sum) return fail(Code::corrupt, "checksum", "column {} is damaged", position + 1);
-    return bytes;
-  }
-
-  Result<Bytes> read_filter(const BlockSummary& summary, Run lines) {
-    const std::uint64_t offset = summary.size_bytes - (summary.filter_lines - lines.begin) * key_filter::kLineBytes;
-    const std::string_view bytes = TH_TRY(read(offset, lines.size() * key_filter::kLineBytes));
-    if (!key_filter::intact(bytes, lines.begin)) return fail(Code::corrupt, "checksum", "its key filter is damaged");
-    return Bytes(bytes);
-  }
-
-  Result<> verify(const BlockSummary& summary) {
-    const bool sized = image_ || TH_TRY(file_->size()) == summary.size_bytes;
-    if (sized && checksum(TH_TRY(read(0, summary.size_bytes))) == summary.sum) return {};
-    return fail(Code::corrupt, "checksum", "it is damaged");
-  }
-
- private:
-  std::shared_ptr<const Bytes> image_;
-  std::shared_ptr<File> file_;
-  Bytes buffer_;
-};
 
 Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image)
     : image_(std::make_shared<const Bytes>(std::move(image.bytes))),
@@ -71,6 +29,7 @@ Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape>
       summary_(std::move(summary)) {}
 
 Result<Block::Source> Block::open() const {
+  ++reads;
   std::string path;
   {
     const std::lock_guard lock(mutex_);
@@ -92,13 +51,7 @@ Result<Block::Source> Block::open() const {
 
 std::uint64_t Block::reads_by_this_thread() { return reads; }
 
-template <class Read>
-auto Block::with_source(Read read) const {
-  ++reads;
-  auto source = open();
-  auto result = source ? read(*source) : std::unexpected(source.error());
-  if (result) return result;
-  Error& error = result.error();
+Error Block::blame(Error error) const {
   error.detail = fmt::format("block {}/{}: {}", home_->folder, file_name(), error.detail);
   if (error.code == Code::io) error.code = Code::corrupt;
   std::unique_lock lock(mutex_);
@@ -108,30 +61,46 @@ auto Block::with_source(Read read) const {
     TH_PROBE("rows_damaged_block");
     home_->report_damage(error);
   }
-  return result;
+  return error;
 }
 
 Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type, OnlyRows only) const {
   if (position >= summary_.columns)
     return ColumnValues::of(null_column(), only ? static_cast<std::uint32_t>(only->size()) : summary_.rows, type);
-  return with_source([&](Source& source) -> Result<ColumnValues> {
-    return decode_column(TH_TRY(source.read_column(summary_, position)), summary_.rows, type, only);
-  });
+  return only ? BlockReader(*this).read_rows(position, *only) : BlockReader(*this).read_values(position);
 }
 
-Result<CodedTokens> Block::read_partition_keys() const {
-  const std::uint32_t position = shape_->partition;
-  return with_source([&](Source& source) -> Result<CodedTokens> {
-    return decode_tokens(TH_TRY(source.read_column(summary_, position)), summary_.rows, shape_->type(position));
-  });
+Result<CodedTokens> Block::read_partition_keys() const { return BlockReader(*this).read_partition_keys(); }
+
+Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).read_filter(lines); }
+
+Result<> Block::verify() const { return BlockReader(*this).verify(); }
+
+std::shared_ptr<const void> Block::find_part(PartId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto slot = parts_.find(id);
+  if (slot == parts_.end()) return nullptr;
+  slot->second.used = true;
+  return slot->second.part;
 }
 
-Result<Bytes> Block::read_filter(Run lines) const {
-  return with_source([&](Source& source) { return source.read_filter(summary_, lines); });
+void Block::keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const {
+  std::unique_lock lock(mutex_);
+  if (!parts_.try_emplace(id, std::move(part)).second) return;
+  lock.unlock();
+  home_->cache->admit(*this, id, size_bytes);
 }
 
-Result<> Block::verify() const {
-  return with_source([&](Source& source) { return source.verify(summary_); });
+bool Block::evict(PartId id, bool spare_used) const {
+  std::shared_ptr<const void> freed_after_unlock;
+  const std::lock_guard lock(mutex_);
+  const auto slot = parts_.find(id);
+  if (slot == parts_.end()) return true;
+  if (spare_used && std::exchange(slot->second.used, false)) return false;
+  freed_after_unlock = std::move(slot->second.part);
+  parts_.erase(slot);
+  if (parts_.size() < parts_.capacity() / 8) parts_.rehash(0);
+  return true;
 }
 
 std::shared_ptr<CachedBlock> Block::pin() const {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <mutex>
 
 #include "env/env.h"
 #include "rows/block_format.h"
+#include "rows/part.h"
 
 namespace th::rows {
 
@@ -34,7 +37,7 @@ class Block : public std::enable_shared_from_this<Block> {
   const Shape& shape() const { return *shape_; }
   BlockCache& cache() const { return *home_->cache; }
 
-  // These bypass the cache. A column that was added to the table later is all null.
+  // These put no rows into the cache; see also BlockReader. A column that was added to the table later is all null.
   Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
   Result<CodedTokens> read_partition_keys() const;
   Result<Bytes> read_filter(Run lines) const;
@@ -43,7 +46,23 @@ class Block : public std::enable_shared_from_this<Block> {
   // Reads the whole file and checks it.
   Result<> verify() const;
 
-  // The block's place in the cache, which stays in memory while it is held.
+  // A part that is in the cache, or null. Each kind has one type.
+  template <class T>
+  std::shared_ptr<const T> find(PartId id) const {
+    return std::static_pointer_cast<const T>(find_part(id));
+  }
+  // Puts a part into the cache, which counts its memory for as long as anyone holds it.
+  template <class T>
+  std::shared_ptr<const T> keep(PartId id, T value, std::size_t size_bytes) const {
+    const auto part = std::make_shared<const Charged<T>>(std::move(value), Charge(home_->cache, size_bytes));
+    const std::shared_ptr<const T> shared(part, &part->value);
+    keep_part(id, shared, size_bytes);
+    return shared;
+  }
+  // For the cache. With `spare_used`, a part that was found since the last call stays, and the result is false.
+  bool evict(PartId id, bool spare_used) const;
+
+  // The block's whole columns and indexes in the cache, which stay in memory while they are held.
   std::shared_ptr<CachedBlock> pin() const;
   // Null if nothing of the block is cached.
   std::shared_ptr<CachedBlock> cached() const;
@@ -66,12 +85,24 @@ class Block : public std::enable_shared_from_this<Block> {
   void retire(bool keep_readable) const;
 
  private:
-  class Source;
+  friend class BlockReader;
+
+  struct Slot {
+    std::shared_ptr<const void> part;
+    bool used = false;
+  };
+
+  // The bytes are in one of these.
+  struct Source {
+    std::shared_ptr<const Bytes> image;
+    std::shared_ptr<File> file;
+  };
 
   Result<Source> open() const;
-  // Reports the damage that `read` finds.
-  template <class Read>
-  auto with_source(Read read) const;
+  // Names the block in the error of a read, and reports damage.
+  Error blame(Error error) const;
+  std::shared_ptr<const void> find_part(PartId id) const;
+  void keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const;
 
   alignas(64) mutable std::mutex mutex_;  // One cache line with the next two.
   mutable std::shared_ptr<CachedBlock> cached_;
@@ -86,6 +117,7 @@ class Block : public std::enable_shared_from_this<Block> {
   std::shared_ptr<const BlockHome> home_;
   std::shared_ptr<const Shape> shape_;
   BlockSummary summary_;
+  mutable absl::flat_hash_map<PartId, Slot> parts_;
 };
 
 }  // namespace th::rows

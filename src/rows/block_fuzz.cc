@@ -23,15 +23,21 @@ void fuzz(std::string_view bytes) {
   const auto keys = decode_tokens(bytes, rows, type);
   if (keys) TH_CHECK(KeyIndex(*keys).find(keys->tokens[keys->codes[0]]).size() > 0);
 
+  SharedDictionary dictionary;
+  SharedDictionary* shared = type == ColumnType::string ? &dictionary : nullptr;
+  const auto narrow = decode_whole(bytes, rows, type, shared);
+  for (std::uint32_t row = 0; narrow && row < rows; ++row) {
+    const Value value = narrow->view().value_at(row, type);
+    TH_CHECK(same_value(value, value));
+  }
+
   const auto column = decode_column(bytes, rows, type);
   if (!column) return;
   TH_CHECK(keys && keys->tokens[keys->codes.back()] == column->tokens().back());
   Bytes again;
   encode_column(*column, type, again);
-  SharedDictionary dictionary;
-  SharedDictionary* shared = type == ColumnType::string ? &dictionary : nullptr;
   const OwnedColumn first(*column, shared);
-  const OwnedColumn second(decode_column(again, rows, type).value(), shared);
+  const OwnedColumn second = decode_whole(again, rows, type, shared).value();
   for (std::uint32_t row = 0; row < rows; ++row) {
     TH_CHECK(same_value(first.view().value_at(row, type), second.view().value_at(row, type)));
   }

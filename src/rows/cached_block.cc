@@ -1,6 +1,7 @@
 #include "rows/cached_block.h"
 
 #include "rows/block_cache.h"
+#include "rows/block_reader.h"
 
 namespace th::rows {
 
@@ -35,10 +36,9 @@ const Part* CachedBlock::keep(Part part, std::size_t size_bytes, std::atomic<con
 Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOrder order) {
   if (const ColumnView* view = loaded_column(position, order)) return view;
   Slot& slot = slots_[slot_of(position, order)];
-  const Shape& shape = block_.shape();
-  OwnedColumn column(TH_TRY(block_.read_column(position, shape.type(position))), shape.dictionaries[position].get());
+  OwnedColumn column = TH_TRY(BlockReader(block_).read_whole(position));
   if (order == RowOrder::by_key) column.reorder(TH_TRY(load_key_index())->rows());
-  const std::size_t size_bytes = column.size_bytes();
+  const std::size_t size_bytes = column.size_bytes() + column.borrowed_bytes();
   keep(std::move(column), size_bytes, [&](const OwnedColumn& kept) {
     if (slot.ready) return false;
     slot.view = kept.view();

@@ -95,6 +95,8 @@ std::size_t OwnedColumn::size_bytes() const {
   return sizeof *this + values_.size_bytes() + nulls_.size_bytes() + bounds_.size() * sizeof bounds_[0] + text_.size();
 }
 
+std::size_t OwnedColumn::borrowed_bytes() const { return texts_ ? texts_->size_bytes() : 0; }
+
 bool OwnedColumn::share_texts(ColumnValues& values, SharedDictionary& dictionary) {
   if (values.texts.size() > SharedDictionary::kMaxCodes) return false;
   std::array<std::uint8_t, SharedDictionary::kMaxCodes> shared{};

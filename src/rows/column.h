@@ -41,7 +41,7 @@ struct ColumnValues {
   std::vector<std::int64_t> numbers;    // As ColumnView::values.
   std::vector<std::int64_t> nulls;      // Empty if there are none.
   std::vector<std::string_view> texts;  // By code. They may repeat, or be unused.
-  std::vector<std::shared_ptr<const Bytes>> text_owners;
+  std::vector<std::shared_ptr<const void>> text_owners;
 
   static ColumnValues of(const ColumnView& view, std::uint32_t rows, ColumnType type);
   void append(ColumnValues&& more);
@@ -62,9 +62,14 @@ class OwnedColumn {
  public:
   // `dictionary` is null unless the column holds strings, and outlives this.
   OwnedColumn(ColumnValues values, SharedDictionary* dictionary);
+  // The view points into the buffers, and its strings are those of `texts`.
+  OwnedColumn(const ColumnView& view, Buffer values, Buffer nulls, std::shared_ptr<const OwnedColumn> texts)
+      : view_(view), values_(std::move(values)), nulls_(std::move(nulls)), texts_(std::move(texts)) {}
 
   const ColumnView& view() const { return view_; }
   std::size_t size_bytes() const;
+  // Of the strings that it shares with other pages.
+  std::size_t borrowed_bytes() const;
   // Puts its rows, all of which are listed, in this order.
   void reorder(std::span<const std::uint32_t> rows);
 
@@ -75,6 +80,7 @@ class OwnedColumn {
   ColumnView view_;
   Buffer values_;
   Buffer nulls_;
+  std::shared_ptr<const OwnedColumn> texts_;
   std::vector<std::uint32_t> bounds_;
   std::vector<char> text_;
 };

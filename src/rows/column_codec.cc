@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <numeric>
+
 #include "base/codec.h"
 #include "rows/numbering.h"
 #include "tallyhost/abi/chunk.h"
@@ -11,95 +13,10 @@ namespace {
 
 using Numbers = std::vector<std::int64_t>;
 
-constexpr std::size_t kFrameRows = 128;
-constexpr unsigned kWidestShiftedBits = 56;  // Any wider, and a value could straddle nine bytes.
 constexpr std::size_t kLeastRowsForDictionary = 4096;
 constexpr std::size_t kLeastBytesForZstd = 1024;
 
 enum class Encoding : std::uint8_t { frames, dictionary };
-
-std::int64_t wrapping_add(std::int64_t base, std::uint64_t offset) {
-  return static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + offset);
-}
-
-// Writes up to 8 bytes past the packed values.
-void pack_bits(std::span<const std::int64_t> values, std::int64_t base, unsigned bits, char* out) {
-  std::uint64_t pending = 0;
-  unsigned pending_bits = 0;
-  for (const std::int64_t value : values) {
-    pending |= Range{base, value}.spread() << pending_bits;
-    pending_bits += bits;
-    std::memcpy(out, &pending, sizeof pending);
-    out += pending_bits / 8;
-    pending = bits == 64 ? 0 : pending >> (pending_bits & ~7U);
-    pending_bits %= 8;
-  }
-}
-
-// The values of one frame. Reads up to 8 bytes past them.
-struct Frame {
-  const char* packed;
-  std::int64_t base;
-  unsigned bits;
-  std::uint64_t mask = bits == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << bits) - 1;
-
-  std::int64_t operator[](std::size_t at) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, packed + at * bits / 8, sizeof word);
-    return wrapping_add(base, (word >> (at * bits % 8)) & mask);
-  }
-
-  // Eight values fill whole bytes, so each group of eight has the same shifts.
-  void unpack(std::span<std::int64_t> out) const {
-    Frame group = *this;
-    std::size_t done = 0;
-    for (; done + 8 <= out.size(); done += 8, group.packed += bits) {
-      for (std::size_t at = 0; at < 8; ++at) out[done + at] = group[at];
-    }
-    for (std::size_t at = 0; done + at < out.size(); ++at) out[done + at] = group[at];
-  }
-};
-
-using FrameBytes = std::array<char, (kFrameRows + 1) * sizeof(std::int64_t)>;
-
-void put_frames(std::span<const std::int64_t> values, Bytes& out) {
-  abi::Writer writer(out);
-  std::int64_t base = 0;
-  FrameBytes packed{};
-  for (std::size_t start = 0; start < values.size(); start += kFrameRows) {
-    const auto frame = values.subspan(start, std::min(kFrameRows, values.size() - start));
-    const Range range = Range::of(frame);
-    auto bits = static_cast<unsigned>(std::bit_width(range.spread()));
-    if (bits > kWidestShiftedBits) bits = 64;
-    writer.put(static_cast<std::int64_t>(Range{base, range.min}.spread()));
-    writer.put(bits);
-    base = range.min;
-    pack_bits(frame, base, bits, packed.data());
-    out.append(packed.data(), (frame.size() * bits + 7) / 8);
-  }
-}
-
-bool get_frames(abi::Reader& reader, std::size_t count, Numbers& values, OnlyRows only = std::nullopt) {
-  values.resize(only ? only->size() : count);
-  std::size_t picked = 0;
-  std::int64_t base = 0;
-  FrameBytes padded{};
-  for (std::size_t start = 0; start < count; start += kFrameRows) {
-    const std::size_t size = std::min(kFrameRows, count - start);
-    base = wrapping_add(base, static_cast<std::uint64_t>(reader.get<std::int64_t>()));
-    const auto bits = reader.get<unsigned>();
-    if (bits > kWidestShiftedBits && bits != 64) return false;
-    const std::string_view packed = reader.bytes((size * bits + 7) / 8);
-    if (!reader.ok()) return false;
-    const bool near_end = reader.rest().size() < sizeof(std::uint64_t);
-    if (near_end) std::ranges::copy(packed, padded.begin());
-    const Frame frame{near_end ? padded.data() : packed.data(), base, bits};
-    if (!only) frame.unpack(std::span(values).subspan(start, size));
-    for (; only && picked < only->size() && (*only)[picked] < start + size; ++picked)
-      values[picked] = frame[(*only)[picked] - start];
-  }
-  return true;
-}
 
 bool all_within(const Numbers& values, Range allowed) { return values.empty() || allowed.contains(Range::of(values)); }
 
@@ -188,7 +105,7 @@ void put_strings(const ColumnValues& column, Bytes& out) {
   put_frames(codes, out);
 }
 
-bool get_strings(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnValues& column) {
+bool get_texts(abi::Reader& reader, std::uint32_t rows, ColumnValues& column) {
   const auto count = reader.get<std::uint32_t>();
   Numbers lengths;
   if (count > rows || !get_frames(reader, count, lengths) || !all_within(lengths, {0, abi::kMaxStringBytes}))
@@ -201,7 +118,12 @@ bool get_strings(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnV
   column.texts.reserve(count);
   const char* next = text->data();
   for (const std::int64_t length : lengths) column.texts.emplace_back(std::exchange(next, next + length), length);
-  return get_frames(reader, rows, column.numbers, only) && all_within(column.numbers, {0, std::int64_t{count} - 1});
+  return true;
+}
+
+bool get_strings(abi::Reader& reader, std::uint32_t rows, OnlyRows only, ColumnValues& column) {
+  return get_texts(reader, rows, column) && get_frames(reader, rows, column.numbers, only) &&
+         all_within(column.numbers, {0, std::ssize(column.texts) - 1});
 }
 
 Range allowed_numbers(ColumnType type) {
@@ -222,6 +144,51 @@ std::unexpected<Error> bad_column() {
   return fail(Code::corrupt, "bad_column", "a column of a block cannot be decoded");
 }
 
+// Walks a column, and notes where its parts lie.
+class Mapper {
+ public:
+  Mapper(std::string_view bytes, std::uint32_t rows, std::uint32_t page_rows)
+      : bytes_(bytes), reader_(bytes), rows_(rows), map_{.page_rows = page_rows} {}
+
+  Result<ColumnMap> run(ColumnType type) && {
+    if (reader_.get<bool>() && !add_pages(map_.nulls)) return bad_column();
+    const Encoding encoding = type == ColumnType::string ? Encoding::dictionary : reader_.get<Encoding>();
+    if (encoding != Encoding::frames && !(encoding == Encoding::dictionary && add_dictionary(type)))
+      return bad_column();
+    if (!add_pages(map_.values) || !reader_.rest().empty()) return bad_column();
+    return std::move(map_);
+  }
+
+ private:
+  std::uint32_t offset() const { return static_cast<std::uint32_t>(bytes_.size() - reader_.rest().size()); }
+
+  bool add_pages(std::vector<Extent>& pages) {
+    pages.reserve(rows_ / map_.page_rows + 1);
+    std::int64_t base = 0;
+    for (std::uint32_t first = 0; first < rows_; first += map_.page_rows) {
+      Extent& page = pages.emplace_back(Extent{.bytes = {offset()}, .base = base});
+      if (!skip_frames(reader_, std::min(map_.page_rows, rows_ - first), base)) return false;
+      page.bytes.end = offset();
+    }
+    return true;
+  }
+
+  bool add_dictionary(ColumnType type) {
+    map_.dictionary.bytes.begin = offset();
+    map_.codes = reader_.get<std::uint32_t>();
+    std::int64_t base = 0;
+    if (map_.codes == 0 || map_.codes > rows_ || !skip_frames(reader_, map_.codes, base)) return false;
+    if (type == ColumnType::string) reader_.get<std::string_view>();
+    map_.dictionary.bytes.end = offset();
+    return reader_.ok();
+  }
+
+  std::string_view bytes_;
+  abi::Reader reader_;
+  std::uint32_t rows_;
+  ColumnMap map_;
+};
+
 }  // namespace
 
 void encode_column(const ColumnValues& column, ColumnType type, Bytes& out) {
@@ -240,6 +207,70 @@ Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, C
   ColumnValues column;
   if (get_column(reader, rows, only, type, column) && reader.ok() && reader.rest().empty()) return column;
   return bad_column();
+}
+
+Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t page_rows) {
+  return Mapper(bytes, rows, page_rows).run(type);
+}
+
+Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
+                                      SharedDictionary* shared) {
+  abi::Reader reader(bytes);
+  if (type != ColumnType::string) {
+    if (reader.get<std::uint32_t>() != codes) return bad_column();
+    return decode_page({.rows = codes, .values = {reader.rest()}}, type);
+  }
+  ColumnValues column{.numbers = Numbers(codes)};
+  if (!get_texts(reader, codes, column) || column.texts.size() != codes) return bad_column();
+  std::iota(column.numbers.begin(), column.numbers.end(), 0);
+  return OwnedColumn(std::move(column), shared);
+}
+
+Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type) {
+  Buffer values;
+  Buffer nulls;
+  const Range allowed = page.dictionary ? Range{0, page.codes - 1} : allowed_numbers(type);
+  const auto stored = unpack_narrow(page.values, page.rows, allowed, values);
+  const auto flags = page.nulls.bytes.empty() ? Packed() : unpack_narrow(page.nulls, page.rows, {0, 1}, nulls);
+  if (!stored || !flags) return bad_column();
+  ColumnView view = page.dictionary ? page.dictionary->view() : ColumnView();
+  view.values = page.dictionary && !view.own_codes ? look_up(view.values, *stored, page.rows, values) : *stored;
+  view.nulls = *flags;
+  return OwnedColumn(view, std::move(values), std::move(nulls), view.own_codes ? page.dictionary : nullptr);
+}
+
+Result<ColumnValues> decode_rows(const EncodedPage& page, ColumnType type, std::span<const std::uint32_t> rows) {
+  ColumnValues column;
+  const auto get = [&](const Frames& frames, Range allowed, Numbers& into) {
+    abi::Reader reader(frames.bytes);
+    return get_frames(reader, page.rows, into, rows, frames.base) && all_within(into, allowed);
+  };
+  if (!page.nulls.bytes.empty() && !get(page.nulls, {0, 1}, column.nulls)) return bad_column();
+  if (!get(page.values, page.dictionary ? Range{0, page.codes - 1} : allowed_numbers(type), column.numbers))
+    return bad_column();
+  if (!page.dictionary) return column;
+  const ColumnView& distinct = page.dictionary->view();
+  if (type != ColumnType::string) {
+    for (std::int64_t& code : column.numbers) code = distinct.values[code];
+    return column;
+  }
+  Numbering<std::int64_t> used;
+  for (std::int64_t& code : column.numbers) code = used.number_of(code);
+  for (const std::int64_t code : used.keys()) column.texts.push_back(distinct.text_at(code));
+  column.text_owners = {page.dictionary};
+  return column;
+}
+
+Result<OwnedColumn> decode_whole(std::string_view bytes, std::uint32_t rows, ColumnType type,
+                                 SharedDictionary* shared) {
+  const ColumnMap map = TH_TRY(map_column(bytes, rows, type, rows));
+  EncodedPage page{.rows = rows, .values = {map.values[0].in(bytes)}, .codes = map.codes};
+  if (!map.nulls.empty()) page.nulls = {map.nulls[0].in(bytes)};
+  if (map.codes > 0) {
+    page.dictionary =
+        std::make_shared<OwnedColumn>(TH_TRY(decode_dictionary(map.dictionary.in(bytes), map.codes, type, shared)));
+  }
+  return decode_page(page, type);
 }
 
 Result<CodedTokens> decode_tokens(std::string_view bytes, std::uint32_t rows, ColumnType type) {

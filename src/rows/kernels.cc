@@ -131,11 +131,77 @@ void test(const Packed& values, Run run, Range range, std::uint64_t flip, std::u
   }
 }
 
-// These two are plain loops, which the compiler does well once it may use the instruction set.
+// Eight values fill whole bytes, so each group of eight, or of a vector's lanes if there are more, has the same shifts.
+// A lane takes the two words of the group's bytes that its value may lie in.
+template <class Out>
+HWY_INLINE void unpack_as(std::span<const Frame> frames, std::int64_t base, Out* out) {
+  using Lane = std::conditional_t<sizeof(Out) == 8, std::uint64_t, std::uint32_t>;
+  constexpr Tag<Lane> lanes;
+  constexpr std::uint32_t kStep = hn::MaxLanes(lanes);
+  for (const Frame frame : frames) {
+    const auto rise = static_cast<Lane>(Range{base, frame.base}.spread());
+    if constexpr (kStep >= 8 && !HWY_HAVE_SCALABLE) {
+      constexpr int kLaneBits = sizeof(Lane) * 8;
+      const hn::Rebind<std::uint32_t, Tag<Lane>> small;
+      const auto starts = [&](auto tag) {
+        const auto narrow = hn::Mul(hn::Iota(small, 0), hn::Set(small, frame.bits));
+        if constexpr (sizeof(Lane) == 8) {
+          return hn::PromoteTo(tag, narrow);
+        } else {
+          return narrow;
+        }
+      }(lanes);
+      const auto words = hn::ShiftRight<std::countr_zero(unsigned{kLaneBits})>(starts);
+      const auto low_words = hn::IndicesFromVec(lanes, words);
+      const auto high_words =
+          hn::IndicesFromVec(lanes, hn::And(hn::Add(words, hn::Set(lanes, 1)), hn::Set(lanes, kStep - 1)));
+      const auto down = hn::And(starts, hn::Set(lanes, kLaneBits - 1));
+      const auto up = hn::Sub(hn::Set(lanes, kLaneBits - 1), down);
+      const auto mask = hn::Set(lanes, static_cast<Lane>(frame.most_offset()));
+      const char* in = frame.packed;
+      for (std::uint32_t at = 0; at < frame.count; at += kStep, in += kStep / 8 * frame.bits) {
+        const auto bytes = hn::BitCast(
+            lanes, hn::LoadU(hn::Repartition<std::uint8_t, Tag<Lane>>(), reinterpret_cast<const std::uint8_t*>(in)));
+        const auto low = hn::TableLookupLanes(bytes, low_words) >> down;
+        const auto high = hn::ShiftLeft<1>(hn::TableLookupLanes(bytes, high_words)) << up;
+        store_narrowed(hn::Add(hn::And(hn::Or(low, high), mask), hn::Set(lanes, rise)), lanes, out + at);
+      }
+    } else {
+      Frame group{frame.packed, static_cast<std::int64_t>(rise), frame.bits};
+      for (std::uint32_t done = 0; done < frame.count; done += 8, group.packed += frame.bits) {
+        for (std::uint32_t at = 0; at < 8; ++at) out[done + at] = static_cast<Out>(group[at]);
+      }
+    }
+    out += frame.count;
+  }
+}
+
+void unpack(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out) {
+  if (out_width == 1) unpack_as(frames, base, reinterpret_cast<std::uint8_t*>(out));
+  if (out_width == 2) unpack_as(frames, base, reinterpret_cast<std::uint16_t*>(out));
+  if (out_width == 4) unpack_as(frames, base, reinterpret_cast<std::uint32_t*>(out));
+  if (out_width == 8) unpack_as(frames, base, reinterpret_cast<std::uint64_t*>(out));
+}
+
+// The rest are plain loops, which the compiler does well once it may use the instruction set.
 std::uint32_t count(std::uint32_t rows, const std::uint64_t* mask) {
   std::uint32_t set = 0;
   for (std::uint32_t word = 0; word < mask_words(rows); ++word) set += std::popcount(mask[word]);
   return set;
+}
+
+template <class T>
+HWY_INLINE T highest_as(const T* offsets, std::uint32_t count) {
+  T most = 0;
+  for (std::uint32_t at = 0; at < count; ++at) most = std::max(most, offsets[at]);
+  return most;
+}
+
+std::uint64_t highest(const Packed& values, std::uint32_t count) {
+  if (values.width == 1) return highest_as(values.as<std::uint8_t>(), count);
+  if (values.width == 2) return highest_as(values.as<std::uint16_t>(), count);
+  if (values.width == 4) return highest_as(values.as<std::uint32_t>(), count);
+  return values.width == 8 ? highest_as(values.as<std::uint64_t>(), count) : 0;
 }
 
 Range extremes(const std::int64_t* values, std::size_t size) {
@@ -153,7 +219,9 @@ namespace {
 
 HWY_EXPORT(copy);
 HWY_EXPORT(test);
+HWY_EXPORT(unpack);
 HWY_EXPORT(count);
+HWY_EXPORT(highest);
 HWY_EXPORT(extremes);
 
 // All that the width and base can express.
@@ -196,6 +264,14 @@ void keep_outside(const Packed& values, Run run, Range range, std::uint64_t* mas
 
 void copy_values(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t out_width, std::byte* out) {
   HWY_DYNAMIC_DISPATCH(copy)(values, run, mask, out_width, out);
+}
+
+void unpack_frames(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out) {
+  HWY_DYNAMIC_DISPATCH(unpack)(frames, base, out_width, out);
+}
+
+std::uint64_t highest_offset(const Packed& values, std::uint32_t count) {
+  return HWY_DYNAMIC_DISPATCH(highest)(values, count);
 }
 
 Range range_of(const std::int64_t* values, std::size_t count) { return HWY_DYNAMIC_DISPATCH(extremes)(values, count); }

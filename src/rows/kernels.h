@@ -34,6 +34,26 @@ void keep_outside(const Packed& values, Run run, Range range, std::uint64_t* mas
 // at least values.width.
 void copy_values(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t out_width, std::byte* out);
 
+// Values that are packed from the lowest bit up, as offsets from a base. Reading them may read kVectorSlackBytes more.
+struct Frame {
+  const char* packed = nullptr;
+  std::int64_t base = 0;
+  std::uint32_t bits = 0;  // 0 to 56, or 64.
+  std::uint32_t count = 0;
+
+  std::uint64_t most_offset() const { return bits == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << bits) - 1; }
+  std::int64_t operator[](std::size_t at) const {
+    std::uint64_t word = 0;
+    std::memcpy(&word, packed + at * bits / 8, sizeof word);
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + ((word >> (at * bits % 8)) & most_offset()));
+  }
+};
+
+// Writes the values of one frame after another, less `base`, as integers of `out_width` bytes. No frame is wider.
+void unpack_frames(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out);
+
+// The highest of the first `count` offsets from the base.
+std::uint64_t highest_offset(const Packed& values, std::uint32_t count);
 Range range_of(const std::int64_t* values, std::size_t count);
 
 }  // namespace th::rows

@@ -12,37 +12,53 @@ void store_offsets(std::span<const std::int64_t> values, std::int64_t base, std:
   });
 }
 
-template <class T>
-void store_picked(const Packed& from, std::span<const std::uint32_t> rows, std::byte* out) {
-  std::ranges::transform(rows, reinterpret_cast<T*>(out), [in = from.as<T>()](std::uint32_t row) { return in[row]; });
+// Calls `visit` with a value of the unsigned type of this width.
+template <class Visit>
+void with_type_of(std::uint8_t width, Visit visit) {
+  if (width == 1) visit(std::uint8_t{});
+  if (width == 2) visit(std::uint16_t{});
+  if (width == 4) visit(std::uint32_t{});
+  if (width == 8) visit(std::uint64_t{});
+}
+
+template <class T, class Code>
+void store_picked(const T* __restrict in, const Code* __restrict codes, std::size_t count, T* __restrict out) {
+#pragma GCC unroll 8
+  for (std::size_t at = 0; at < count; ++at) out[at] = in[codes[at]];
 }
 
 }  // namespace
 
 Range Range::of(std::span<const std::int64_t> values) { return range_of(values.data(), values.size()); }
 
-Packed pack(std::span<const std::int64_t> values, Buffer& storage) {
-  if (values.empty()) return {};
-  const Range range = Range::of(values);
+Packed make_room(Range range, std::size_t count, Buffer& storage) {
   const auto bytes = static_cast<unsigned>((std::bit_width(range.spread()) + 7) / 8);
   if (bytes == 0) return {.base = range.min};
   const auto width = static_cast<std::uint8_t>(std::bit_ceil(bytes));
-  const std::int64_t base = width == 8 ? 0 : range.min;
-  storage = Buffer(values.size() * width);
-  if (width == 1) store_offsets<std::uint8_t>(values, base, storage.data());
-  if (width == 2) store_offsets<std::uint16_t>(values, base, storage.data());
-  if (width == 4) store_offsets<std::uint32_t>(values, base, storage.data());
-  if (width == 8) store_offsets<std::uint64_t>(values, base, storage.data());
-  return {storage.data(), base, width};
+  storage = Buffer::to_overwrite(count * width);
+  return {storage.data(), width == 8 ? 0 : range.min, width};
+}
+
+Packed pack(std::span<const std::int64_t> values, Buffer& storage) {
+  if (values.empty()) return {};
+  const Packed packed = make_room(Range::of(values), values.size(), storage);
+  with_type_of(packed.width, [&]<class T>(T) { store_offsets<T>(values, packed.base, storage.data()); });
+  return packed;
 }
 
 Packed pick(const Packed& from, std::span<const std::uint32_t> rows, Buffer& storage) {
-  if (from.width == 0) return from;
-  Buffer picked(rows.size() * from.width);
-  if (from.width == 1) store_picked<std::uint8_t>(from, rows, picked.data());
-  if (from.width == 2) store_picked<std::uint16_t>(from, rows, picked.data());
-  if (from.width == 4) store_picked<std::uint32_t>(from, rows, picked.data());
-  if (from.width == 8) store_picked<std::uint64_t>(from, rows, picked.data());
+  const Packed codes{reinterpret_cast<const std::byte*>(rows.data()), 0, sizeof rows[0]};
+  return look_up(from, codes, static_cast<std::uint32_t>(rows.size()), storage);
+}
+
+Packed look_up(const Packed& from, const Packed& codes, std::uint32_t count, Buffer& storage) {
+  if (from.width == 0 || codes.width == 0) return {.base = from[codes.base]};
+  Buffer picked = Buffer::to_overwrite(std::size_t{count} * from.width);
+  with_type_of(from.width, [&]<class T>(T) {
+    with_type_of(codes.width, [&]<class Code>(Code) {
+      store_picked(from.as<T>() + codes.base, codes.as<Code>(), count, reinterpret_cast<T*>(picked.data()));
+    });
+  });
   storage = std::move(picked);
   return {storage.data(), from.base, from.width};
 }

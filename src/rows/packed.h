@@ -51,12 +51,19 @@ inline void prefetch(const void* start, std::size_t size_bytes) {
   }
 }
 
-// Zeroed memory with slack at its end.
+// Memory with slack at its end, zeroed unless it comes from to_overwrite().
 class Buffer {
  public:
   Buffer() = default;
   explicit Buffer(std::size_t size_bytes)
       : size_bytes_(size_bytes + kVectorSlackBytes), bytes_(std::make_unique<std::byte[]>(size_bytes_)) {}
+
+  static Buffer to_overwrite(std::size_t size_bytes) {
+    Buffer buffer;
+    buffer.size_bytes_ = size_bytes + kVectorSlackBytes;
+    buffer.bytes_ = std::make_unique_for_overwrite<std::byte[]>(buffer.size_bytes_);
+    return buffer;
+  }
 
   std::byte* data() const { return bytes_.get(); }
   std::size_t size_bytes() const { return size_bytes_; }
@@ -91,11 +98,17 @@ struct Packed {
   }
 };
 
+// Room in `storage` for this many values of the range, at the least width that holds them.
+Packed make_room(Range range, std::size_t count, Buffer& storage);
+
 // Stores the values in `storage` at the least width that holds them. At width 8 the base is 0.
 Packed pack(std::span<const std::int64_t> values, Buffer& storage);
 
 // Stores these rows of `from` in `storage`, which may be the one that holds `from`.
 Packed pick(const Packed& from, std::span<const std::uint32_t> rows, Buffer& storage);
+
+// Stores the row of `from` that each of the first `count` codes names. The codes are at most 4 bytes wide.
+Packed look_up(const Packed& from, const Packed& codes, std::uint32_t count, Buffer& storage);
 
 // Floats are stored as integers that sort the same way, so that one kind of filter serves both. Its own inverse.
 constexpr std::int64_t flip_float_bits(std::int64_t bits) {

@@ -1,9 +1,26 @@
 #include "rows/row_selector.h"
 
+#include "base/check.h"
 #include "rows/kernels.h"
 #include "rows/search.h"
 
 namespace th::rows {
+namespace {
+
+// A block is among the newest if at most this many follow it, with at most this many rows: half of a full block.
+constexpr std::size_t kMostNewerSegments = 5;
+constexpr std::uint64_t kMostNewerRows = 65'536;
+// After this many pages in a row had a selected row, the filter is unlikely to spare a page.
+constexpr std::uint32_t kFruitfulPagesToReadAhead = 2;
+
+bool is_among_newest(std::span<const Segment> newer) {
+  if (newer.size() > kMostNewerSegments) return false;
+  std::uint64_t rows = 0;
+  for (const Segment& segment : newer) rows += segment.rows;
+  return rows <= kMostNewerRows;
+}
+
+}  // namespace
 
 RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
                          std::span<const BoundFilter> filters)
@@ -25,6 +42,7 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   keys_ = keys;
   stretches_due_ = {};
   runs_.clear();
+  pages_.close();
   fetched_ = 0;
   window_ = whole_window_ & within;
   const bool hopeless =
@@ -37,6 +55,7 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
 void RowSelector::open(std::span<const Stretch> stretches) {
   keys_ = nullptr;
   runs_.clear();
+  pages_.close();
   fetched_ = 0;
   memory_due_ = false;
   segments_due_ = 0;
@@ -46,6 +65,7 @@ void RowSelector::open(std::span<const Stretch> stretches) {
 void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
   keys_ = nullptr;
   runs_.clear();
+  pages_.close();
   fetched_ = 0;
   window_ = whole_window_ & within;
   memory_due_ = false;
@@ -57,15 +77,20 @@ Result<Piece> RowSelector::next(std::uint32_t most_rows) {
   while (!runs_.empty() || TH_TRY(next_run())) {
     if (runs_.empty()) continue;
     Run& rest = runs_.back();
-    const Run run = rest.first(std::min(most_rows, kPieceRows));
+    // A page is long enough for the CPU to fetch ahead by itself, and a filter may need little of it.
+    const bool paged = pages_.is_open();
+    const Run run = rest.first(std::min(most_rows, paged ? kMaskRows : kPieceRows));
     rest.begin = run.end;
-    if (key_column_ == nullptr) fetch_ahead({run.begin, rest.first(kPieceRows).end});
+    if (key_column_ == nullptr && !paged) fetch_ahead({run.begin, rest.first(kPieceRows).end});
     if (rest.size() == 0) {
       runs_.pop_back();
       fetched_ = 0;
     }
     const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
-    if (selected > 0) return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
+    if (selected == 0) continue;
+    if (std::exchange(outputs_due_, false))
+      TH_TRY(load_from_page(0, outputs_, ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered()));
+    return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
   }
   return Piece();
 }
@@ -85,13 +110,15 @@ Result<bool> RowSelector::next_run() {
     enter_memory();
     return true;
   }
-  while (segments_due_ > 0) {
-    const Segment& segment = version_->layout->segments[--segments_due_];
-    if (segment.order_reach < window_.min) break;
-    if (segment.order.overlaps(window_)) TH_TRY(enter_block(segment));
+  while (!pages_.has_more() && segments_due_ > 0) {
+    segments_due_ = version_->layout->end_of_overlapping(segments_due_, window_);
+    if (segments_due_ > 0) TH_TRY(enter_block(version_->layout->segments[--segments_due_]));
     if (!runs_.empty()) return true;
   }
-  segments_due_ = 0;
+  if (pages_.has_more()) {
+    TH_TRY(enter_page());
+    return true;
+  }
   leave();
   return keys_ != nullptr ? keyed_.next({views_.data(), views_.size()}, runs_) : false;
 }
@@ -99,6 +126,8 @@ Result<bool> RowSelector::next_run() {
 void RowSelector::leave() {
   ++source_;
   pinned_ = nullptr;
+  pages_.close();
+  outputs_due_ = false;
   key_column_ = nullptr;
   order_column_ = nullptr;
   dead_ = nullptr;
@@ -106,7 +135,7 @@ void RowSelector::leave() {
 
 std::shared_ptr<const void> RowSelector::owner() const {
   if (keys_ != nullptr) return keyed_.owner();
-  return pinned_;
+  return pages_.is_open() ? pages_.owner() : pinned_;
 }
 
 void RowSelector::enter_stretch() {
@@ -137,9 +166,11 @@ void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_
 
 Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
+  dead_ = segment.dead.get();
+  if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
+    return pages_.open(*segment.block, window_, positions_.size());
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();
-  dead_ = segment.dead.get();
 
   Run run{0, segment.rows};
   if (shape_->order && !window_.contains(segment.order))
@@ -148,6 +179,19 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   for (std::size_t at = 0; at < positions_.size(); ++at)
     views_[at] = TH_TRY(pinned_->column(positions_[at], RowOrder::stored));
   runs_.push_back(run);
+  return {};
+}
+
+Result<> RowSelector::enter_page() {
+  TH_PROBE("rows_page");
+  ++source_;
+  if (std::exchange(outputs_due_, true)) fruitful_pages_ = 0;
+  runs_.push_back(pages_.next());
+  return load_from_page(outputs_, positions_.size(), true);
+}
+
+Result<> RowSelector::load_from_page(std::size_t begin, std::size_t end, bool ahead) {
+  for (std::size_t at = begin; at < end; ++at) views_[at] = TH_TRY(pages_.column(at, positions_[at], ahead));
   return {};
 }
 
@@ -163,7 +207,8 @@ bool RowSelector::apply_filters(Run run) {
     if (count_mask(run.size(), mask) == 0) return true;
   }
   if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
-  if (dead_ != nullptr) dead_->clear_from(run, mask);
+  const std::uint32_t first_row = pages_.is_open() ? pages_.first_row() : 0;
+  if (dead_ != nullptr) dead_->clear_from({first_row + run.begin, first_row + run.end}, mask);
   if (thinned) keyed_.thin(run, mask);
   keep_passing(views_.data(), run, mask);
   return true;

@@ -4,6 +4,7 @@
 
 #include "rows/cached_block.h"
 #include "rows/keyed_rows.h"
+#include "rows/page_walk.h"
 #include "rows/predicate.h"
 #include "rows/scan_spec.h"
 #include "rows/table_version.h"
@@ -28,7 +29,8 @@ struct Stretch {
 
 // Finds the rows of a table that a scan wants: the memory table first, then the blocks from the newest. Filters on the
 // order column become a window, which prunes blocks and narrows runs by search; the others are applied to what is left.
-// Once it has warmed up it allocates nothing. One thread.
+// The newest blocks, which most scans read, are cached in whole columns, and the others in pages. Once it has warmed up
+// it allocates nothing. One thread.
 class RowSelector {
  public:
   // Short enough for the CPU to fetch all of the next piece while this one, or the guest, is at work.
@@ -70,6 +72,8 @@ class RowSelector {
   void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
   Result<> enter_block(const Segment& segment);
+  Result<> enter_page();
+  Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead);
   bool apply_filters(Run run);
 
   std::shared_ptr<const Shape> shape_;
@@ -87,6 +91,9 @@ class RowSelector {
   std::span<const Stretch> stretches_due_;
 
   std::shared_ptr<CachedBlock> pinned_;
+  PageWalk pages_;
+  bool outputs_due_ = false;          // No row of the current page was selected yet, so only its filters are loaded.
+  std::uint32_t fruitful_pages_ = 0;  // How many pages in a row had a selected row.
   std::uint64_t source_ = 0;
   absl::InlinedVector<const ColumnView*, 6> views_;  // For positions_.
   const ColumnView* key_column_ = nullptr;           // Set if each row's key must be checked.

@@ -25,10 +25,14 @@ struct Layout {
   // Fills in all but `block` and `dead` of the segments.
   Layout(std::shared_ptr<const Shape> table_shape, std::vector<Segment> oldest_first);
 
+  // One past the newest of the first `end` segments that overlaps the window, or 0 if none does.
+  std::size_t end_of_overlapping(std::size_t end, Range window) const;
+
   std::shared_ptr<const Shape> shape;
   std::vector<Segment> segments;
   std::vector<Range> key_ranks;  // Over all blocks.
   Range orders;
+  std::vector<Range> group_orders;  // Of each whole group of segments, so that a search can pass over it.
   std::uint64_t live_rows = 0;
   std::uint64_t size_bytes = 0;
 };

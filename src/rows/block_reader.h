@@ -1,0 +1,70 @@
+#pragma once
+
+#include "rows/block.h"
+#include "rows/column_codec.h"
+
+namespace th::rows {
+
+// Where the pages of one column lie in a block's file, with a checksum for each. The file has one checksum for the
+// whole column, so the map is made from the whole column when that is first read, and then stays in the cache.
+struct PageMap : ColumnMap {
+  std::uint64_t offset = 0;          // Of the column.
+  std::vector<std::int64_t> firsts;  // Of the order column alone: the first value of each page.
+};
+
+using Page = std::shared_ptr<const OwnedColumn>;
+
+// The rows of each page of a block but the last.
+std::uint32_t page_rows_of(std::uint32_t block_rows);
+
+// Reads one block, and checks all that it reads. It opens the file when it first has to, and keeps it open. Positions
+// are those of columns that the block has. The block outlives it. One thread.
+class BlockReader {
+ public:
+  explicit BlockReader(const Block& block) : block_(block), page_rows_(page_rows_of(block.summary().rows)) {}
+
+  std::uint32_t page_rows() const { return page_rows_; }
+
+  // The rows whose order is in the window. It looks into one page for each end that lies inside the block.
+  Result<Run> rows_within(Range window);
+  // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
+  Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
+
+  // The rest put no rows into the cache. This one reads only the pages that hold the rows, which ascend.
+  Result<ColumnValues> read_rows(std::uint32_t position, std::span<const std::uint32_t> rows);
+  Result<ColumnValues> read_values(std::uint32_t position);
+  Result<OwnedColumn> read_whole(std::uint32_t position);
+  Result<CodedTokens> read_partition_keys();
+  Result<Bytes> read_filter(Run lines);
+  Result<> verify();
+
+ private:
+  // The rows of these pages.
+  Run rows_of(Run pages) const;
+  Result<std::uint32_t> first_from(std::int64_t order);
+  Result<std::shared_ptr<const PageMap>> map_of(std::uint32_t position);
+  Result<Page> dictionary_of(std::uint32_t position, const PageMap& map);
+
+  // What these return is valid until the next read into the same buffer.
+  Result<EncodedPage> read_pages(std::uint32_t position, const PageMap& map, Run pages);
+  Result<Frames> read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,
+                              Buffer& buffer);
+  Result<std::string_view> read_column(std::uint32_t position);
+  Result<std::string_view> read(std::uint64_t offset, std::uint64_t size_bytes, Buffer& buffer);
+  Result<> open();
+  Result<Section> section_of(std::uint32_t position);
+
+  // Every error passes through this once.
+  template <class T>
+  Result<T> blamed(Result<T> result) const;
+  std::unexpected<Error> damaged(std::string_view what) const;
+
+  const Block& block_;
+  std::uint32_t page_rows_;
+  Block::Source source_;
+  std::vector<Section> sections_;
+  Buffer values_;
+  Buffer nulls_;
+};
+
+}  // namespace th::rows

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "rows/block_reader.h"
+
+namespace th::rows {
+
+// Goes through the pages of one block that hold the rows of a window, from the last to the first. A column of a page is
+// loaded only when it is asked for. One thread.
+class PageWalk {
+ public:
+  // The block outlives the walk. It will be asked for this many columns, each under a slot of its own.
+  Result<> open(const Block& block, Range window, std::size_t slots);
+  void close();
+
+  bool is_open() const { return reader_.has_value(); }
+  bool has_more() const { return rest_.size() > 0; }
+  // Moves to the next page, and returns the window's rows in it, counted from the page's first.
+  Run next();
+  // In the block, of the current page.
+  std::uint32_t first_row() const { return page_ * reader_->page_rows(); }
+
+  // Of the current page. With `ahead`, the pages still to come are loaded too, in one read.
+  Result<const ColumnView*> column(std::size_t slot, std::uint32_t position, bool ahead);
+  // Keeps the columns of the current page alive.
+  std::shared_ptr<const void> owner() const;
+
+ private:
+  std::size_t index_of(std::size_t slot, std::uint32_t page) const {
+    return slot * pages_.size() + page - pages_.begin;
+  }
+
+  std::optional<BlockReader> reader_;
+  std::uint32_t columns_ = 0;  // Of the block.
+  Run rest_;
+  Run pages_;
+  std::uint32_t page_ = 0;
+  std::vector<Page> held_;  // For each slot, all of pages_.
+};
+
+}  // namespace th::rows

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace th::rows {
+
+class BlockCache;
+
+enum class PartKind : std::uint8_t {
+  map,         // A PageMap.
+  dictionary,  // An OwnedColumn, like the next.
+  page,
+};
+
+// Names something that is derived from one block, and that the cache keeps or evicts by itself.
+struct PartId {
+  PartKind kind = PartKind::map;
+  std::uint32_t column = 0;
+  std::uint32_t index = 0;
+
+  std::uint64_t number() const {
+    return std::uint64_t{std::to_underlying(kind)} << 56 | std::uint64_t{column} << 32 | index;
+  }
+  bool operator==(const PartId&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const PartId& id) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), id.number());
+  }
+};
+
+// Counts memory against the cache while it lives.
+class Charge {
+ public:
+  Charge(std::shared_ptr<BlockCache> cache, std::size_t size_bytes);
+  Charge(Charge&& other) noexcept = default;
+  ~Charge();
+
+ private:
+  std::shared_ptr<BlockCache> cache_;
+  std::size_t size_bytes_;
+};
+
+template <class T>
+struct Charged {
+  T value;
+  Charge charge;
+};
+
+}  // namespace th::rows
