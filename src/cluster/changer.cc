@@ -138,7 +138,7 @@ void Changer::raise_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
   const Bytes command = encode(ResultCommand(RaiseFloor{planted(PlantedFault::no_floor) ? 0 : version}));
   std::vector<Proposal> proposals;
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal)
-    proposals.push_back({result_group(ordinal), command});
+    proposals.push_back({result_group(ordinal), command, /*from_reserve=*/true});
   const Duration timeout = std::max(time_left(*job), kLeastFloorTime);
   proposer_.submit(
       std::move(proposals), timeout, [job = std::move(job), unheard = std::move(unheard)](const auto& outcomes) {

@@ -25,6 +25,15 @@ class KeyValueStore {
                         Fn<bool(std::string_view key, std::string_view value)> visit) = 0;
   virtual Result<> erase_range(std::string_view from, std::string_view to) = 0;
   virtual Result<> flush() = 0;
+  // If the disk is short of room, frees that of a range which was erased before the last flush() and stays empty.
+  virtual Result<> reclaim(std::string_view /*from*/, std::string_view /*to*/) { return {}; }
+
+  struct Size {
+    std::uint64_t stored_bytes = 0;
+    std::uint64_t coming_bytes = 0;  // What flushes and compactions may add without any further write.
+  };
+  // Quick.
+  virtual Size size() { return {}; }
 };
 
 }  // namespace th

@@ -1,12 +1,14 @@
 #include "os/rocks_store.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 
 #include <mutex>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/log.h"
@@ -20,6 +22,34 @@ extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.s
 namespace th {
 namespace {
 
+// The most that one compaction writes: a file of 64 MiB with the ten below it, or level 0 with the level below it.
+constexpr std::uint64_t kLargestCompactionBytes = 1_GiB;
+
+// RocksDB's own logger writes to a file, and in version 7.8 it aborts on its next line once the disk has refused one.
+class NodeLogger final : public rocksdb::Logger {
+ public:
+  NodeLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  [[gnu::format(printf, 2, 0)]] void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> line{};
+    if (std::vsnprintf(line.data(), line.size(), format, arguments) > 0) log::warn("the result store: {}", line.data());
+  }
+};
+
+// Unflushed writes need room that no one has measured, so with a small reserve there are fewer of them.
+std::uint64_t write_buffer_bytes(const Limits& limits) {
+  return std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 16, 1_MiB, 16_MiB);
+}
+
+std::uint64_t property(rocksdb::DB& database, const std::string& name) {
+  std::uint64_t value = 0;
+  return database.GetIntProperty(name, &value) ? value : 0;
+}
+
+std::uint64_t file_bytes(rocksdb::DB& database) { return property(database, rocksdb::DB::Properties::kLiveSstFilesSize); }
+
 rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(limits.result_cache_bytes);
@@ -29,6 +59,8 @@ rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
+  // With shortened keys, the size of a range would lack its last block in each file, which may be a whole large result.
+  table.index_shortening = rocksdb::BlockBasedTableOptions::IndexShorteningMode::kNoShortening;
   table.checksum = rocksdb::kXXH3;
   return table;
 }
@@ -42,7 +74,7 @@ rocksdb::Options database_options(const Limits& limits) {
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   // A stalled write stalls every call of the group, and checkpoints make many small files. Leave room for both.
-  options.write_buffer_size = 16_MiB;
+  options.write_buffer_size = write_buffer_bytes(limits);
   options.max_write_buffer_number = 8;
   options.level0_file_num_compaction_trigger = 8;
   options.level0_slowdown_writes_trigger = 48;
@@ -53,9 +85,8 @@ rocksdb::Options database_options(const Limits& limits) {
   options.max_open_files = 1024;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 1_MiB;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<NodeLogger>();
+  options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
@@ -144,6 +175,8 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   const rocksdb::Status status = rocksdb::DB::Open(database_options(limits_), folder_, &opened);
   database_.reset(opened);
   ++opened_count_;
+  compactions_paused_ = true;
+  if (database_) pace_compactions(*database_);
   // Without its CURRENT file, a database's other files make it an invalid argument.
   return is_damage(status) || status.IsInvalidArgument() ? set_aside(status) : to_result(status);
 }
@@ -175,7 +208,10 @@ Result<std::optional<Bytes>> RocksStore::get(std::string_view key) {
 Result<> RocksStore::write(const std::vector<Change>& batch) {
   rocksdb::WriteBatch changes;
   for (const auto& [key, value] : batch) TH_TRY(to_result(value ? changes.Put(key, *value) : changes.Delete(key)));
-  return with_database(IfAbsent::create, [&](rocksdb::DB& database) { return write_batch(database, changes); });
+  return with_database(IfAbsent::create, [&](rocksdb::DB& database) {
+    if ((unpaced_bytes_ += changes.GetDataSize()) > write_buffer_bytes(limits_) / 2) pace_compactions(database);
+    return write_batch(database, changes);
+  });
 }
 
 Result<> RocksStore::scan(std::string_view from, std::string_view to,
@@ -190,10 +226,69 @@ Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
 }
 
 Result<> RocksStore::flush() {
-  return with_database(IfAbsent::skip, [](rocksdb::DB& database) {
+  return with_database(IfAbsent::skip, [this](rocksdb::DB& database) {
+    pace_compactions(database);
     const rocksdb::Status status = database.Flush({});
     return status.IsIOError() && database.Resume().ok() ? database.Flush({}) : status;
   });
+}
+
+KeyValueStore::Size RocksStore::size() {
+  const std::shared_lock reading(mutex_);
+  if (!database_) return {};
+  Size size{file_bytes(*database_), property(*database_, rocksdb::DB::Properties::kCurSizeAllMemTables)};
+  if (property(*database_, rocksdb::DB::Properties::kNumRunningCompactions) == 0) return size;
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_->GetLiveFilesMetaData(&files);
+  for (const auto& file : files) size.coming_bytes += file.being_compacted ? file.size : 0;
+  return size;
+}
+
+// A disk that cannot be measured counts as full.
+std::uint64_t RocksStore::free_bytes() const { return PosixFiles(folder_.parent_path()).free_bytes().value_or(0); }
+
+// While they are paused, RocksDB also holds up no write for the number of files.
+void RocksStore::pace_compactions(rocksdb::DB& database) {
+  const std::lock_guard lock(pacing_mutex_);
+  unpaced_bytes_ = 0;
+  const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
+  const bool pause = free_bytes() < output_bytes + std::min(output_bytes, limits_.disk_reserve_bytes);
+  if (pause != compactions_paused_ && database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
+    compactions_paused_ = pause;
+}
+
+Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
+  if (free_bytes() / 2 >= limits_.disk_reserve_bytes) return {};
+  const std::lock_guard lock(reclaim_mutex_);
+  dead_ranges_[Bytes(from)] = to;
+  const Result<> reclaimed = with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
+    const rocksdb::Slice begin(from);
+    const rocksdb::Slice end(to);
+    // This needs no room, but leaves the files that hold anything else, and all of level 0.
+    const rocksdb::Status dropped =
+        rocksdb::DeleteFilesInRange(&database, database.DefaultColumnFamily(), &begin, &end, /*include_end=*/false);
+    return dropped.ok() ? compact_dead(database) : dropped;
+  });
+  if (reclaimed || reclaimed.error().code == Code::corrupt) return reclaimed;
+  log::warn("expired results stay on the disk for now: {}", reclaimed.error().detail);
+  return {};
+}
+
+// Rewrites the files of the dead ranges, if what is still alive in them fits and enough is gained.
+rocksdb::Status RocksStore::compact_dead(rocksdb::DB& database) {
+  std::vector<rocksdb::Range> ranges;
+  for (const auto& [from, to] : dead_ranges_) ranges.emplace_back(from, to);
+  std::vector<std::uint64_t> sizes(ranges.size());
+  rocksdb::Status status = database.GetApproximateSizes(ranges.data(), static_cast<int>(ranges.size()), sizes.data());
+  const std::uint64_t all_bytes = file_bytes(database);
+  const std::uint64_t dead_bytes = std::min(std::reduce(sizes.begin(), sizes.end()), all_bytes);
+  const std::uint64_t output_bytes = std::min(all_bytes - dead_bytes, kLargestCompactionBytes);
+  const std::uint64_t margin_bytes = std::min(output_bytes, limits_.disk_reserve_bytes / 8);
+  if (dead_bytes <= output_bytes / 4 || free_bytes() < output_bytes + margin_bytes) return status;
+  for (std::size_t at = 0; at < ranges.size() && status.ok(); ++at) {
+    if (sizes[at] > 0) status = database.CompactRange({}, &ranges[at].start, &ranges[at].limit);
+  }
+  return status;
 }
 
 }  // namespace th

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <shared_mutex>
 
 #include "base/limits.h"
@@ -18,6 +21,8 @@ namespace th {
 //
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
 // Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
+//
+// A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the disk.
 class RocksStore final : public KeyValueStore {
  public:
   RocksStore(std::filesystem::path folder, const Limits& limits);
@@ -29,6 +34,8 @@ class RocksStore final : public KeyValueStore {
                 Fn<bool(std::string_view key, std::string_view value)> visit) override;
   Result<> erase_range(std::string_view from, std::string_view to) override;
   Result<> flush() override;
+  Result<> reclaim(std::string_view from, std::string_view to) override;
+  Size size() override;
 
  private:
   enum class IfAbsent : std::uint8_t { skip, create };
@@ -37,6 +44,9 @@ class RocksStore final : public KeyValueStore {
   Result<> with_database(IfAbsent if_absent, Action action);
   Result<> open(IfAbsent if_absent);
   Result<> set_aside(const rocksdb::Status& cause);
+  std::uint64_t free_bytes() const;
+  void pace_compactions(rocksdb::DB& database);
+  rocksdb::Status compact_dead(rocksdb::DB& database);
 
   const std::filesystem::path folder_;
   const Limits& limits_;
@@ -44,6 +54,12 @@ class RocksStore final : public KeyValueStore {
   std::unique_ptr<rocksdb::DB> database_;
   bool absent_ = false;
   std::uint64_t opened_count_ = 0;
+
+  std::mutex pacing_mutex_;
+  bool compactions_paused_ = false;
+  std::atomic<std::uint64_t> unpaced_bytes_ = 0;  // Written since pace_compactions().
+  std::mutex reclaim_mutex_;
+  std::map<Bytes, Bytes> dead_ranges_;  // From and to, as given to reclaim().
 };
 
 }  // namespace th

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <rocksdb/db.h>
+#include <sys/mount.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/check.h"
 #include "base/hash.h"
@@ -135,6 +137,64 @@ TEST_F(Rocks, R4_ADamagedManifestSetsTheStoreAside) {
   fill_and_close();
   std::fstream(file_named("MANIFEST"), std::ios::in | std::ios::out).seekp(12).put('\xff').flush();
   expect_set_aside();
+}
+
+class RocksOnSmallDisk : public Rocks {
+ protected:
+  void SetUp() override {
+    if (mount("tmpfs", folder.path().c_str(), "tmpfs", 0, "size=24m") != 0) GTEST_SKIP() << "it may not mount a tmpfs";
+    limits.disk_reserve_bytes = 16_MiB;
+  }
+  void TearDown() override {
+    store.reset();
+    umount(folder.path().c_str());
+  }
+
+  // Takes all the room but this much.
+  void leave_only(std::uint64_t size_bytes) {
+    fs::remove(folder / "ballast");
+    const std::uint64_t free_bytes = fs::space(folder.path()).available;
+    std::ofstream(folder / "ballast") << Bytes(free_bytes - std::min(free_bytes, size_bytes), 'x');
+  }
+
+  static Bytes noise(int key) {
+    std::mt19937 random(key);
+    Bytes value(20'000, '\0');
+    for (char& byte : value) byte = static_cast<char>(random());
+    return value;
+  }
+  static Bytes name_of(int key) { return fmt::format("k{:04}", key); }
+};
+
+TEST_F(RocksOnSmallDisk, C2_AFullDiskIsAnErrorThatPassesAndLosesNothing) {
+  std::mt19937 random(1);  // NOLINT(cert-msc*)
+  std::vector<int> written;
+  int refusals = 0;
+  for (int key = 0; key < 400; ++key) {
+    if (key % 20 == 10) leave_only(random() % 2 * (random() % 100'000));
+    if (key % 60 == 0) fs::remove(folder / "ballast");
+    Result<> outcome = store->write({{name_of(key), noise(key)}});
+    if (outcome) written.push_back(key);
+    if (key % 3 == 0) outcome = store->flush();
+    if (!outcome) ASSERT_NE(outcome.error().code, Code::corrupt) << outcome.error().detail;
+    refusals += !outcome && outcome.error().code == Code::disk_full ? 1 : 0;
+  }
+  EXPECT_GT(refusals, 0);
+  fs::remove(folder / "ballast");
+  ASSERT_TRUE(test::eventually([&] { return store->flush().has_value(); }));
+  leave_only(0);
+  reopen();
+  EXPECT_EQ(store->get(name_of(0)).error().code, Code::disk_full);
+  fs::remove(folder / "ballast");
+  for (const int key : written) ASSERT_EQ(store->get(name_of(key)).value(), noise(key));
+}
+
+TEST_F(RocksOnSmallDisk, C2_ErasedRangesGiveTheirRoomBack) {
+  for (int key = 0; key < 1000; ++key) ASSERT_TRUE(store->write({{name_of(key), noise(key)}, {"a", "kept"}}));
+  ASSERT_TRUE(store->erase_range(name_of(0), name_of(950)) && store->flush());
+  ASSERT_TRUE(store->reclaim(name_of(0), name_of(950)));
+  EXPECT_TRUE(test::eventually([&] { return fs::space(folder.path()).available > 20_MiB; }));
+  EXPECT_EQ(keys().size(), 51);
 }
 
 class RocksMissing : public Rocks, public testing::WithParamInterface<const char*> {};

@@ -12,8 +12,8 @@ constexpr unsigned kMostRunning = 2;
 constexpr Duration kReviewInterval = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
 
-std::uint64_t allowance(const Limits& limits, Member self, GroupId group) {
-  const std::uint64_t half = limits.log_keep_bytes / 2;
+std::uint64_t allowance(std::uint64_t keep_bytes, Member self, GroupId group) {
+  const std::uint64_t half = keep_bytes / 2;
   return half + checksum(encode(group), self.incarnation.value) % (half + 1);
 }
 
@@ -133,36 +133,38 @@ void Checkpoints::delete_files(const std::shared_ptr<Replica>& replica, std::vec
       std::move(release));
 }
 
-void Checkpoints::tick() {
+void Checkpoints::tick(Room room) {
   if (!wishes_.empty()) groups_.wake();
   const Limits& limits = env_.limits;
+  const std::uint64_t keep_bytes = room == Room::ample ? limits.log_keep_bytes : std::min(limits.log_keep_bytes, limits.log_segment_bytes);
+  if (room != Room::ample) store_.free_spares();
   const std::uint64_t weight = store_.weight();
-  const bool grew = weight > reviewed_weight_ + limits.log_keep_bytes / 64;
+  const bool grew = weight > reviewed_weight_ + keep_bytes / 64;
   const std::uint64_t damaged = store_.damaged_segment();
-  if ((weight <= limits.log_keep_bytes / 2 && damaged == 0) || (!grew && env_.loop.now() < next_review_)) return;
+  if ((weight <= keep_bytes / 2 && damaged == 0) || (!grew && env_.loop.now() < next_review_)) return;
   next_review_ = env_.loop.now() + kReviewInterval;
-  if (store_.node_segment() <= damaged || store_.weight_from(store_.node_segment()) > limits.log_keep_bytes / 2) {
+  if (store_.node_segment() <= damaged || store_.weight_from(store_.node_segment()) > keep_bytes / 2) {
     store_.save_node();
   }
   for (const auto& [id, replica] : groups_.all()) {
     const std::uint64_t first = store_.first_needed_segment(*replica);
-    if (first <= damaged || store_.weight_from(first) > allowance(limits, store_.self(), id)) {
-      release_log(*replica, first <= damaged);
+    if (first <= damaged || store_.weight_from(first) > allowance(keep_bytes, store_.self(), id)) {
+      release_log(*replica, keep_bytes, first <= damaged);
     }
   }
   store_.trim();
   reviewed_weight_ = store_.weight();
 }
 
-void Checkpoints::release_log(Replica& replica, bool damaged) {
+void Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {
   if (replica.busy || carrying_.contains(replica.id)) return;
   const raft::Log& log = replica.raft.log();
   const std::uint64_t tail = log.weight(replica.base.position.index, log.last_index());
-  const bool tiny = tail <= env_.limits.log_keep_bytes / 16 / std::max<std::size_t>(groups_.all().size(), 256);
+  const bool tiny = tail <= keep_bytes / 16 / std::max<std::size_t>(groups_.all().size(), 256);
   if ((!tiny || damaged) && replica.health == Health::ready && replica.applied > replica.base.position.index) {
     return request(replica);
   }
-  if (tail <= env_.limits.log_keep_bytes / 8) carry(replica);
+  if (tail <= keep_bytes / 8) carry(replica);
 }
 
 void Checkpoints::carry(Replica& replica) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/machines.h"
+#include "replica/room.h"
 
 namespace th::replica {
 
@@ -25,7 +26,8 @@ class Checkpoints {
   // Whether the log has outgrown its limit by far, so that writes must wait.
   bool behind() const;
 
-  void tick();
+  // A node that is short of room keeps hardly any log, which holds a second copy of its newest rows and results.
+  void tick(Room room);
   // Starts what it can. Call it before Machines::end_turn(), which would take the machines again.
   void end_turn();
 
@@ -40,7 +42,7 @@ class Checkpoints {
   void finish(Wish wish, Result<Offer> made);
   void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
   // `damaged` avoids reading the entries back.
-  void release_log(Replica& replica, bool damaged);
+  void release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
   void carry(Replica& replica);
 
   Env& env_;

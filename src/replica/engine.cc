@@ -10,12 +10,17 @@ using namespace replica;
 
 namespace {
 
-constexpr Duration kRoomCheckInterval = 250ms;
 constexpr Duration kGaugeInterval = 1s;
 constexpr Duration kStuckAfter = 2s;
 // A replica that was contacted once and never learned its members has no one to ask whether it still belongs.
 constexpr Duration kOrphanedAfter = 30s;
 constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
+
+std::uint64_t size_of(const raft::Append& append) {
+  std::uint64_t size_bytes = 0;
+  for (const auto& entry : append.entries) size_bytes += entry.bytes.size();
+  return size_bytes;
+}
 
 }  // namespace
 
@@ -23,6 +28,7 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
     : env(node_env),
       groups(env, [this] { end_turn(); }),
       store(env, groups),
+      gauge(env, groups),
       peers(env, node_bus, groups, store),
       fences(env, groups, peers),
       shipper(env, node_bus, groups, store, peers),
@@ -38,7 +44,7 @@ Result<> Replicas::Parts::open() {
   TH_TRY(env.disk.remove("incoming"));
   TH_TRY(store.open());
   TH_TRY(machines.open());
-  short_of_room = TH_TRY(env.disk.free_bytes()) < env.limits.disk_reserve_bytes;
+  TH_TRY(gauge.open());
   bus.on<Batch>([this](NodeId from, Batch batch) { receive(from, std::move(batch)); });
   bus.serve<Cargo>([this](NodeId from, Cargo cargo, Done<> done) { receive(from, cargo, std::move(done)); });
   bus.on<Outdated>([this](NodeId, Outdated notice) {
@@ -117,6 +123,11 @@ void Replicas::Parts::deliver(Peer& from, Item item) {
   // A log that cannot be written must not pile up in memory. The leader sends the entries again.
   auto* const append = std::get_if<raft::Append>(&item.body);
   if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) return;
+  // The leader hears too late that a catch-up has run out of room.
+  if (append && kind_of(item.group) == GroupKind::results && size_of(*append) > env.limits.light_append_bytes &&
+      room(size_of(*append)) == Room::no_catch_up) {
+    return;
+  }
   // Standing would depose the leader at once, and replace it only after this node's sync.
   if (append && append->take_over && log_is_late()) append->take_over = false;
   if (std::holds_alternative<raft::TakeOver>(item.body) && store.sync_delay_exceeds(env.limits.suspect_after)) return;
@@ -195,8 +206,9 @@ bool Replicas::Parts::log_is_late() const { return store.sync_delay_exceeds(env.
 
 void Replicas::Parts::announce_condition() {
   const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
-  const bool fit = willing && !stuck && !disk_full();
-  peers.set_condition(!fit, disk_full());
+  const Room left = room();
+  const bool fit = willing && !stuck && left == Room::ample;
+  peers.set_condition(!fit, left);
   steward.set_condition(fit, stuck);
 }
 
@@ -214,29 +226,15 @@ void Replicas::Parts::tick() {
     shipper.tick();
     store.tick();
     machines.tick();
-    checkpoints.tick();
+    checkpoints.tick(room());
     snapshot_server.tick();
+    snapshot_fetcher.set_room(room());
     snapshot_fetcher.tick();
-    check_room();
+    gauge.tick();
     export_gauges();
   }
   tick_at = std::min(beat_at, next_suspicion);
   ticker.start(tick_at - now, [this] { tick(); });
-}
-
-void Replicas::Parts::check_room() {
-  if (checking_room || env.loop.now() - room_checked_at < kRoomCheckInterval) return;
-  checking_room = true;
-  // Pool::storage may be seconds behind just when the disk fills fastest.
-  offload(
-      env, Pool::apply, [&disk = env.disk] { return disk.free_bytes(); },
-      [this](const Result<std::uint64_t>& free_bytes) {
-        checking_room = false;
-        room_checked_at = env.loop.now();
-        const bool scarce = free_bytes && *free_bytes < env.limits.disk_reserve_bytes;
-        if (scarce && !short_of_room) log::error("the disk is nearly full, so writes to partitions are refused");
-        short_of_room = scarce;
-      });
 }
 
 void Replicas::Parts::export_gauges() {

@@ -17,12 +17,15 @@ struct Replicas::Parts {
   Result<> open();
 
   Replica& create(GroupId group);
-  bool disk_full() const { return short_of_room || store.waiting_for_room(); }
+  replica::Room room(std::uint64_t more_result_bytes = 0) const {
+    return store.waiting_for_room() ? replica::Room::no_catch_up : gauge.room(more_result_bytes);
+  }
   void announce_condition();
 
   Env& env;
   replica::Groups groups;
   replica::Store store;
+  replica::RoomGauge gauge;
   replica::Peers peers;
   replica::Fences fences;
   replica::Shipper shipper;
@@ -50,7 +53,6 @@ struct Replicas::Parts {
   void announce(Replica& replica, LeaderHint hint);
   bool log_is_late() const;
   void tick();
-  void check_room();
   void export_gauges();
 
   Bus& bus;
@@ -58,9 +60,6 @@ struct Replicas::Parts {
   Instant tick_at;
   Instant beat_at;
   Instant gauges_at;
-  bool short_of_room = false;
-  bool checking_room = false;
-  Instant room_checked_at;
 };
 
 }  // namespace th

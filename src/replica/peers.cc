@@ -64,9 +64,9 @@ void Peers::ask_for_echo(Peer& peer) {
   mark_due(peer);
 }
 
-void Peers::set_condition(bool unwilling, bool disk_full) {
+void Peers::set_condition(bool unwilling, Room room) {
   unwilling_ = unwilling;
-  disk_full_ = disk_full;
+  room_ = room;
 }
 
 void Peers::start_watching(Peer& peer) {
@@ -95,7 +95,7 @@ void Peers::receive(Peer& from, Batch& batch) {
     take_claims(from, *std::move(batch.claims));
   }
   from.unwilling = batch.unwilling;
-  if (std::exchange(from.disk_full, batch.disk_full) != batch.disk_full) touch_led_groups(from);
+  if (std::exchange(from.room, batch.room) != batch.room) touch_led_groups(from);
 
   if (from.suspected && (fresh || restarted)) revive(from);
   if (restarted && from.my_version) from.send_claims = true;
@@ -268,7 +268,7 @@ void Peers::send(Peer& peer) {
               .round = round_,
               .wants_echo = std::exchange(peer.wants_echo, false),
               .unwilling = unwilling_,
-              .disk_full = disk_full_,
+              .room = room_,
               .claims_version = peer.my_version,
               .echo = {peer.run, peer.round, peer.their_version, peer.dissent},
               .items = peer.items};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/messages.h"
+#include "replica/room.h"
 #include "replica/generations.h"
 #include "replica/state_machine.h"
 #include "wire/bus.h"
@@ -44,7 +45,7 @@ struct Batch {
   std::uint64_t round = 0;  // Counts up within the run.
   bool wants_echo = false;
   bool unwilling = false;  // To lead.
-  bool disk_full = false;
+  Room room = Room::ample;
   std::uint64_t claims_version = 0;
   std::optional<std::vector<Claim>> claims;  // Sorted. Sent only until the version is echoed.
   Echo echo;

@@ -55,8 +55,11 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
   if (command.size() + 64_KiB > parts.env.limits.message_bytes - parts.env.limits.transfer_chunk_bytes * 2) {
     return refuse(fail(Code::too_large, "command", "a command of {} bytes does not fit in a message", command.size()));
   }
-  const bool rows = kind_of(group) == GroupKind::partition && !from_reserve;
-  if (parts.store.waiting_for_room() || (rows && (parts.disk_full() || parts.shipper.quorum_is_full(*replica)))) {
+  const GroupKind kind = kind_of(group);
+  const bool rows = kind == GroupKind::partition && !from_reserve;
+  const bool fits = from_reserve || (replica::takes(parts.room(kind == GroupKind::results ? command.size() : 0), kind) &&
+                                     !parts.shipper.quorum_is_full(*replica));
+  if (parts.store.waiting_for_room() || !fits) {
     TH_PROBE("replica.disk_full");
     return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));
   }

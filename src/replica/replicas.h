@@ -58,7 +58,7 @@ class Replicas {
   // Gives the command's outcome once it is committed and applied here. Code::not_leader means that it was not taken,
   // as do disk_full and the reason "overloaded". After any other error it may still commit. `done` is called by the
   // time leadership ends. Proposals of one turn share one sync and one message a peer.
-  // A small command that may free space can be taken `from_reserve`, when the disk is too full for rows.
+  // A small command that may free space can be taken `from_reserve`, when the disk is too full for rows or results.
   void propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve = false);
 
   // The fence. A group passes if this node has applied all that was committed when fence() was called, including an

@@ -17,16 +17,24 @@ bool Shipper::quorum_is_full(const Replica& replica) {
   const auto roomy = std::ranges::count_if(members.voters, [&](Member voter) {
     if (voter == replica.raft.self()) return true;
     const Peer& peer = peers_.peer(voter);
-    any_full |= peer.disk_full;
-    return !peer.disk_full && !peer.suspected;
+    const bool full = !takes(peer.room, kind_of(replica.id));
+    any_full |= full;
+    return !full && !peer.suspected;
   });
   return any_full && static_cast<std::size_t>(roomy) < members.majority();
 }
 
-// A follower that is short of room gets rows only if they cannot commit without it, and then no new ones are taken.
-bool Shipper::accepts(const Replica& replica, const Peer& peer) {
+// A follower that is short of room gets entries only if they cannot commit without it. No new rows or results are taken
+// then, so it gets what it has missed, and what frees space.
+bool Shipper::accepts(const Replica& replica, const raft::Follower& follower, const Peer& peer) {
   if (peer.suspected) return false;
-  return !peer.disk_full || kind_of(replica.id) != GroupKind::partition || quorum_is_full(replica);
+  const GroupKind kind = kind_of(replica.id);
+  if (takes(peer.room, kind)) return true;
+  if (!quorum_is_full(replica)) return false;
+  if (kind != GroupKind::results || peer.room != Room::no_catch_up) return true;
+  const raft::Log& log = replica.raft.log();
+  const LogIndex sent = std::clamp(raft::before(follower.next), log.base().index, log.last_index());
+  return log.weight(sent, log.last_index()) <= env_.limits.light_append_bytes;
 }
 
 bool Shipper::is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const {
@@ -65,7 +73,7 @@ void Shipper::ship_to(Replica& replica, raft::Follower& follower) {
   raft::Raft& raft = replica.raft;
   if (follower.held || !raft.has_append_for(follower)) return;
   Peer& peer = peers_.peer(follower.member);
-  if (!accepts(replica, peer)) return;
+  if (!accepts(replica, follower, peer)) return;
   if (is_light(replica, follower, peer)) {
     raft::Append append = raft.next_append(follower, UINT64_MAX);
     const bool urgent = append.awaited || replica.id == kCatalogGroup;

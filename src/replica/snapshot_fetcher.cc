@@ -11,6 +11,7 @@ namespace {
 constexpr unsigned kMostFetches = 4;
 constexpr Duration kOpenTimeout = 5s;  // Doubled for each timeout: a large checkpoint takes long to write.
 constexpr Duration kReadTimeout = 5s;
+constexpr Duration kPauseWithoutRoom = 5s;
 constexpr Duration kRetryDelay = 200ms;
 
 bool needs_snapshot(const Replica& replica) {
@@ -38,16 +39,29 @@ Result<> move_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoin
   return disk.sync_folder(folder);
 }
 
-Result<> prepare_staging(FileSystem& disk, GroupId group, const Checkpoint& checkpoint, std::uint64_t reserve_bytes) {
+Result<bool> fits(Env& env, GroupKind kind, std::uint64_t size_bytes) {
+  const std::uint64_t free_bytes = TH_TRY(env.disk.free_bytes());
+  if (kind == GroupKind::partition) return free_bytes >= size_bytes + env.limits.disk_reserve_bytes;
+  if (kind == GroupKind::catalog || size_bytes == 0) return true;
+  // Results lie in the files and in the store until the next checkpoint.
+  const std::uint64_t needed_bytes = 2 * size_bytes;
+  const std::uint64_t stored_bytes = env.key_values.size().stored_bytes;
+  // A copy that is much smaller than a group's share of the store frees room: what it replaces has expired.
+  const bool frees_room = needed_bytes <= stored_bytes / kResultGroups;
+  return room_for_results(env.limits, free_bytes - std::min(free_bytes, needed_bytes),
+                          needed_bytes + (frees_room ? 0 : stored_bytes)) == Room::ample;
+}
+
+Result<> prepare_staging(Env& env, GroupId group, const Checkpoint& checkpoint) {
   std::uint64_t size_bytes = 0;
   for (const CheckpointFile& file : checkpoint.files) {
     if (!is_plain_name(file.name)) return fail(Code::bad_request, "file_name", "a snapshot names a file elsewhere");
     size_bytes += file.size_bytes;
   }
-  if (kind_of(group) == GroupKind::partition && TH_TRY(disk.free_bytes()) < size_bytes + reserve_bytes) {
+  if (!TH_TRY(fits(env, kind_of(group), size_bytes))) {
     return fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
   }
-  return disk.make_folder(staging_of(group));
+  return env.disk.make_folder(staging_of(group));
 }
 
 }  // namespace
@@ -60,6 +74,20 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
       machines_(machines),
       installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {}
 
+// A follower without room for results gets no entries, and so none that expire them. Only a copy can free its room.
+bool SnapshotFetcher::wants_snapshot(const Replica& replica) const {
+  return needs_snapshot(replica) || (!takes(room_, GroupKind::results) && kind_of(replica.id) == GroupKind::results &&
+                                     replica.health == Health::ready && !replica.raft.leading());
+}
+
+void SnapshotFetcher::set_room(Room room) {
+  room_ = room;
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups && !takes(room, GroupKind::results); ++ordinal) {
+    const Need later{.try_at = env_.loop.now() + kPauseWithoutRoom};
+    if (groups_.find(result_group(ordinal))) needs_.try_emplace(result_group(ordinal), later);
+  }
+}
+
 void SnapshotFetcher::review(Replica& replica) {
   if (needs_snapshot(replica) && needs_.try_emplace(replica.id).second) tick();
 }
@@ -68,11 +96,12 @@ void SnapshotFetcher::tick() {
   for (auto entry = needs_.begin(); entry != needs_.end() && fetching_ < kMostFetches;) {
     auto& [group, need] = *entry;
     Replica* replica = groups_.find(group);
-    if (!need.fetching && (!replica || !needs_snapshot(*replica))) {
+    if (!need.fetching && (!replica || !wants_snapshot(*replica))) {
       entry = needs_.erase(entry);
       continue;
     }
-    if (!need.fetching && need.try_at <= env_.loop.now()) {
+    const bool paused = kind_of(group) == GroupKind::results && env_.loop.now() < results_resume_at_;
+    if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
     }
     ++entry;
@@ -93,14 +122,16 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
   need.fetching = true;
   ++fetching_;
   const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
-  const OpenSnapshot request{replica.id, std::max(replica.raft.snapshot_needed(), replica.base.position.index)};
+  fetch->started = env_.loop.now();
+  const LogIndex newer = needs_snapshot(replica) ? replica.raft.snapshot_needed() : replica.raft.commit().next();
+  const OpenSnapshot request{replica.id, std::max(newer, replica.base.position.index)};
   const Duration timeout = kOpenTimeout * (1U << std::min(need.timeouts[source], 8U));
   bus_.ask(source, request, timeout, [this, fetch](Result<OpenSnapshot::Reply> reply) {
     if (!reply && reply.error().reason == "timeout") ++needs_[fetch->replica->id].timeouts[fetch->source];
     if (!reply) return finish(fetch, std::unexpected(reply.error()));
     fetch->snapshot = *std::move(reply);
     auto work = [&env = env_, group = fetch->replica->id, &checkpoint = fetch->snapshot.checkpoint] {
-      return prepare_staging(env.disk, group, checkpoint, env.limits.disk_reserve_bytes);
+      return prepare_staging(env, group, checkpoint);
     };
     step(fetch, work, &SnapshotFetcher::next_chunk);
   });
@@ -133,7 +164,7 @@ void SnapshotFetcher::move_in(const FetchPtr& fetch) {
   Replica& replica = *fetch->replica;
   const LogIndex index = fetch->snapshot.position.index;
   const bool useful = replica.health == Health::damaged ? index >= replica.base.position.index
-                                                        : needs_snapshot(replica) && index > replica.raft.commit();
+                                                        : wants_snapshot(replica) && index > replica.raft.commit();
   if (!useful) return finish(fetch, {});
   if (replica.busy || replica.applying) {
     env_.loop.start_timer(env_.limits.election_stagger, [this, fetch] { move_in(fetch); });
@@ -170,6 +201,10 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
   const GroupId group = fetch->replica->id;
   if (fetch->has_folder) fetch->replica->busy = false;
   if (!outcome) log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
+  if (!outcome && outcome.error().code == Code::disk_full && kind_of(group) == GroupKind::results) {
+    // Each attempt has its source write a whole copy, so they may take a tenth of the time.
+    results_resume_at_ = env_.loop.now() + std::max(kPauseWithoutRoom, 10 * (env_.loop.now() - fetch->started));
+  }
   if (fetch->snapshot.handle) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;
     bus_.send(fetch->source, CloseSnapshot{fetch->snapshot.handle, bad ? std::optional(fetch->file) : std::nullopt});

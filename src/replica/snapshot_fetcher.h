@@ -16,6 +16,7 @@ class SnapshotFetcher {
   SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines);
 
   void review(Replica& replica);
+  void set_room(Room room);
   void tick();
 
  private:
@@ -32,10 +33,12 @@ class SnapshotFetcher {
     std::uint32_t file = 0;
     std::uint64_t offset = 0;
     std::shared_ptr<File> out;
+    Instant started;
     bool has_folder = false;  // It has set `replica->busy`.
   };
   using FetchPtr = std::shared_ptr<Fetch>;
 
+  bool wants_snapshot(const Replica& replica) const;
   NodeId choose_source(const Replica& replica, unsigned tries);
   void start(Replica& replica, NodeId source);
   // Runs `work` on Pool::storage and then `next`, unless it fails.
@@ -52,6 +55,8 @@ class SnapshotFetcher {
   Machines& machines_;
   std::map<GroupId, Need> needs_;
   unsigned fetching_ = 0;
+  Room room_ = Room::ample;
+  Instant results_resume_at_;
   prometheus::Counter& installed_;
 };
 

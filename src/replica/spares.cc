@@ -9,7 +9,7 @@ namespace th::replica {
 
 bool Spares::is_dependable(const Replica& replica, const raft::Follower& follower, const Peer& peer) const {
   const raft::Log& log = replica.raft.log();
-  return follower.match && !follower.probing && !follower.held && !peer.suspected && !peer.disk_full &&
+  return follower.match && !follower.probing && !follower.held && !peer.suspected && peer.room == Room::ample &&
          !peer.dissents(replica.id) && replica.raft.members().has_voter(follower.member) &&
          log.weight(follower.match, log.last_index()) <= env_.limits.light_append_bytes;
 }

@@ -76,6 +76,7 @@ class Store {
   std::uint64_t damaged_segment() const;
   // Frees the segments that no one needs.
   void trim();
+  void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
   bool sync_delay_exceeds(Duration limit) const;

@@ -1,6 +1,7 @@
 #include "results/dump.h"
 
 #include "base/limits.h"
+#include "replica/room.h"
 
 namespace th::results {
 namespace {
@@ -18,6 +19,12 @@ class DumpWriter {
 
   Result<> finish_file() {
     if (pending_.empty()) return {};
+    written_bytes_ += pending_.size();
+    const std::uint64_t free_bytes = TH_TRY(env_.disk.free_bytes());
+    const std::uint64_t left_bytes = free_bytes - std::min<std::uint64_t>(free_bytes, pending_.size());
+    const std::uint64_t result_bytes = env_.key_values.size().stored_bytes + written_bytes_;
+    if (replica::room_for_results(env_.limits, left_bytes, result_bytes) == replica::Room::no_catch_up)
+      return fail(Code::disk_full, "disk_full", "there is no room for a copy of {} bytes of results", written_bytes_);
     files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending_.size(), checksum(pending_)});
     const auto file = TH_TRY(env_.disk.open(folder_ + "/" + files_.back().name, FileSystem::Mode::create));
     TH_TRY(file->write(0, pending_));
@@ -32,6 +39,7 @@ class DumpWriter {
   const std::string& folder_;
   const std::string& stem_;
   Bytes pending_;
+  std::uint64_t written_bytes_ = 0;
   std::vector<CheckpointFile> files_;
 };
 

@@ -56,6 +56,7 @@ class Keys {
     }
     return key;
   }
+  Bytes results_end(CallOrder last) const { return result(last) + '\0'; }
 
   // Whether it is the key of a result or of a KeyRecord.
   bool is_record(std::string_view key) const {

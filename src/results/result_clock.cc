@@ -33,7 +33,7 @@ void ResultClock::age(GroupId group) {
   replicas_.propose(group, encode(ResultCommand(command)), [this, &interval](const Result<Bytes>& outcome) {
     interval.proposing = false;
     if (outcome) interval.start = env_.loop.now();
-  });
+  }, /*from_reserve=*/true);
 }
 
 }  // namespace th

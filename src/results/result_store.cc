@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/limits.h"
 #include "base/planted.h"
 #include "base/stored.h"
 #include "results/restore.h"
@@ -243,6 +244,8 @@ Result<> ResultStore::restore(const Checkpoint& checkpoint) {
   retention_ = {};
   sweep_ = {};
   TH_TRY(load(checkpoint));
+  // The last run may have ended before their room was freed.
+  if (retention_.results.passed != CallOrder()) TH_TRY(erase_expired());
   applied_ = checkpoint.index;
   ++restore_count_;
   show_state();
@@ -301,10 +304,17 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   show_state();  // Before the results go, so that a reader who misses one knows why.
   if (retention_.results.passed != was_expired) {
     TH_PROBE("results: expired");
-    TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.result(retention_.results.passed) + '\0'));
+    TH_TRY(erase_expired());
   }
   if (batch.ageing) TH_TRY(sweep(*batch.ageing));
   return outcomes;
+}
+
+Result<> ResultStore::erase_expired() {
+  TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.results_end(retention_.results.passed)));
+  // No new results would push the expired ones out, so a checkpoint frees their room.
+  if (TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes) host_->request_checkpoint();
+  return {};
 }
 
 Result<> ResultStore::sweep(const AgeResults& pace) {
@@ -338,12 +348,13 @@ Result<> ResultStore::sweep(const AgeResults& pace) {
 Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose) {
   Checkpoint checkpoint{.index = applied_, .meta = encode(CheckpointMeta{.written = progress_.index})};
   if (!progress_.index) return [checkpoint] { return checkpoint; };
-  return [this, purpose, checkpoint, number = ++dump_number_] { return reported(save(purpose, checkpoint, number)); };
+  return [this, purpose, checkpoint, number = ++dump_number_, expired = retention_.results.passed] { return reported(save(purpose, checkpoint, number, expired)); };
 }
 
-Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number) const {
+Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const {
   if (purpose == Purpose::restart) {
     TH_TRY(env_.key_values.flush());
+    if (expired != CallOrder()) TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(expired)));
   } else {
     checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, fmt::format("{:016x}", dump_number)));
   }

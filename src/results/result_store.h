@@ -59,8 +59,9 @@ class ResultStore final : public StateMachine {
   Result<> load(const Checkpoint& checkpoint);
   Result<> clear();
   Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
+  Result<> erase_expired();
   Result<> sweep(const AgeResults& pace);
-  Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number) const;
+  Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const;
   Result<> check_present(bool written) const;
   Result<View> confirm(const View& before) const;
   Result<PublishOutcome> look_up(const CallKey& key) const;

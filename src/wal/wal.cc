@@ -85,10 +85,18 @@ void Wal::drop_before(std::uint64_t segment) {
   oldest_segment_ = segment;
   begin_batch();
   sync([] {});
-  spare_expiry_.start(kSpareLifetime, [this] {
-    env_.executor.post(Pool::log, [this] {
-      if (const Result<> removed = files_->remove_spares(); !removed) log::warn("{}", removed.error().detail);
-    });
+  spare_expiry_.start(kSpareLifetime, [this] { remove_spares(); });
+}
+
+void Wal::free_spares() {
+  if (!spare_expiry_.pending()) return;
+  spare_expiry_.cancel();
+  sync([this] { remove_spares(); });
+}
+
+void Wal::remove_spares() {
+  env_.executor.post(Pool::log, [this] {
+    if (const Result<> removed = files_->remove_spares(); !removed) log::warn("{}", removed.error().detail);
   });
 }
 

@@ -47,11 +47,14 @@ class Wal {
   std::uint64_t damaged_segment() const { return damaged_segment_; }
   // Frees the segments before this one. The caller has synced whatever replaces their records.
   void drop_before(std::uint64_t segment);
+  // Deletes the dropped segments now, which otherwise wait a while to be used again.
+  void free_spares();
 
  private:
   Wal(Env& env, DiskState found, std::unique_ptr<wal::SegmentFiles> files);
 
   void leave_behind(std::uint64_t segment);
+  void remove_spares();
   void begin_batch();
   void flush_soon();
   void flush();
