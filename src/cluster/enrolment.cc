@@ -1,5 +1,7 @@
 #include "cluster/enrolment.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/log.h"
@@ -11,6 +13,9 @@ constexpr Duration kFirstGap = 20ms;
 constexpr Duration kLongestGap = 1s;
 constexpr Duration kAnnounceTimeout = 5s;
 constexpr Duration kRosterMemory = 5s;
+constexpr Duration kAddressMemory = 15s;  // Several of the Joiner's searches.
+// A name may stand for every node of a large cluster.
+constexpr std::size_t kMostSeedsOfAName = 16;
 
 std::unexpected<Error> not_formed() { return fail(Code::unavailable, "forming", "the cluster is not formed yet"); }
 
@@ -23,6 +28,9 @@ Enrolment::Enrolment(Context context, ClusterOptions options)
   bus.serve<Gather>([this](NodeId, Gather, Done<Gather::Reply> reply) { reply(roster()); });
   bus.serve<Claim>([this](NodeId, Claim request, Done<Claim::Reply> reply) { reply(claim(request.attempt)); });
   bus.serve<Summon>([this](NodeId from, Summon, Done<> reply) { announce_to(from, std::move(reply)); });
+  bus.serve<Locate>([this](NodeId from, Locate request, Done<Locate::Reply> reply) {
+    reply(note_address(from, std::move(request.address)));
+  });
   bus.serve<Install>([this](NodeId, Install install, Done<> reply) {
     if (install.genesis.cluster != claim_) return reply(not_formed());
     adopt({.genesis = std::move(install.genesis)}, std::move(reply));
@@ -56,25 +64,60 @@ void Enrolment::keep_announcing(Duration gap) {
 }
 
 void Enrolment::greet_seeds() {
-  for (const std::string& address : options_.seeds) {
-    if (address == options_.profile.address || !greeting_.insert(address).second) continue;
-    const auto announce = [this, address](NodeId seed) {
-      announce_to(seed, [this, address](const Result<>& outcome) {
-        greeting_.erase(address);
-        if (!outcome && outcome.error().reason != "forming") seed_ids_.erase(address);
-      });
-    };
-    if (seed_ids_.contains(address) && !context_.catalog.formed()) {
-      announce(seed_ids_[address]);
-      continue;
-    }
-    context_.env.network.identify(address, [this, address, announce](NodeId seed) {
-      if (!seed || seed == context_.env.self) return void(greeting_.erase(address));
-      context_.env.network.set_address(seed, address);
-      seed_ids_[address] = seed;
-      announce(seed);
+  for (const std::string& name : options_.seeds) {
+    if (name == options_.profile.address || !resolving_.insert(name).second) continue;
+    context_.env.network.resolve(name, [this, name](const std::vector<std::string>& addresses) {
+      resolving_.erase(name);
+      for (const std::string& address : addresses | std::views::take(kMostSeedsOfAName)) greet(address);
     });
   }
+}
+
+void Enrolment::greet(const std::string& address) {
+  if (!greeting_.insert(address).second) return;
+  const auto introduce = [this, address](NodeId seed) {
+    auto done = [this, address](const Result<>& outcome) {
+      greeting_.erase(address);
+      if (!outcome && outcome.error().reason != "forming") seed_ids_.erase(address);
+    };
+    context_.catalog.formed() ? locate_through(seed, done) : announce_to(seed, done);
+  };
+  if (seed_ids_.contains(address) && !context_.catalog.formed()) return introduce(seed_ids_[address]);
+  context_.env.network.identify(address, [this, address, introduce](NodeId seed) {
+    if (!seed || seed == context_.env.self) return void(greeting_.erase(address));
+    seed_ids_[address] = seed;
+    introduce(seed);
+  });
+}
+
+// What the seed says may be out of date, so the addresses are only tried. Whoever answers tells its own.
+void Enrolment::locate_through(NodeId seed, Done<> done) {
+  const auto greet_replicas = [this](const Locate::Reply& addresses) {
+    // One more at random, in case this copy of the catalog is too old to know the replicas.
+    std::uint64_t pick = context_.env.loop.random() % std::max<std::size_t>(addresses.size(), 1);
+    for (const auto& [node, address] : addresses) {
+      const bool wanted = pick-- == 0 || contains(context_.catalog->placement[kCatalogGroup.value], node);
+      if (!wanted || node == context_.env.self) continue;
+      context_.env.network.identify(address, [this](NodeId found) {
+        if (found && found != context_.env.self)
+          context_.catalog.fetch(found, false, kAnnounceTimeout, [](const Result<Fetched>&) {});
+      });
+    }
+  };
+  context_.bus.ask(seed, Locate{options_.profile.address}, kAnnounceTimeout,
+                   [greet_replicas, done = std::move(done)](const Result<Locate::Reply>& addresses) mutable {
+                     if (addresses) greet_replicas(*addresses);
+                     done({});
+                   });
+}
+
+Locate::Reply Enrolment::note_address(NodeId node, std::string address) {
+  const Instant now = context_.env.loop.now();
+  std::erase_if(located_, [&](const auto& entry) { return entry.second.second + kAddressMemory < now; });
+  located_[node] = {std::move(address), now};
+  Locate::Reply addresses;
+  for (const auto& [id, located] : located_) addresses[id] = located.first;
+  return addresses;
 }
 
 void Enrolment::announce_to(NodeId node, Done<> done) {

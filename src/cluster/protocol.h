@@ -52,6 +52,14 @@ struct Summon {
   using Reply = void;
 };
 
+// To a seed, from a node that has a cluster and cannot reach the catalog's leader. The reply has the addresses of all
+// that have said so lately.
+struct Locate {
+  static constexpr MessageKind kKind{205, Lane::bulk};
+  using Reply = std::map<NodeId, std::string>;
+  std::string address;
+};
+
 // ---- Copies of the catalog
 
 struct Fetched {

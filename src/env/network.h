@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/types.h"
@@ -33,6 +34,8 @@ class Network {
 
   // Addresses ("host:port") are also learned from every peer that connects.
   virtual void set_address(NodeId node, const std::string& address) = 0;
+  // The addresses that a seed's name stands for, in the same order on every node. None if it cannot be looked up.
+  virtual void resolve(const std::string& address, Fn<void(std::vector<std::string>)> done) { done({address}); }
   // Connects to a seed and learns which node is there. Reports none on failure.
   virtual void identify(const std::string& address, Fn<void(NodeId)> done) = 0;
   // Whether another process answers at the address under this node's id. Only a real network can have one.

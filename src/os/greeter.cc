@@ -14,35 +14,44 @@ Greeter::Greeter(IoThreads& io, const Limits& limits, Credentials credentials)
   for (EventLoop* const loop : credentials_.tls ? io.handshake_loops() : io.loops()) desks_.push_back({*loop, {}});
 }
 
-void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
+void Greeter::resolve(const std::string& address, Done<Endpoints> done) {
   const Result<Address> parsed = parse_address(address);
-  if (!parsed) return refuse(parsed.error(), std::move(done));
-  if (const auto endpoint = numeric_endpoint(*parsed)) return connect(endpoint, std::move(self), std::move(done));
-  if (const auto known = resolved_.find(to_string(*parsed)); known != resolved_.end()) {
-    // Only the first dial waits for DNS. Later ones use the last answer, and fetch a new one if that is old.
-    if (io_.main().now() - known->second.at > kAnswerLife) {
-      known->second.at = io_.main().now();
-      look_up(*parsed, [](const Result<Endpoint>& /*endpoint*/) {});
-    }
-    return connect(known->second.endpoint, std::move(self), std::move(done));
+  if (!parsed) return done(std::unexpected(parsed.error()));
+  if (const auto endpoint = numeric_endpoint(*parsed)) return done(Endpoints{*endpoint});
+  const auto known = resolved_.find(to_string(*parsed));
+  if (known == resolved_.end()) return look_up(*parsed, std::move(done));
+  if (io_.main().now() - known->second.at > kAnswerLife) {
+    known->second.at = io_.main().now();
+    look_up(*parsed, [](const Result<Endpoints>& /*endpoints*/) {});
   }
-  look_up(*parsed, [this, self = std::move(self), done = std::move(done)](const Result<Endpoint>& endpoint) mutable {
-    connect(endpoint, std::move(self), std::move(done));
-  });
+  done(known->second.endpoints);
 }
 
-void Greeter::look_up(const Address& name, Done<Endpoint> done) {
+void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
+  resolve(address,
+          [this, address, self = std::move(self), done = std::move(done)](const Result<Endpoints>& all) mutable {
+            if (!all) return refuse(all.error(), std::move(done));
+            if (all->size() == 1) return connect(all->front(), std::move(self), std::move(done));
+            const std::size_t turn = turns_[address];
+            connect((*all)[turn % all->size()], std::move(self),
+                    [this, address, turn, done = std::move(done)](Result<Greeted> greeted) mutable {
+                      if (!greeted && turns_[address] == turn) ++turns_[address];
+                      done(std::move(greeted));
+                    });
+          });
+}
+
+void Greeter::look_up(const Address& name, Done<Endpoints> done) {
   resolver_.post([this, name, done = std::move(done)]() mutable {
-    io_.main().post([this, name, endpoint = resolve(name), done = std::move(done)]() mutable {
-      if (endpoint) resolved_[to_string(name)] = {*endpoint, io_.main().now()};
-      done(endpoint);
+    io_.main().post([this, name, endpoints = th::resolve(name), done = std::move(done)]() mutable {
+      if (endpoints) resolved_[to_string(name)] = {*endpoints, io_.main().now()};
+      done(endpoints);
     });
   });
 }
 
-void Greeter::connect(const Result<Endpoint>& endpoint, Hello self, Done<Greeted> done) {
-  if (!endpoint) return refuse(endpoint.error(), std::move(done));
-  Result<Descriptor> socket = start_connecting(*endpoint);
+void Greeter::connect(const Endpoint& endpoint, Hello self, Done<Greeted> done) {
+  Result<Descriptor> socket = start_connecting(endpoint);
   if (!socket) return refuse(socket.error(), std::move(done));
   greet(*std::move(socket), Handshake::Side::dialling, std::move(self), std::move(done));
 }

@@ -15,7 +15,11 @@ class Greeter {
  public:
   Greeter(IoThreads& io, const Limits& limits, Credentials credentials);
 
-  // Both call `done` once, never from inside the call.
+  using Endpoints = std::vector<Endpoint>;
+
+  // Only the first call for a name waits for DNS. Later ones get the last answer at once, and renew it if it is old.
+  void resolve(const std::string& address, Done<Endpoints> done);
+  // Both call `done` once, never from inside the call. After a failure, the next dial of a name takes its next address.
   void dial(const std::string& address, Hello self, Done<Greeted> done);
   void accept(Descriptor socket, Hello self, Done<Greeted> done);
 
@@ -26,12 +30,12 @@ class Greeter {
   };
 
   struct Resolved {
-    Endpoint endpoint;
+    Endpoints endpoints;
     Instant at;
   };
 
-  void look_up(const Address& name, Done<Endpoint> done);
-  void connect(const Result<Endpoint>& endpoint, Hello self, Done<Greeted> done);
+  void look_up(const Address& name, Done<Endpoints> done);
+  void connect(const Endpoint& endpoint, Hello self, Done<Greeted> done);
   void greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done);
   void refuse(Error error, Done<Greeted> done);
 
@@ -42,6 +46,7 @@ class Greeter {
   std::uint64_t started_ = 0;
   std::size_t strangers_ = 0;
   std::map<std::string, Resolved> resolved_;
+  std::map<std::string, std::size_t> turns_;  // For a name with several addresses, which of them to dial.
   WorkerPool resolver_;
 };
 

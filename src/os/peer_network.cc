@@ -196,6 +196,16 @@ void PeerNetwork::accept(Descriptor socket) {
   });
 }
 
+void PeerNetwork::resolve(const std::string& address, Fn<void(std::vector<std::string>)> done) {
+  greeter_.resolve(address, [done = std::move(done)](const Result<Greeter::Endpoints>& endpoints) mutable {
+    std::vector<std::string> addresses;
+    for (const Endpoint& endpoint : endpoints.value_or(Greeter::Endpoints()))
+      addresses.push_back(to_string(address_of(endpoint)));
+    std::ranges::sort(addresses);
+    done(std::move(addresses));
+  });
+}
+
 void PeerNetwork::identify(const std::string& address, Fn<void(NodeId)> done) {
   greeter_.dial(address, hello(std::nullopt), [this, address, done = std::move(done)](Result<Greeted> greeted) mutable {
     done(admit(greeted, NodeId(), address) ? greeted->peer.node : NodeId());

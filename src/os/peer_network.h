@@ -30,6 +30,7 @@ class PeerNetwork final : public Network, Link::User {
   void listen(Receiver& receiver) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void set_address(NodeId node, const std::string& address) override;
+  void resolve(const std::string& address, Fn<void(std::vector<std::string>)> done) override;
   void identify(const std::string& address, Fn<void(NodeId)> done) override;
   void find_twin(const std::string& address, Fn<void(bool)> done) override;
   void set_cluster(ClusterId cluster) override;

@@ -48,7 +48,9 @@ std::uint64_t property(rocksdb::DB& database, const std::string& name) {
   return database.GetIntProperty(name, &value) ? value : 0;
 }
 
-std::uint64_t file_bytes(rocksdb::DB& database) { return property(database, rocksdb::DB::Properties::kLiveSstFilesSize); }
+std::uint64_t file_bytes(rocksdb::DB& database) {
+  return property(database, rocksdb::DB::Properties::kLiveSstFilesSize);
+}
 
 rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   rocksdb::BlockBasedTableOptions table;
@@ -253,7 +255,8 @@ void RocksStore::pace_compactions(rocksdb::DB& database) {
   unpaced_bytes_ = 0;
   const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
   const bool pause = free_bytes() < output_bytes + std::min(output_bytes, limits_.disk_reserve_bytes);
-  if (pause != compactions_paused_ && database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
+  if (pause != compactions_paused_ &&
+      database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
     compactions_paused_ = pause;
 }
 

@@ -22,7 +22,8 @@ namespace th {
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
 // Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
 //
-// A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the disk.
+// A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the
+// disk.
 class RocksStore final : public KeyValueStore {
  public:
   RocksStore(std::filesystem::path folder, const Limits& limits);

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -18,19 +19,19 @@ void set_option(int socket, int level, int name, int value) { setsockopt(socket,
 
 const sockaddr* generic(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint.storage); }
 
-Result<Endpoint> look_up(const Address& address, int flags) {
+Result<std::vector<Endpoint>> look_up(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found)) {
     return fail(Code::unavailable, "unreachable", "cannot resolve {}: {}", address.host, gai_strerror(error));
   }
-  const addrinfo* chosen = found;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = found;
-  Endpoint endpoint{.size = chosen->ai_addrlen};
-  std::memcpy(&endpoint.storage, chosen->ai_addr, endpoint.size);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    std::memcpy(&endpoints.emplace_back(Endpoint{.size = one->ai_addrlen}).storage, one->ai_addr, one->ai_addrlen);
+  }
   freeaddrinfo(found);
-  return endpoint;
+  std::ranges::stable_partition(endpoints, [](const Endpoint& one) { return one.storage.ss_family == AF_INET; });
+  return endpoints;
 }
 
 // Accepted sockets inherit these options.
@@ -49,21 +50,25 @@ Descriptor make_socket(const Endpoint& endpoint) {
 template <class Query>
 Address address_of(int socket, Query query) {
   Endpoint endpoint{.size = sizeof(sockaddr_storage)};
+  const bool known = query(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size) == 0;
+  return th::address_of(known ? endpoint : Endpoint());
+}
+
+}  // namespace
+
+Result<Endpoint> numeric_endpoint(const Address& address) { return TH_TRY(look_up(address, AI_NUMERICHOST)).front(); }
+
+Result<std::vector<Endpoint>> resolve(const Address& address) { return look_up(address, 0); }
+
+Address address_of(const Endpoint& endpoint) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
-  if (query(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size) != 0 ||
-      getnameinfo(generic(endpoint), endpoint.size, host.data(), host.size(), port.data(), port.size(),
+  if (getnameinfo(generic(endpoint), endpoint.size, host.data(), host.size(), port.data(), port.size(),
                   NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return {.host = "unknown"};
   }
   return {host.data(), static_cast<std::uint16_t>(std::stoul(port.data()))};
 }
-
-}  // namespace
-
-Result<Endpoint> numeric_endpoint(const Address& address) { return look_up(address, AI_NUMERICHOST); }
-
-Result<Endpoint> resolve(const Address& address) { return look_up(address, 0); }
 
 Result<Descriptor> start_connecting(const Endpoint& endpoint) {
   Descriptor socket = make_socket(endpoint);
@@ -86,7 +91,7 @@ Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Address&
 }
 
 Result<std::unique_ptr<Listener>> Listener::bind(EventLoop& loop, const Address& address) {
-  const Endpoint endpoint = TH_TRY(resolve(address));
+  const Endpoint endpoint = TH_TRY(resolve(address)).front();
   Descriptor socket = make_socket(endpoint);
   if (!socket || ::bind(socket.get(), generic(endpoint), endpoint.size) != 0) {
     return system_failure("listen on", to_string(address), errno);

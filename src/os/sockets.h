@@ -14,8 +14,9 @@ struct Endpoint {
 
 // Never blocks, and fails for a host that is not an IP address.
 Result<Endpoint> numeric_endpoint(const Address& address);
-// May block on DNS. Prefers IPv4.
-Result<Endpoint> resolve(const Address& address);
+// May block on DNS. Gives one at least, and those of IPv4 first.
+Result<std::vector<Endpoint>> resolve(const Address& address);
+Address address_of(const Endpoint& endpoint);
 
 // A non-blocking socket that has begun to connect.
 Result<Descriptor> start_connecting(const Endpoint& endpoint);

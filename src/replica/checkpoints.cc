@@ -136,7 +136,8 @@ void Checkpoints::delete_files(const std::shared_ptr<Replica>& replica, std::vec
 void Checkpoints::tick(Room room) {
   if (!wishes_.empty()) groups_.wake();
   const Limits& limits = env_.limits;
-  const std::uint64_t keep_bytes = room == Room::ample ? limits.log_keep_bytes : std::min(limits.log_keep_bytes, limits.log_segment_bytes);
+  const std::uint64_t keep_bytes =
+      room == Room::ample ? limits.log_keep_bytes : std::min(limits.log_keep_bytes, limits.log_segment_bytes);
   if (room != Room::ample) store_.free_spares();
   const std::uint64_t weight = store_.weight();
   const bool grew = weight > reviewed_weight_ + keep_bytes / 64;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "raft/messages.h"
-#include "replica/room.h"
 #include "replica/generations.h"
+#include "replica/room.h"
 #include "replica/state_machine.h"
 #include "wire/bus.h"
 

@@ -57,8 +57,9 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
   }
   const GroupKind kind = kind_of(group);
   const bool rows = kind == GroupKind::partition && !from_reserve;
-  const bool fits = from_reserve || (replica::takes(parts.room(kind == GroupKind::results ? command.size() : 0), kind) &&
-                                     !parts.shipper.quorum_is_full(*replica));
+  const bool fits =
+      from_reserve || (replica::takes(parts.room(kind == GroupKind::results ? command.size() : 0), kind) &&
+                       !parts.shipper.quorum_is_full(*replica));
   if (parts.store.waiting_for_room() || !fits) {
     TH_PROBE("replica.disk_full");
     return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));

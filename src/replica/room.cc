@@ -40,7 +40,8 @@ RoomGauge::Logged RoomGauge::logged() const {
     if (!replica) continue;
     const raft::Log& log = replica->raft.log();
     total.kept_bytes += log.weight(log.base().index, log.last_index());
-    total.unapplied_bytes += log.weight(std::clamp(replica->applied, log.base().index, log.last_index()), log.last_index());
+    total.unapplied_bytes +=
+        log.weight(std::clamp(replica->applied, log.base().index, log.last_index()), log.last_index());
   }
   return total;
 }
@@ -50,7 +51,8 @@ Room RoomGauge::room(std::uint64_t more_result_bytes) const {
   if (minus(measured_.free_bytes, reserve) > kPlentyBytes) return Room::ample;
   const std::uint64_t kept_bytes = logged().kept_bytes + more_result_bytes;
   // A new result is written twice: to the log, and to the store.
-  const std::uint64_t coming_bytes = 2 * minus(kept_bytes, logged_before_.kept_bytes) + logged_before_.unapplied_bytes + measured_.store.coming_bytes;
+  const std::uint64_t coming_bytes =
+      2 * minus(kept_bytes, logged_before_.kept_bytes) + logged_before_.unapplied_bytes + measured_.store.coming_bytes;
   const std::uint64_t result_bytes = measured_.store.stored_bytes + logged_before_.kept_bytes + coming_bytes;
   return std::max(room_for_results(env_.limits, minus(measured_.free_bytes, coming_bytes), result_bytes),
                   measured_.free_bytes < reserve ? Room::no_rows : Room::ample);

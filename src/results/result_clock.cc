@@ -30,10 +30,13 @@ void ResultClock::age(GroupId group) {
   interval = {.term = term, .proposing = true};
   const AgeResults command{elapsed.count(), env_.limits.result_retention.count(),
                            env_.limits.tombstone_retention.count()};
-  replicas_.propose(group, encode(ResultCommand(command)), [this, &interval](const Result<Bytes>& outcome) {
-    interval.proposing = false;
-    if (outcome) interval.start = env_.loop.now();
-  }, /*from_reserve=*/true);
+  replicas_.propose(
+      group, encode(ResultCommand(command)),
+      [this, &interval](const Result<Bytes>& outcome) {
+        interval.proposing = false;
+        if (outcome) interval.start = env_.loop.now();
+      },
+      /*from_reserve=*/true);
 }
 
 }  // namespace th

@@ -348,10 +348,13 @@ Result<> ResultStore::sweep(const AgeResults& pace) {
 Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose) {
   Checkpoint checkpoint{.index = applied_, .meta = encode(CheckpointMeta{.written = progress_.index})};
   if (!progress_.index) return [checkpoint] { return checkpoint; };
-  return [this, purpose, checkpoint, number = ++dump_number_, expired = retention_.results.passed] { return reported(save(purpose, checkpoint, number, expired)); };
+  return [this, purpose, checkpoint, number = ++dump_number_, expired = retention_.results.passed] {
+    return reported(save(purpose, checkpoint, number, expired));
+  };
 }
 
-Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const {
+Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number,
+                                     CallOrder expired) const {
   if (purpose == Purpose::restart) {
     TH_TRY(env_.key_values.flush());
     if (expired != CallOrder()) TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(expired)));
