@@ -40,9 +40,9 @@ With disks of 192 to 320 MiB and a reserve of 64 MiB, a check of the free space 
 | What took room | Now |
 |---|---|
 | Results that arrived between two measurements, and each is written twice | counted from the logs as they are appended |
-| A compaction writes its output before it deletes its input | paused unless it fits, and counted while it runs |
+| A compaction writes its output before it deletes its input | paused unless it fits, and counted while it may run |
 | The smallest node was sent its whole backlog once the others were full too | catching up stops at half of the reserve |
-| Copies for that node, of 24 groups, each judged on its own | judged together with the store |
+| Copies for that node, of 24 groups, each judged on its own | judged together with the store, and counted |
 
 The least free space in those runs is now 32 MiB.
 

@@ -239,6 +239,10 @@ KeyValueStore::Size RocksStore::size() {
   const std::shared_lock reading(mutex_);
   if (!database_) return {};
   Size size{file_bytes(*database_), property(*database_, rocksdb::DB::Properties::kCurSizeAllMemTables)};
+  if (!pace_compactions(*database_)) {
+    size.coming_bytes += std::min(size.stored_bytes, kLargestCompactionBytes);  // One may start at any moment.
+    return size;
+  }
   if (property(*database_, rocksdb::DB::Properties::kNumRunningCompactions) == 0) return size;
   std::vector<rocksdb::LiveFileMetaData> files;
   database_->GetLiveFilesMetaData(&files);
@@ -250,14 +254,17 @@ KeyValueStore::Size RocksStore::size() {
 std::uint64_t RocksStore::free_bytes() const { return PosixFiles(folder_.parent_path()).free_bytes().value_or(0); }
 
 // While they are paused, RocksDB also holds up no write for the number of files.
-void RocksStore::pace_compactions(rocksdb::DB& database) {
+bool RocksStore::pace_compactions(rocksdb::DB& database) {
   const std::lock_guard lock(pacing_mutex_);
   unpaced_bytes_ = 0;
   const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
-  const bool pause = free_bytes() < output_bytes + std::min(output_bytes, limits_.disk_reserve_bytes);
+  // A small store may use the reserve, or a disk that rows have filled would leave it in ever more files.
+  const bool small = output_bytes < limits_.disk_reserve_bytes / 8;
+  const bool pause = free_bytes() < output_bytes + (small ? output_bytes : limits_.disk_reserve_bytes);
   if (pause != compactions_paused_ &&
       database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
     compactions_paused_ = pause;
+  return compactions_paused_;
 }
 
 Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {

@@ -46,7 +46,8 @@ class RocksStore final : public KeyValueStore {
   Result<> open(IfAbsent if_absent);
   Result<> set_aside(const rocksdb::Status& cause);
   std::uint64_t free_bytes() const;
-  void pace_compactions(rocksdb::DB& database);
+  // Returns whether they are paused.
+  bool pace_compactions(rocksdb::DB& database);
   rocksdb::Status compact_dead(rocksdb::DB& database);
 
   const std::filesystem::path folder_;

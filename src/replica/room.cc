@@ -38,6 +38,9 @@ RoomGauge::Logged RoomGauge::logged() const {
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
     const Replica* replica = groups_.find(result_group(ordinal));
     if (!replica) continue;
+    for (const CheckpointFile& file : replica->base.checkpoint.files) total.copy_bytes += file.size_bytes;
+    if (replica->busy)
+      total.copying_bytes += std::min(measured_.store.stored_bytes / kResultGroups, env_.limits.disk_reserve_bytes / 8);
     const raft::Log& log = replica->raft.log();
     total.kept_bytes += log.weight(log.base().index, log.last_index());
     total.unapplied_bytes +=
@@ -49,10 +52,11 @@ RoomGauge::Logged RoomGauge::logged() const {
 Room RoomGauge::room(std::uint64_t more_result_bytes) const {
   const std::uint64_t reserve = env_.limits.disk_reserve_bytes;
   if (minus(measured_.free_bytes, reserve) > kPlentyBytes) return Room::ample;
-  const std::uint64_t kept_bytes = logged().kept_bytes + more_result_bytes;
+  const Logged now = logged();
   // A new result is written twice: to the log, and to the store.
-  const std::uint64_t coming_bytes =
-      2 * minus(kept_bytes, logged_before_.kept_bytes) + logged_before_.unapplied_bytes + measured_.store.coming_bytes;
+  const std::uint64_t coming_bytes = 2 * minus(now.kept_bytes + more_result_bytes, logged_before_.kept_bytes) +
+                                     minus(now.copy_bytes, logged_before_.copy_bytes) + now.copying_bytes +
+                                     logged_before_.unapplied_bytes + measured_.store.coming_bytes;
   const std::uint64_t result_bytes = measured_.store.stored_bytes + logged_before_.kept_bytes + coming_bytes;
   return std::max(room_for_results(env_.limits, minus(measured_.free_bytes, coming_bytes), result_bytes),
                   measured_.free_bytes < reserve ? Room::no_rows : Room::ample);

@@ -40,10 +40,12 @@ class RoomGauge {
     std::uint64_t free_bytes = 0;
     KeyValueStore::Size store;
   };
-  // Of the result groups' logs.
+  // Of the result groups.
   struct Logged {
     std::uint64_t kept_bytes = 0;
     std::uint64_t unapplied_bytes = 0;
+    std::uint64_t copy_bytes = 0;     // In the files of copies for peers.
+    std::uint64_t copying_bytes = 0;  // A guess at those that are being written.
   };
 
   static Result<Measurement> measure(Env& env);

@@ -23,7 +23,7 @@ class DumpWriter {
     const std::uint64_t free_bytes = TH_TRY(env_.disk.free_bytes());
     const std::uint64_t left_bytes = free_bytes - std::min<std::uint64_t>(free_bytes, pending_.size());
     const std::uint64_t result_bytes = env_.key_values.size().stored_bytes + written_bytes_;
-    if (replica::room_for_results(env_.limits, left_bytes, result_bytes) == replica::Room::no_catch_up)
+    if (replica::room_for_results(env_.limits, left_bytes, result_bytes) != replica::Room::ample)
       return fail(Code::disk_full, "disk_full", "there is no room for a copy of {} bytes of results", written_bytes_);
     files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending_.size(), checksum(pending_)});
     const auto file = TH_TRY(env_.disk.open(folder_ + "/" + files_.back().name, FileSystem::Mode::create));
