@@ -70,6 +70,7 @@ class CostlyMessages : public Routing {
 };
 
 TEST_F(CostlyMessages, BodiesLeaveAtOnceUntilTheNodeCannotKeepUp) {
+  ASSERT_TRUE(bed_.write_everywhere(1, "x"));  // The first write to a host waits for a reading of its clock.
   bed_.world.run_for(1s);
   count_proposals();
   std::vector<Proposal> body;
