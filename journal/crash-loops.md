@@ -53,6 +53,10 @@ saw only half of the dead bytes and never ran: shortened index keys hide a range
 A follower without room gets no entries, so it never hears of the expiry. Stopping the whole group for one full node would avoid that, but one
 small disk would then end all calls. Instead it asks for a copy, and takes one that is much smaller than what it holds.
 
+These rules first had two deadlocks, of which a test found one when a table could not be dropped. A follower with room that waited for a copy counted
+towards the majority, so the full follower got nothing, and no node had room to write the copy. And two full followers could both refuse
+a large entry that was already in the leader's log. Now the first does not count, and a follower that has all committed entries always gets the rest.
+
 Reopening RocksDB after a failed flush was rejected, since it drops the unflushed writes of all 24 groups. So was waiting for room inside its writes,
 since a waiting compaction keeps the very space that it waits for.
 

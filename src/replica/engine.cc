@@ -124,8 +124,8 @@ void Replicas::Parts::deliver(Peer& from, Item item) {
   auto* const append = std::get_if<raft::Append>(&item.body);
   if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) return;
   // The leader hears too late that a catch-up has run out of room.
-  if (append && kind_of(item.group) == GroupKind::results && size_of(*append) > env.limits.light_append_bytes &&
-      room(size_of(*append)) == Room::no_catch_up) {
+  if (append && append->previous.index < append->commit && kind_of(item.group) == GroupKind::results &&
+      size_of(*append) > env.limits.light_append_bytes && room(size_of(*append)) == Room::no_catch_up) {
     return;
   }
   // Standing would depose the leader at once, and replace it only after this node's sync.

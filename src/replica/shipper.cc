@@ -11,7 +11,7 @@ constexpr Duration kCargoTimeout = 5s;
 
 }  // namespace
 
-bool Shipper::quorum_is_full(const Replica& replica) {
+bool Shipper::quorum_is_full(Replica& replica) {
   const Membership& members = replica.raft.members();
   bool any_full = false;
   const auto roomy = std::ranges::count_if(members.voters, [&](Member voter) {
@@ -19,14 +19,16 @@ bool Shipper::quorum_is_full(const Replica& replica) {
     const Peer& peer = peers_.peer(voter);
     const bool full = !takes(peer.room, kind_of(replica.id));
     any_full |= full;
-    return !full && !peer.suspected;
+    // One that waits for a copy is of no help, and full nodes may be unable to write that copy.
+    const raft::Follower* follower = replica.raft.follower(voter);
+    return !full && !peer.suspected && (!follower || follower->next > replica.raft.log().base().index);
   });
   return any_full && static_cast<std::size_t>(roomy) < members.majority();
 }
 
 // A follower that is short of room gets entries only if they cannot commit without it. No new rows or results are taken
 // then, so it gets what it has missed, and what frees space.
-bool Shipper::accepts(const Replica& replica, const raft::Follower& follower, const Peer& peer) {
+bool Shipper::accepts(Replica& replica, const raft::Follower& follower, const Peer& peer) {
   if (peer.suspected) return false;
   const GroupKind kind = kind_of(replica.id);
   if (takes(peer.room, kind)) return true;
@@ -34,7 +36,8 @@ bool Shipper::accepts(const Replica& replica, const raft::Follower& follower, co
   if (kind != GroupKind::results || peer.room != Room::no_catch_up) return true;
   const raft::Log& log = replica.raft.log();
   const LogIndex sent = std::clamp(raft::before(follower.next), log.base().index, log.last_index());
-  return log.weight(sent, log.last_index()) <= env_.limits.light_append_bytes;
+  // A majority has all that is committed, so this lets it commit the rest.
+  return sent >= replica.raft.commit() || log.weight(sent, log.last_index()) <= env_.limits.light_append_bytes;
 }
 
 bool Shipper::is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const {

@@ -21,7 +21,7 @@ class Shipper {
   // Up to where no live follower is likely to ask for the entries again.
   LogIndex shipped_through(Replica& replica);
   // Whether new rows or results could commit only on a follower whose disk is nearly full.
-  bool quorum_is_full(const Replica& replica);
+  bool quorum_is_full(Replica& replica);
   // Sends spare followers their entries, and probes those that are behind and have been left waiting.
   void tick();
   void end_turn();
@@ -37,7 +37,7 @@ class Shipper {
     Run run;
   };
 
-  bool accepts(const Replica& replica, const raft::Follower& follower, const Peer& peer);
+  bool accepts(Replica& replica, const raft::Follower& follower, const Peer& peer);
   bool is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const;
   void ship_to(Replica& replica, raft::Follower& follower);
   std::vector<Parcel> pack(Member to, Dock& dock);

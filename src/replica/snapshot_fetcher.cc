@@ -200,7 +200,8 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
 void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
   const GroupId group = fetch->replica->id;
   if (fetch->has_folder) fetch->replica->busy = false;
-  if (!outcome) log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
+  if (!outcome && needs_snapshot(*fetch->replica))
+    log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
   if (!outcome && outcome.error().code == Code::disk_full && kind_of(group) == GroupKind::results) {
     // Each attempt has its source write a whole copy, so they may take a tenth of the time.
     results_resume_at_ = env_.loop.now() + std::max(kPauseWithoutRoom, 10 * (env_.loop.now() - fetch->started));
