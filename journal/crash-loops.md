@@ -50,6 +50,8 @@ The least free space in those runs is now 32 MiB.
 So on a short disk a checkpoint deletes the files that lie inside the range, and compacts the rest if what is alive fits. At first it
 saw only half of the dead bytes and never ran: shortened index keys hide a range's last block in each file, and a large result is a whole block.
 
+That compaction once ran out of room although the estimate said that it would fit; the cause was not found. It is now tried again every 30 s.
+
 A follower without room gets no entries, so it never hears of the expiry. Stopping the whole group for one full node would avoid that, but one
 small disk would then end all calls. Instead it asks for a copy, and takes one that is much smaller than what it holds.
 

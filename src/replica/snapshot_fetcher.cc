@@ -47,7 +47,10 @@ Result<bool> fits(Env& env, GroupKind kind, std::uint64_t size_bytes) {
   const std::uint64_t needed_bytes = 2 * size_bytes;
   const std::uint64_t stored_bytes = env.key_values.size().stored_bytes;
   // A copy that is much smaller than a group's share of the store frees room: what it replaces has expired.
-  const bool frees_room = needed_bytes <= stored_bytes / kResultGroups;
+  // A group may also just be small, so deep in the reserve only a copy of next to nothing counts.
+  const std::uint64_t reserve = env.limits.disk_reserve_bytes;
+  const bool frees_room = needed_bytes <= stored_bytes / kResultGroups / 2 &&
+                          (free_bytes >= needed_bytes + reserve / 2 || needed_bytes <= reserve / 256);
   return room_for_results(env.limits, free_bytes - std::min(free_bytes, needed_bytes),
                           needed_bytes + (frees_room ? 0 : stored_bytes)) == Room::ample;
 }

@@ -18,6 +18,9 @@ using results::get_record;
 using results::KeyRecord;
 using results::Progress;
 
+// Freeing the room of expired results needs some room itself, and may fail. Each try leaves a small file.
+constexpr Duration kReclaimRetry = 30s;
+
 std::unexpected<Error> lost(GroupId group, std::string_view what) {
   return fail(Code::corrupt, "results_lost", "the result store of group {} {}", group, what);
 }
@@ -305,12 +308,17 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   if (retention_.results.passed != was_expired) {
     TH_PROBE("results: expired");
     TH_TRY(erase_expired());
+  } else if (batch.ageing && was_expired != CallOrder() &&
+             retention_.clock_us - erased_at_us_ > kReclaimRetry.count()) {
+    erased_at_us_ = retention_.clock_us;
+    if (TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes) TH_TRY(erase_expired());
   }
   if (batch.ageing) TH_TRY(sweep(*batch.ageing));
   return outcomes;
 }
 
 Result<> ResultStore::erase_expired() {
+  erased_at_us_ = retention_.clock_us;
   TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.results_end(retention_.results.passed)));
   // No new results would push the expired ones out, so a checkpoint frees their room.
   if (TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes) host_->request_checkpoint();

@@ -86,6 +86,7 @@ class ResultStore final : public StateMachine {
   results::Progress progress_;
   Retention retention_;
   Sweep sweep_;
+  std::int64_t erased_at_us_ = 0;  // On the group's clock.
 
   mutable std::mutex mutex_;
   View view_;
