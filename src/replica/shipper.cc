@@ -9,6 +9,11 @@ namespace {
 constexpr unsigned kCargoUnderWay = 4;
 constexpr Duration kCargoTimeout = 5s;
 
+// Such a follower is probed at the start of the log, again and again.
+bool waits_for_copy(const raft::Follower& follower, LogIndex base) {
+  return follower.match < base && follower.next <= base.next();
+}
+
 }  // namespace
 
 bool Shipper::quorum_is_full(Replica& replica) {
@@ -21,7 +26,7 @@ bool Shipper::quorum_is_full(Replica& replica) {
     any_full |= full;
     // One that waits for a copy is of no help, and full nodes may be unable to write that copy.
     const raft::Follower* follower = replica.raft.follower(voter);
-    return !full && !peer.suspected && (!follower || follower->next > replica.raft.log().base().index);
+    return !full && !peer.suspected && (!follower || !waits_for_copy(*follower, replica.raft.log().base().index));
   });
   return any_full && static_cast<std::size_t>(roomy) < members.majority();
 }
