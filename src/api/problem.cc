@@ -55,14 +55,14 @@ std::string_view public_code(Code code) { return appearance(code).code; }
 
 HttpResponse problem(const Error& error) { return problem(error, appearance(error.code).status); }
 
+// Written without a Json object, which took half of the loop's time for a refused call.
 HttpResponse problem(const Error& error, unsigned status) {
-  HttpResponse response = json_response({{"status", status},
-                                         {"code", public_code(error.code)},
-                                         {"reason", error.reason},
-                                         {"detail", error.detail},
-                                         {"retryable", error.retryable()}},
-                                        status);
-  response.headers = {{"Content-Type", "application/problem+json"}};
+  const auto quote = [](const std::string& text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); };
+  HttpResponse response{status,
+                        {{"Content-Type", "application/problem+json"}},
+                        fmt::format(R"({{"status":{},"code":"{}","reason":{},"detail":{},"retryable":{}}})"
+                                    "\n",
+                                    status, public_code(error.code), quote(error.reason), quote(error.detail), error.retryable())};
   if (status == 503) response.headers.emplace_back("Retry-After", "1");
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   return response;
