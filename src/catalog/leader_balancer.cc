@@ -9,12 +9,12 @@
 namespace th {
 namespace {
 
+// With three replicas a chain of this many hand-overs reaches any host of a thousand, and its search stays under 100 ms.
 constexpr unsigned kLongestChain = 32;
-constexpr double kLeastStep = 0.005;  // Whoever takes over stays this far below the load that was relieved.
-constexpr std::size_t kStepsPerPartition = 4;
-constexpr int kMostPasses = 12;
-constexpr double kRung = 0.97;
-constexpr int kBisections = 40;
+// Whoever takes over stays this far below the load that was relieved. So every step gains, and the search ends.
+constexpr double kLeastStep = 0.005;
+// A host this near to a fair share is left alone: it is one partition for one that leads 33. Goals also fall by this.
+constexpr double kNearEnough = 0.03;
 
 class Leveler {
  public:
@@ -35,7 +35,7 @@ class Leveler {
   Leveled run(Leveling leveling) {
     if (hosts_.empty()) return {};
     Leveled leveled{.fair = fair_load(), .most_before = most()};
-    const double goal = std::max(leveling.over_fair * leveled.fair, leveling.of_busiest * heaviest_alone());
+    const double goal = std::max((1 + kNearEnough) * leveled.fair, leveling.of_busiest * heaviest_alone());
     if (leveling.price > 0) {
       descend_while_it_pays(goal, leveling);
     } else {
@@ -70,8 +70,7 @@ class Leveler {
     for (const Host& host : hosts_) total += host.weight;
     double low = 0;
     double high = most();
-    for (int i = 0; i < kBisections; ++i) {
-      const double middle = (low + high) / 2;
+    for (double middle = high / 2; low < middle && middle < high; middle = std::midpoint(low, high)) {
       double room = 0;
       for (const Host& host : hosts_) room += std::max(0.0, middle - host.cost.base) / host.cost.slowness;
       (room < total ? low : high) = middle;
@@ -111,10 +110,9 @@ class Leveler {
 
   void descend(double goal, double of_busiest) {
     // Relieving the others may make room for a host that was stuck.
-    for (int passes = 0; passes < kMostPasses; ++passes) {
-      const std::vector<Host*> before = leader_;
+    for (std::vector<Host*> before; before != leader_;) {
+      before = leader_;
       make_pass(goal, of_busiest);
-      if (leader_ == before) break;
     }
   }
 
@@ -125,7 +123,7 @@ class Leveler {
     std::vector<Host*> best = start;
     double least_cost = 1;
     for (double goal = top; goal > lowest && most() <= goal;) {
-      goal = std::max(lowest, kRung * most());
+      goal = std::max(lowest, (1 - kNearEnough) * most());
       descend(goal, leveling.of_busiest);
       const double moved =
           std::inner_product(start.begin(), start.end(), leader_.begin(), 0.0, std::plus(), std::not_equal_to());
@@ -140,7 +138,7 @@ class Leveler {
   void make_pass(double goal, double of_busiest) {
     goal_ = goal;
     for (Host& host : hosts_) host.stuck = false;
-    for (std::size_t step = 0; step < kStepsPerPartition * partitions_.size(); ++step) {
+    for (;;) {
       Host& busiest = *std::ranges::max_element(hosts_, {}, [](const Host& one) { return one.stuck ? 0 : one.load(); });
       if (busiest.stuck || busiest.load() <= goal_) return;
       if (relieve(busiest)) continue;

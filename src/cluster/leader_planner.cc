@@ -12,26 +12,17 @@
 namespace th::cluster {
 namespace {
 
-// Measurements are noisy, so they must show more than counts of rows. And with calls running, a hand-over has a price.
-struct Caution {
-  Leveling leveling;
-  double least_over_fair;
-  double least_gain;
-};
-constexpr Caution kGuessed{{.over_fair = 1.02, .of_busiest = 0.5}, 1.06, 0.03};
-constexpr Caution kMeasured{{.over_fair = 1.03, .of_busiest = 1, .price = 1}, 1.15, 0.08};
-
-constexpr unsigned kLeastWindows = 3;
-constexpr unsigned kWindowsBetweenMoves = 4;
-constexpr unsigned kWindowsToWaitForReturn = 8;  // Of a preferred leader.
-constexpr double kLearnFrom = 1.0 / 8;           // Of the load that is worth balancing.
-constexpr double kExtraGain = 0.06;
-constexpr unsigned kMostRecentMoves = 3;
-constexpr Duration kRecent = 30min;
-// After leaders have moved, only a host in dire need moves any during a rest, which grows with each recent move.
-constexpr int kFirstRestWindows = 15;
-constexpr int kRestGrowth = 4;
-constexpr double kExtraGainAtRest = 0.45;
+// The least relief of the busiest host that is worth moving leaders for. Measurements are noisy, so they must show more
+// than counts of rows: twelve equal processes differed by about a tenth.
+constexpr double kLeastGuessedGain = 0.04;
+constexpr double kLeastMeasuredGain = 0.08;
+// With calls running a hand-over has a price. At 1.5, the stand-ins for a dead node were relieved too little.
+constexpr Leveling kUnderLoad{.of_busiest = 1, .price = 1};
+// Each move raises the gain that the next must show by this much, which fades over `kMoveFades`. So
+// just after a move, only a host with twice the load that it need have makes another.
+constexpr double kGainAfterMove = 0.4;
+constexpr Duration kMoveFades = 30min;  // With five minutes, wandering speeds kept moving leaders.
+constexpr double kLearnFrom = 1.0 / 8;  // Of the load that is worth balancing. Below it, times are mostly fixed costs.
 
 }  // namespace
 
@@ -40,10 +31,9 @@ Moves LeaderReview::run() const {
   for (const auto& [partition, leader] : held) partitions[partition.value] = {leader};
   std::vector<NodeId> leaders = partition_leaders(*catalog, catalog->placement);
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
-  const Caution& caution = measured ? kMeasured : kGuessed;
-  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
-  const bool in_need = before >= least_load && before >= caution.least_over_fair * fair;
-  if (!in_need || after >= (1 - caution.least_gain - extra_gain) * before) return {};
+  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, measured ? kUnderLoad : Leveling());
+  const double least_gain = measured ? kLeastMeasuredGain + extra_gain : kLeastGuessedGain;
+  if (before < least_load || after >= (1 - least_gain) * before) return {};
   Moves moves;
   for (PartitionId id; id.value < partitions.size(); id = id.next()) {
     const std::vector<NodeId>& members = partitions[id.value];
@@ -91,12 +81,11 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   std::optional<Loads> known = measured() ? model_.loads() : loads();
   if (!known) return std::nullopt;
 
-  if (now > moved_at_ + kRecent) recent_moves_ = 0;
   LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, extra_gain(now)};
   for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
     const NodeId preferred = catalog->placement[group_of(id).value].front();
     if (leaders_[id.value] == preferred) continue;
-    if (calm_windows_ < kWindowsToWaitForReturn) return std::nullopt;
+    if (calm_windows_ <= LoadModel::kWindowsInMedian) return std::nullopt;
     review.held[id] = leaders_[id.value];
     std::erase(able, preferred);  // It looks idle, but has its own partitions coming.
   }
@@ -111,18 +100,17 @@ void LeaderPlanner::moved(Instant now) {
     return;
   }
   TH_PROBE("cluster.leaders_moved_by_load");
-  recent_moves_ = std::min(recent_moves_ + 1, kMostRecentMoves);
+  gain_after_move_ = extra_gain(now) + kGainAfterMove;
   moved_at_ = now;
-  next_review_at_ = windows_learnt_ + kWindowsBetweenMoves;
+  next_review_at_ = windows_learnt_ + LoadModel::kWindowsToBelieve;
 }
 
 double LeaderPlanner::extra_gain(Instant now) const {
-  if (recent_moves_ == 0) return 0;
-  const auto rest = kFirstRestWindows * std::pow(kRestGrowth, recent_moves_ - 1) * limits_->load_window;
-  return now - moved_at_ < rest ? kExtraGainAtRest : kExtraGain * recent_moves_;
+  const double lives = (now - moved_at_) * 1.0 / kMoveFades;
+  return gain_after_move_ * std::exp(-lives);
 }
 
-bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }
+bool LeaderPlanner::measured() const { return windows_learnt_ >= LoadModel::kWindowsToBelieve; }
 
 std::optional<Loads> LeaderPlanner::loads() const {
   if (measured()) {

@@ -7,15 +7,11 @@
 namespace th::cluster {
 namespace {
 
-// A host that leads nothing shows nothing. After this many windows it counts as typical, and so gets another chance.
-constexpr std::uint64_t kWindowsRemembered = 150;
-// Runs account for at least this share of all work, and so do rows.
+// Runs account for at least this share of all work, and so do rows. It keeps a poor fit from making either free.
 constexpr double kLeastShare = 0.1;
-constexpr unsigned kWindowsAveraged = 75;
-constexpr std::size_t kWindowsInMedian = 7;
-constexpr double kBeyondWandering = 2.2;  // As a factor, up or down.
-constexpr std::size_t kLeastToCompare = 3;
-// In a guess, the cost of an empty partition as a share of the mean one's rows.
+// As a factor, up or down. Virtual machines of one kind differ by up to two.
+constexpr double kBeyondWandering = 2.2;
+// In a guess, the cost of an empty partition as a share of the mean one's rows. It only breaks ties between small ones.
 constexpr double kGuessedRunCost = 0.25;
 
 double real(auto count) { return static_cast<double>(count); }
@@ -104,7 +100,8 @@ double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, doub
   double total = 0;
   for (const auto& [id, work] : counted) {
     Partition& partition = partitions_[id.value];
-    if (work > 0 && paces.size() >= kLeastToCompare) {
+    // The median of two is one of them.
+    if (work > 0 && paces.size() > 2) {
       partition.dearness.add(time_of(host.led.at(id)) / work / usual_pace);
     }
     const double weight = work * partition.dearness.get_or(1);
@@ -145,7 +142,8 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
     host.extra_base.add((cost.base - typical_.base) / typical_.slowness);
     host.window = window_;
   }
-  std::erase_if(hosts_, [&](const auto& host) { return host.second.window + kWindowsRemembered < window_; });
+  // A host that leads nothing shows nothing. In time it counts as typical, and so gets another chance.
+  std::erase_if(hosts_, [&](const auto& host) { return host.second.window + kWindowsAveraged < window_; });
   return true;
 }
 
