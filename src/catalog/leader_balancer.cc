@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-// With three replicas a chain of this many hand-overs reaches any host of a thousand, and its search stays under 100 ms.
+// Of hand-overs. Each link can reach several more hosts, so this only bounds the search's depth.
 constexpr unsigned kLongestChain = 32;
 // Whoever takes over stays this far below the load that was relieved. So every step gains, and the search ends.
 constexpr double kLeastStep = 0.005;

@@ -12,17 +12,28 @@
 namespace th::cluster {
 namespace {
 
-// The least relief of the busiest host that is worth moving leaders for. Measurements are noisy, so they must show more
-// than counts of rows: twelve equal processes differed by about a tenth.
-constexpr double kLeastGuessedGain = 0.04;
-constexpr double kLeastMeasuredGain = 0.08;
-// With calls running a hand-over has a price. At 1.5, the stand-ins for a dead node were relieved too little.
-constexpr Leveling kUnderLoad{.of_busiest = 1, .price = 1};
-// Each move raises the gain that the next must show by this much, which fades over `kMoveFades`. So
-// just after a move, only a host with twice the load that it need have makes another.
-constexpr double kGainAfterMove = 0.4;
-constexpr Duration kMoveFades = 30min;  // With five minutes, wandering speeds kept moving leaders.
-constexpr double kLearnFrom = 1.0 / 8;  // Of the load that is worth balancing. Below it, times are mostly fixed costs.
+// Measurements are noisy, so they must show more than counts of rows. And with calls running, a hand-over has a price.
+// Twelve equal processes differed by about a tenth. At a price of 1.5, a dead node's stand-ins were relieved too little.
+struct Caution {
+  Leveling leveling;
+  double least_over_fair;
+  double least_gain;
+};
+constexpr Caution kGuessed{{}, 1.06, 0.03};
+constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 1.15, 0.08};
+
+// These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
+// See journal/balance.md.
+constexpr unsigned kLeastWindows = 3;   // The fewest that have a median.
+constexpr double kLearnFrom = 1.0 / 8;  // Of the load that is worth balancing. So the model is ready before it is needed.
+// Each recent move raises the gain that the next must show, since an error of 5% in one weight would repeat for ever.
+constexpr double kExtraGain = 0.06;
+constexpr unsigned kMostRecentMoves = 3;
+constexpr Duration kRecent = 30min;  // Twice the longest rest.
+// After leaders have moved, only a host in dire need moves any during a rest, which lasts for 1, 4 and 16 minutes.
+constexpr int kFirstRestWindows = 15;
+constexpr int kRestGrowth = 4;
+constexpr double kExtraGainAtRest = 0.45;  // With the least gain, over half.
 
 }  // namespace
 
@@ -31,9 +42,10 @@ Moves LeaderReview::run() const {
   for (const auto& [partition, leader] : held) partitions[partition.value] = {leader};
   std::vector<NodeId> leaders = partition_leaders(*catalog, catalog->placement);
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
-  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, measured ? kUnderLoad : Leveling());
-  const double least_gain = measured ? kLeastMeasuredGain + extra_gain : kLeastGuessedGain;
-  if (before < least_load || after >= (1 - least_gain) * before) return {};
+  const Caution& caution = measured ? kMeasured : kGuessed;
+  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
+  const bool in_need = before >= least_load && before >= caution.least_over_fair * fair;
+  if (!in_need || after >= (1 - caution.least_gain - extra_gain) * before) return {};
   Moves moves;
   for (PartitionId id; id.value < partitions.size(); id = id.next()) {
     const std::vector<NodeId>& members = partitions[id.value];
@@ -81,6 +93,7 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   std::optional<Loads> known = measured() ? model_.loads() : loads();
   if (!known) return std::nullopt;
 
+  if (now > moved_at_ + kRecent) recent_moves_ = 0;
   LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, extra_gain(now)};
   for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
     const NodeId preferred = catalog->placement[group_of(id).value].front();
@@ -100,17 +113,18 @@ void LeaderPlanner::moved(Instant now) {
     return;
   }
   TH_PROBE("cluster.leaders_moved_by_load");
-  gain_after_move_ = extra_gain(now) + kGainAfterMove;
+  recent_moves_ = std::min(recent_moves_ + 1, kMostRecentMoves);
   moved_at_ = now;
   next_review_at_ = windows_learnt_ + LoadModel::kWindowsToBelieve;
 }
 
 double LeaderPlanner::extra_gain(Instant now) const {
-  const double lives = (now - moved_at_) * 1.0 / kMoveFades;
-  return gain_after_move_ * std::exp(-lives);
+  if (recent_moves_ == 0) return 0;
+  const auto rest = kFirstRestWindows * std::pow(kRestGrowth, recent_moves_ - 1) * limits_->load_window;
+  return now - moved_at_ < rest ? kExtraGainAtRest : kExtraGain * recent_moves_;
 }
 
-bool LeaderPlanner::measured() const { return windows_learnt_ >= LoadModel::kWindowsToBelieve; }
+bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }
 
 std::optional<Loads> LeaderPlanner::loads() const {
   if (measured()) {

@@ -47,7 +47,7 @@ class LeaderPlanner {
   std::vector<std::uint64_t> stored_bytes_;
   std::vector<NodeId> leaders_;
   std::vector<NodeId> able_;
-  double gain_after_move_ = 0;  // The extra gain that a review had to show just after the last move.
+  unsigned recent_moves_ = 0;  // Reviews that moved leaders, with no long quiet since.
   Instant moved_at_;
   unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.
   unsigned windows_learnt_ = 0;

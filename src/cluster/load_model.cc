@@ -7,11 +7,13 @@
 namespace th::cluster {
 namespace {
 
+// Five minutes. The speed of a virtual machine wanders by a sixth over one.
+constexpr unsigned kWindowsAveraged = 75;
 // Runs account for at least this share of all work, and so do rows. It keeps a poor fit from making either free.
 constexpr double kLeastShare = 0.1;
 // As a factor, up or down. Virtual machines of one kind differ by up to two.
 constexpr double kBeyondWandering = 2.2;
-// In a guess, the cost of an empty partition as a share of the mean one's rows. It only breaks ties between small ones.
+// In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not free.
 constexpr double kGuessedRunCost = 0.25;
 
 double real(auto count) { return static_cast<double>(count); }

@@ -18,8 +18,6 @@ class LoadModel {
   // A stall or a burst that spoils three windows, 12 s, moves no median. A change that lasts for four is believed.
   static constexpr unsigned kWindowsInMedian = 7;
   static constexpr unsigned kWindowsToBelieve = kWindowsInMedian / 2 + 1;
-  // Five minutes. The speed of a virtual machine wanders by a sixth over one.
-  static constexpr unsigned kWindowsAveraged = 75;
 
   // Takes one window. False if it had too little work to learn from: no host's scans reached `least_busy`.
   bool observe(const Samples& samples, std::size_t partitions, double least_busy);
