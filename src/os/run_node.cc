@@ -64,6 +64,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
 // Clients must not be able to use up the descriptors that the log and the peers need.
 void fit_connections(Limits& limits) {
   const std::uint64_t files = raise_file_limit();
+  reserve_descriptors(std::min(files, 2 * limits.http_connections));
   if (limits.http_connections <= files / 2) return;
   limits.http_connections = files / 2;
   log::info("this process may open only {} files, so it takes {} connections from clients", files, files / 2);
