@@ -129,8 +129,7 @@ struct Limits {
   // spends about a seventh of a turn on its messages, at two for each host of its cell.
   Duration wave_gap = 1250us;
   Duration host_message_cost = 80us;    // Of one message, measured on one-core virtual machines.
-  std::uint64_t relay_from_hosts = 48;  // A cluster with this many sends its waves through relays.
-  Duration relay_turn = 10ms;           // With the first wave after this, the next host of the cell takes over.
+  std::uint64_t relay_from_hosts = 48;  // A cluster with this many uses relays. With fewer, the second hop saves little.
   Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;

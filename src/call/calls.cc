@@ -10,7 +10,7 @@
 namespace th {
 namespace {
 
-constexpr Duration kWatchInterval = 10ms;
+constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
 

@@ -11,7 +11,7 @@ namespace th {
 // collision only delays one.
 class EarlyRetries {
  public:
-  static constexpr Duration kRetryAfter = std::chrono::seconds(1);
+  static constexpr Duration kRetryAfter = std::chrono::seconds(1);  // The least that the header can say.
 
   static Error refusal() {
     return {Code::unavailable, "overloaded", "this route is overloaded, and the retry came before Retry-After"};
@@ -34,7 +34,7 @@ class EarlyRetries {
 
  private:
   using Refusals = absl::flat_hash_map<std::uint64_t, Instant>;
-  static constexpr std::size_t kMostRemembered = 100'000;
+  static constexpr std::size_t kMostRemembered = 100'000;  // A second of what one gateway can refuse.
 
   Refusals recent_;
   Refusals older_;

@@ -7,8 +7,8 @@
 namespace th {
 namespace {
 
+// Longer than a broken connection takes to be replaced (Limits::peer_silence), so that it is not tried again.
 constexpr Duration kShunned = 2s;
-constexpr Duration kStillLeads = 50ms;
 
 std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   std::vector<NodeId> hosts;
@@ -62,12 +62,6 @@ std::uint32_t Paths::rank_of(NodeId host, PartitionId led) {
   return last.rank;
 }
 
-void Paths::on_wave_sent(Instant now) {
-  if (now < turn_ends_) return;
-  ++turn_;
-  turn_ends_ = now + limits_.relay_turn;
-}
-
 void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
 
 // None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
@@ -109,7 +103,7 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
   for (const std::uint32_t rank : ranks) {
     if (starts[rank]++ > 0) continue;
     ++split.hosts;
-    hosts_[rank].leads_until = now + kStillLeads;
+    hosts_[rank].leads_until = now + limits_.heartbeat_interval;
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<std::uint32_t> sorted(wanted.size());

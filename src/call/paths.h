@@ -15,7 +15,7 @@ namespace th {
 //
 // Hosts are cut into cells of about the square root of their number, zone by zone. In a large cluster, one order goes
 // to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, of one
-// wave under load: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the
+// wave each: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the
 // coordinator has just failed to reach is asked through its cell's relay, since only the link between the two may be at
 // fault.
 class Paths {
@@ -47,7 +47,7 @@ class Paths {
   std::vector<std::pair<NodeId, std::span<const NodeId>>> tour(std::int64_t reached, Instant now);
 
   // Turns end only here, so that a wave has one relay in each cell.
-  void on_wave_sent(Instant now);
+  void on_wave_sent() { ++turn_; }
   // The node was silent, or its connection broke.
   void shun(NodeId node, Instant now);
 
@@ -85,7 +85,6 @@ class Paths {
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;
   std::vector<Ranked> last_hosts_;  // By partition, which spares most look-ups in ranks_.
   std::uint64_t turn_ = 1;
-  Instant turn_ends_;
 };
 
 }  // namespace th

@@ -43,7 +43,7 @@ class PathsTest : public testing::Test {
         }
       }
     }
-    if (ends_wave) paths.on_wave_sent(now);
+    if (ends_wave) paths.on_wave_sent();
     EXPECT_EQ(reached.size(), wanted.size());
     for (const Paths::Wanted& one : wanted) EXPECT_EQ(reached[one.position], one.host);
     return via;
@@ -86,7 +86,7 @@ TEST_F(PathsTest, AFewHostsOfALargeClusterAreAskedDirectly) {
 TEST_F(PathsTest, EveryHostTakesATurn) {
   form(100);
   std::set<NodeId> relays;
-  for (int turn = 0; turn < 10; ++turn, now += limits.relay_turn) relays.merge(receivers(split()));
+  for (int turn = 0; turn < 10; ++turn, now += 10ms) relays.merge(receivers(split()));
   EXPECT_EQ(relays.size(), 100);
 }
 
@@ -94,20 +94,19 @@ TEST_F(PathsTest, AWaveHasOneRelayACellHoweverLongItGathers) {
   form(100);
   ends_wave = false;
   const std::set<NodeId> first = receivers(split());
-  now += 3 * limits.relay_turn;
+  now += 30ms;
   EXPECT_EQ(receivers(split()), first);
-  paths.on_wave_sent(now);
+  paths.on_wave_sent();
   for (const NodeId relay : receivers(split())) EXPECT_FALSE(first.contains(relay));
 }
 
 TEST_F(PathsTest, AHostThatHasLostItsPartitionsIsNoRelay) {
-  limits.relay_turn = 500ms;
-  paths.on_wave_sent(now);
+  ends_wave = false;  // So that the first relays would keep their turn.
   form(100);
   split();
   for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value + 3) / 4 * 4);
   for (int step = 0; step < 50; ++step) {
-    now += limits.relay_turn / 5;
+    now += 100ms;
     for (const NodeId relay : receivers(split())) EXPECT_EQ(relay.value % 4, 0);
   }
 }
@@ -124,7 +123,7 @@ TEST_F(PathsTest, AnAbsentHostIsReachedThroughARelayButIsNone) {
   form(4);
   catalog.nodes[NodeId(2)].state = NodeState::absent;
   paths.follow(catalog);
-  for (int turn = 0; turn < 8; ++turn, now += limits.relay_turn) {
+  for (int turn = 0; turn < 8; ++turn, now += 10ms) {
     paths.shun(NodeId(2), now);
     EXPECT_NE(split().at(NodeId(2)), NodeId(2));
     paths.shun(NodeId(3), now + 1min);

@@ -10,9 +10,9 @@
 namespace th {
 namespace {
 
-constexpr Duration kWatchInterval = 20ms;
-constexpr Duration kReleaseWait = 250ms;
-constexpr std::size_t kFewHosts = 8;
+constexpr Duration kWatchInterval = 20ms;  // A fifth of the shortest silence that is acted on.
+constexpr Duration kReleaseWait = 250ms;   // Waves wait one to two of these, in which a host of 300 gets its next turn.
+constexpr std::size_t kFewHosts = 8;       // This many may well fail together, as in a rack.
 // A wave that stays out holds up the next for at most this many of the least gaps. Messages are then too few to matter.
 constexpr int kMostGaps = 16;
 
@@ -174,7 +174,7 @@ void Waves::send_wave() {
     host.outbox.polls.clear();
   }
   outgoing_.clear();
-  paths_.on_wave_sent(now);
+  paths_.on_wave_sent();
   waves_.Increment();
 }
 
