@@ -181,7 +181,7 @@ def deploys(cluster: Cluster) -> str:
 
 
 def refusals(cluster: Cluster) -> Counter[str]:
-    causes = ("backlog", "loop", "running_calls", "early_retry")
+    causes = ("backlog", "running_calls", "early_retry")
     return Counter({cause: round(cluster.total(f'coordinator_refusals_total{{cause="{cause}"}}')) for cause in causes})
 
 

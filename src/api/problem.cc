@@ -57,12 +57,15 @@ HttpResponse problem(const Error& error) { return problem(error, appearance(erro
 
 // Written without a Json object, which took half of the loop's time for a refused call.
 HttpResponse problem(const Error& error, unsigned status) {
-  const auto quote = [](const std::string& text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); };
-  HttpResponse response{status,
-                        {{"Content-Type", "application/problem+json"}},
-                        fmt::format(R"({{"status":{},"code":"{}","reason":{},"detail":{},"retryable":{}}})"
-                                    "\n",
-                                    status, public_code(error.code), quote(error.reason), quote(error.detail), error.retryable())};
+  const auto quote = [](const std::string& text) {
+    return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
+  };
+  HttpResponse response{
+      status,
+      {{"Content-Type", "application/problem+json"}},
+      fmt::format(R"({{"status":{},"code":"{}","reason":{},"detail":{},"retryable":{}}})"
+                  "\n",
+                  status, public_code(error.code), quote(error.reason), quote(error.detail), error.retryable())};
   if (status == 503) response.headers.emplace_back("Retry-After", "1");
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   return response;

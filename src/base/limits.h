@@ -128,9 +128,10 @@ struct Limits {
   // Under load, waves are at least this far apart, times the square root of the hosts that they reach. A relay then
   // spends about a seventh of a turn on its messages, at two for each host of its cell.
   Duration wave_gap = 1250us;
-  Duration host_message_cost = 80us;    // Of one message, measured on one-core virtual machines.
-  std::uint64_t relay_from_hosts = 48;  // A cluster with this many uses relays. With fewer, the second hop saves little.
-  Duration doubt_host_after = 100ms;    // Of silence: look for other leaders of its partitions.
+  Duration host_message_cost = 80us;  // Of one message, measured on one-core virtual machines.
+  std::uint64_t relay_from_hosts =
+      48;                             // A cluster with this many uses relays. With fewer, the second hop saves little.
+  Duration doubt_host_after = 100ms;  // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.

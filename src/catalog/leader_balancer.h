@@ -22,7 +22,8 @@ struct Loads {
   HostCost of(NodeId host) const;
 };
 
-// How far to level. Hosts near a fair share, or within this bound, are left alone, since every hand-over costs a cold cache.
+// How far to level. Hosts near a fair share, or within this bound, are left alone, since every hand-over costs a cold
+// cache.
 struct Leveling {
   double of_busiest = 0.5;  // Times the load of a host that cannot be relieved.
   // Handing over a hundredth of the partitions must take this many hundredths off the greatest load.

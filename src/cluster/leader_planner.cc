@@ -13,7 +13,8 @@ namespace th::cluster {
 namespace {
 
 // Measurements are noisy, so they must show more than counts of rows. And with calls running, a hand-over has a price.
-// Twelve equal processes differed by about a tenth. At a price of 1.5, a dead node's stand-ins were relieved too little.
+// Twelve equal processes differed by about a tenth. At a price of 1.5, a dead node's stand-ins were relieved too
+// little.
 struct Caution {
   Leveling leveling;
   double least_over_fair;
@@ -24,8 +25,9 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 1.15, 0.08};
 
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
-constexpr unsigned kLeastWindows = 3;   // The fewest that have a median.
-constexpr double kLearnFrom = 1.0 / 8;  // Of the load that is worth balancing. So the model is ready before it is needed.
+constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
+constexpr double kLearnFrom =
+    1.0 / 8;  // Of the load that is worth balancing. So the model is ready before it is needed.
 // Each recent move raises the gain that the next must show, since an error of 5% in one weight would repeat for ever.
 constexpr double kExtraGain = 0.06;
 constexpr unsigned kMostRecentMoves = 3;

@@ -13,7 +13,8 @@ constexpr unsigned kWindowsAveraged = 75;
 constexpr double kLeastShare = 0.1;
 // As a factor, up or down. Virtual machines of one kind differ by up to two.
 constexpr double kBeyondWandering = 2.2;
-// In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not free.
+// In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not
+// free.
 constexpr double kGuessedRunCost = 0.25;
 
 double real(auto count) { return static_cast<double>(count); }

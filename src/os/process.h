@@ -11,8 +11,9 @@ Result<Descriptor> lock_data_folder(const std::filesystem::path& folder);
 
 // Raises the limit on open files as far as it goes, and returns it.
 std::uint64_t raise_file_limit();
-// Has the kernel make room for this many descriptors now. Each time that it doubles the table of a process with threads,
-// whoever opens a descriptor stands for about 30 ms, and the loop would do so seven times as a storm's clients connect.
+// Has the kernel make room for this many descriptors now. Each time that it doubles the table of a process with
+// threads, whoever opens a descriptor stands for about 30 ms, and the loop would do so seven times as a storm's clients
+// connect.
 void reserve_descriptors(std::uint64_t count);
 
 // The allocator asks for huge pages for the whole heap, which spares scans many TLB misses. But it would double the
