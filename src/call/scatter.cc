@@ -94,6 +94,7 @@ void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId fa
     for (const auto way : {Paths::Prefer::relays, Paths::Prefer::direct}) {
       ask(std::exchange(waiting_[std::to_underlying(way)], {}), way);
     }
+    waves_.hurry();
   });
 }
 

@@ -111,8 +111,12 @@ std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
 void Waves::note_closed(AskId id) {
   if (id > in_flight_.last) --unsent_asks_;
   if (id > in_flight_.last || id <= in_flight_.after || in_flight_.awaited == 0) return;
-  --in_flight_.awaited;
-  if (in_flight_.awaited > 0 || !wave_timer_.pending()) return;
+  if (--in_flight_.awaited == 0) hurry();
+}
+
+void Waves::hurry() {
+  in_flight_.awaited = 0;
+  if (!wave_timer_.pending()) return;
   wave_timer_.start(std::max(in_flight_.next_wave() - env_.loop.now(), 0us), [this] { send_wave(); });
 }
 

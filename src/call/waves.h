@@ -51,6 +51,8 @@ class Waves {
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   void cancel(AskId id);
+  // The next wave has a call that has lost time already, and so does not wait for the last one.
+  void hurry();
   void poll(NodeId node, Poll poll);
   // Leaves with the next wave.
   void release(KeptSource source);
