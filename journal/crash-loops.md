@@ -62,7 +62,9 @@ a large entry that was already in the leader's log. Now the first does not count
 Reopening RocksDB after a failed flush was rejected, since it drops the unflushed writes of all 24 groups. So was waiting for room inside its writes,
 since a waiting compaction keeps the very space that it waits for.
 
-Still open: there is no ballast file, so a disk that something else fills to the last byte needs a few MiB freed by hand.
+Still open: with unequal disks, the smallest node stayed full after the expiry in two of four runs, while the others recovered. Once, RocksDB
+kept refusing compactions after one had failed, for which it is now resumed first. Once, the node's disk filled to the last byte after its restart, for a
+cause that is not known. There is also no ballast file, so a disk that something else fills to the last byte needs a few MiB freed by hand.
 
 ## New addresses
 

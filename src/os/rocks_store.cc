@@ -295,6 +295,9 @@ rocksdb::Status RocksStore::compact_dead(rocksdb::DB& database) {
   const std::uint64_t output_bytes = std::min(all_bytes - dead_bytes, kLargestCompactionBytes);
   const std::uint64_t margin_bytes = std::min(output_bytes, limits_.disk_reserve_bytes / 8);
   if (dead_bytes <= output_bytes / 4 || free_bytes() < output_bytes + margin_bytes) return status;
+  // While it remembers a full disk, RocksDB refuses a compaction whose input would not fit, however little of it is
+  // alive.
+  if (status.ok()) status = database.Resume();
   for (std::size_t at = 0; at < ranges.size() && status.ok(); ++at) {
     if (sizes[at] > 0) status = database.CompactRange({}, &ranges[at].start, &ranges[at].limit);
   }
