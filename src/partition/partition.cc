@@ -21,11 +21,13 @@ bool worth_sealing(const rows::Table& table, const Limits& limits) {
   return table.version().memory_rows > limits.memory_table_rows / 8 || table.memory_text_bytes() > kSealedTextBytes;
 }
 
-// Spares the scans that were reading the sources from having to decode their newest successor.
+// Spares the scans that were reading the sources from having to decode their largest successor.
 Result<> warm_successor(const rows::Merge& merge) {
+  const auto rows_of = [](const auto& block) { return block->summary().rows; };
+  const rows::Block& largest = **std::ranges::max_element(merge.blocks.rbegin(), merge.blocks.rend(), {}, rows_of);
   for (const rows::Segment& source : merge.sources) {
     const auto cached = source.block->cached();
-    if (cached && cached->scanned()) TH_TRY(merge.blocks.back()->pin()->load_like(*cached));
+    if (cached && cached->scanned()) TH_TRY(largest.pin()->load_like(*cached));
   }
   return {};
 }

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kAlignment = abi::kChunkAlignment;
 constexpr std::size_t kArrayOverheadBytes = kAlignment + kVectorSlackBytes;
 constexpr std::size_t kMostBufferBytes = 1_GiB;
+// With fewer rows selected, copying them one by one beats compressing vectors (edge_bench).
+constexpr std::uint32_t kSparseOneIn = 6;
 
 constexpr std::size_t aligned(std::size_t size_bytes) {
   return (size_bytes + kAlignment - 1) / kAlignment * kAlignment;
@@ -96,11 +98,17 @@ bool ChunkWriter::takes_runs(std::span<const ColumnView* const> views) const {
 }
 
 void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& piece) {
+  std::array<std::uint32_t, kMaskRows / kSparseOneIn + kVectorSlackBytes / sizeof(std::uint32_t)> listed;
+  const bool sparse = piece.mask != nullptr && piece.selected * kSparseOneIn <= std::min(piece.run.size(), kMaskRows);
+  if (sparse) list_set(piece.run, piece.mask, listed.data());
+  const auto copy = [&](const Packed& values, std::uint8_t width, std::byte* out) {
+    if (sparse) return copy_listed(values, std::span(listed).first(piece.selected), width, out);
+    copy_values(values, piece.run, piece.mask, width, out);
+  };
   for (std::size_t column = 0; column < outputs_.size(); ++column) {
     const Output& output = outputs_[column];
-    std::byte* values = &buffer_[output.values + std::size_t{rows_} * output.width];
-    copy_values(views[column]->values, piece.run, piece.mask, output.width, values);
-    if (output.nullable) copy_values(views[column]->nulls, piece.run, piece.mask, 1, &buffer_[output.nulls + rows_]);
+    copy(views[column]->values, output.width, &buffer_[output.values + std::size_t{rows_} * output.width]);
+    if (output.nullable) copy(views[column]->nulls, 1, &buffer_[output.nulls + rows_]);
   }
   rows_ += piece.selected;
 }

@@ -96,6 +96,21 @@ void copy(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t
   }
 }
 
+void list(Run run, const std::uint64_t* mask, std::uint32_t* out) {
+  const Tag<std::uint32_t> lanes;
+  const auto step = static_cast<std::uint32_t>(hn::Lanes(lanes));
+  const std::uint64_t lane_bits = (std::uint64_t{1} << step) - 1;
+  auto rows = hn::Iota(lanes, run.begin);
+  for (std::uint32_t word = 0; word < mask_words(run.size()); ++word) {
+    const std::uint64_t set = mask[word];
+    for (std::uint32_t at = 0; at < 64; at += step, rows = hn::Add(rows, hn::Set(lanes, step))) {
+      const std::uint64_t bits = (set >> at) & lane_bits;
+      hn::StoreU(hn::Compress(rows, hn::LoadMaskBits(lanes, reinterpret_cast<const std::uint8_t*>(&bits))), lanes, out);
+      out += std::popcount(bits);
+    }
+  }
+}
+
 // A value is outside if, less the range's start and wrapping around, it is above the spread.
 template <class T>
 TH_READS_SLACK void test_as(const Packed& values, Run run, Range range, std::uint64_t flip, std::uint64_t* mask) {
@@ -218,6 +233,7 @@ namespace th::rows {
 namespace {
 
 HWY_EXPORT(copy);
+HWY_EXPORT(list);
 HWY_EXPORT(test);
 HWY_EXPORT(unpack);
 HWY_EXPORT(count);
@@ -264,6 +280,21 @@ void keep_outside(const Packed& values, Run run, Range range, std::uint64_t* mas
 
 void copy_values(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t out_width, std::byte* out) {
   HWY_DYNAMIC_DISPATCH(copy)(values, run, mask, out_width, out);
+}
+
+void list_set(Run run, const std::uint64_t* mask, std::uint32_t* rows) { HWY_DYNAMIC_DISPATCH(list)(run, mask, rows); }
+
+void copy_listed(const Packed& values, std::span<const std::uint32_t> rows, std::uint8_t out_width, std::byte* out) {
+  if (values.width == 0)
+    return copy_values(values, {0, static_cast<std::uint32_t>(rows.size())}, nullptr, out_width, out);
+  with_type_of(values.width, [&]<class In>(In) {
+    with_type_of(out_width, [&]<class Out>(Out) {
+      std::ranges::transform(rows, reinterpret_cast<Out*>(out),
+                             [in = values.as<In>(), base = static_cast<Out>(values.base)](std::uint32_t row) {
+                               return static_cast<Out>(base + in[row]);
+                             });
+    });
+  });
 }
 
 void unpack_frames(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out) {

@@ -34,6 +34,11 @@ void keep_outside(const Packed& values, Run run, Range range, std::uint64_t* mas
 // at least values.width.
 void copy_values(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t out_width, std::byte* out);
 
+// For a mask with few set bits, this pair is quicker, and reads only the cache lines that hold their values. The first
+// writes the row of each set bit, and may write kVectorSlackBytes more.
+void list_set(Run run, const std::uint64_t* mask, std::uint32_t* rows);
+void copy_listed(const Packed& values, std::span<const std::uint32_t> rows, std::uint8_t out_width, std::byte* out);
+
 // Values that are packed from the lowest bit up, as offsets from a base. Reading them may read kVectorSlackBytes more.
 struct Frame {
   const char* packed = nullptr;

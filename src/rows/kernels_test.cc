@@ -60,6 +60,20 @@ TEST(Kernels, CopyWidensAndCompresses) {
   });
 }
 
+TEST(Kernels, ListedRowsAreCopiedLikeMaskedOnes) {
+  on_every_target([](fake::Random& random, const Sample& sample) {
+    const auto width = std::max(sample.packed.width, random.one_of<std::uint8_t>({1, 2, 4, 8}));
+    const std::size_t count = count_mask(sample.run.size(), sample.mask.data());
+    std::vector<std::uint32_t> rows(count + kVectorSlackBytes / sizeof(std::uint32_t));
+    list_set(sample.run, sample.mask.data(), rows.data());
+    const Buffer listed(count * width);
+    const Buffer masked(count * width);
+    copy_listed(sample.packed, std::span(rows).first(count), width, listed.data());
+    copy_values(sample.packed, sample.run, sample.mask.data(), width, masked.data());
+    ASSERT_TRUE(std::equal(listed.data(), listed.data() + count * width, masked.data()));
+  });
+}
+
 TEST(Kernels, RangesKeepTheRightRows) {
   on_every_target([](fake::Random& random, Sample sample) {
     const auto end = [&] {

@@ -11,9 +11,11 @@ struct MergePlan {
   std::shared_ptr<const Shape> shape;
   std::vector<Segment> sources;  // Each has a live row.
   std::uint32_t blocks = 1;      // To make; no more than there are sources.
+  // When one block is made, rows whose order lies far from the others' get blocks of their own, if this many remain.
+  std::uint32_t least_core_rows = std::numeric_limits<std::uint32_t>::max();
 };
 
-// The live rows of some segments, sorted together and cut into blocks of one size.
+// The live rows of some segments, sorted together and cut into blocks.
 struct Merge {
   std::vector<Segment> sources;
   std::vector<std::shared_ptr<const Block>> blocks;

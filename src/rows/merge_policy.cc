@@ -38,6 +38,41 @@ std::span<const Segment> choose_among(std::span<const Segment> open, Effort effo
   return open.subspan(first, end - first);
 }
 
+// As choose_among(), for neighbours that follow `before`. If they reach back over all of it they have stragglers, and
+// so they do not become full until they can spare a ninth of their rows and stay so.
+std::span<const Segment> choose_neighbours(const Segment* before, std::span<const Segment> open, Effort effort,
+                                           std::uint32_t block_rows) {
+  const auto chosen = choose_among(open, effort, block_rows);
+  std::uint64_t rows = 0;
+  Range orders;
+  for (const Segment& segment : chosen) {
+    rows += segment.live_rows();
+    orders = orders | segment.order;
+  }
+  const bool barely_full = rows > block_rows / 2 && rows <= block_rows / 2 + block_rows / 16;
+  const bool straggling = before != nullptr && orders.min < before->order.min && orders.overlaps(before->order);
+  if (!barely_full || !straggling) return chosen;
+  return choose_among({chosen.begin() + 1, open.end()}, effort, block_rows);
+}
+
+// Blocks of stragglers lie between full ones, so they are merged not with their neighbours but with those that they
+// overlap. Once full, they are sorted apart like any others.
+std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::uint32_t block_rows) {
+  const auto full = [&](const Segment& segment) { return is_full(segment, block_rows); };
+  const auto last_full = std::find_if(layout.segments.rbegin(), layout.segments.rend(), full);
+  std::vector<Segment> stranded;
+  std::remove_copy_if(last_full, layout.segments.rend(), std::back_inserter(stranded), full);
+  std::ranges::stable_sort(stranded, {}, [](const Segment& segment) { return segment.order.min; });
+  for (auto begin = stranded.begin(), end = begin; begin != stranded.end(); begin = end) {
+    for (Range joint = begin->order; end != stranded.end() && end->order.overlaps(joint); ++end)
+      joint = joint | end->order;
+    std::ranges::stable_sort(begin, end, std::greater(), &Segment::live_rows);
+    const auto chosen = choose_among({begin, end}, effort, block_rows);
+    if (chosen.size() > 1) return {chosen.begin(), chosen.end()};
+  }
+  return {};
+}
+
 // Some full segments that have at least half of their joint range in common. Sorting them apart at least halves the sum
 // of their spreads, so this comes to an end.
 std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t block_rows) {
@@ -70,16 +105,22 @@ std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t bloc
 
 std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows) {
   const std::span<const Segment> segments = layout.segments;
+  const auto into_one = [&](std::span<const Segment> sources) {
+    return MergePlan{layout.shape, {sources.begin(), sources.end()}, 1, block_rows / 2 + 1};
+  };
   for (std::size_t begin = 0, end = 0; begin < segments.size(); begin = ++end) {
     while (end < segments.size() && !is_full(segments[end], block_rows)) ++end;
-    const auto chosen = choose_among(segments.subspan(begin, end - begin), effort, block_rows);
-    if (chosen.size() > 1) return MergePlan{layout.shape, {chosen.begin(), chosen.end()}};
+    const auto chosen = choose_neighbours(begin > 0 ? &segments[begin - 1] : nullptr,
+                                          segments.subspan(begin, end - begin), effort, block_rows);
+    if (chosen.size() > 1) return into_one(chosen);
   }
   for (const Segment& segment : segments) {
     const bool purges = segment.dead && (effort == Effort::purge || segment.live_rows() < segment.rows / 2);
-    if (purges) return MergePlan{layout.shape, {segment}};
+    if (purges) return into_one({&segment, 1});
   }
-  if (effort == Effort::thrifty || !layout.shape->order) return std::nullopt;
+  if (!layout.shape->order) return std::nullopt;
+  if (const auto stranded = choose_stranded(layout, effort, block_rows); !stranded.empty()) return into_one(stranded);
+  if (effort == Effort::thrifty) return std::nullopt;
   std::vector<Segment> overlapping = choose_overlapping(layout, block_rows);
   if (overlapping.empty()) return std::nullopt;
   TH_PROBE("rows_blocks_sorted_apart");

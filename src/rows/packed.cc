@@ -12,15 +12,6 @@ void store_offsets(std::span<const std::int64_t> values, std::int64_t base, std:
   });
 }
 
-// Calls `visit` with a value of the unsigned type of this width.
-template <class Visit>
-void with_type_of(std::uint8_t width, Visit visit) {
-  if (width == 1) visit(std::uint8_t{});
-  if (width == 2) visit(std::uint16_t{});
-  if (width == 4) visit(std::uint32_t{});
-  if (width == 8) visit(std::uint64_t{});
-}
-
 template <class T, class Code>
 void store_picked(const T* __restrict in, const Code* __restrict codes, std::size_t count, T* __restrict out) {
 #pragma GCC unroll 8

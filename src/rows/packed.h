@@ -98,6 +98,15 @@ struct Packed {
   }
 };
 
+// Calls `visit` with a value of the unsigned type of this width.
+template <class Visit>
+void with_type_of(std::uint8_t width, Visit visit) {
+  if (width == 1) visit(std::uint8_t{});
+  if (width == 2) visit(std::uint16_t{});
+  if (width == 4) visit(std::uint32_t{});
+  if (width == 8) visit(std::uint64_t{});
+}
+
 // Room in `storage` for this many values of the range, at the least width that holds them.
 Packed make_room(Range range, std::size_t count, Buffer& storage);
 

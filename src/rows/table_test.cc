@@ -32,7 +32,7 @@ class TableTest : public testing::Test {
   std::uint64_t compact(Effort effort) {
     std::uint64_t written = 0;
     while (const auto plan = choose_merge(layout(), effort, kBlockRows)) {
-      const Merge merged = merge(plan->sources, plan->blocks);
+      const Merge merged = merge_segments(*plan, home).value();
       EXPECT_TRUE(table.install(merged));
       EXPECT_LE(merged.blocks.back()->summary().rows, kBlockRows);
       written += merged.origins.size();
@@ -88,6 +88,30 @@ TEST_F(TableTest, BlocksThatWereLoadedOutOfOrderAreSortedApart) {
   for (std::int64_t time = 0; time < kAllTime; time += kAllTime / 50) {
     EXPECT_LE(std::ranges::count_if(layout().segments, [&](const Segment& one) { return one.order.contains(time); }),
               20);
+  }
+}
+
+TEST_F(TableTest, StragglersAndWildTimesLeaveFewBlocksOverAnyTime) {
+  constexpr std::int64_t kRows = 150 * kBlockRows;
+  std::uint64_t written = 0;
+  for (; next_key < kRows; ++next_key) {
+    fake::Random& random = world.random();
+    std::int64_t time = next_key - (random.chance(0.03) ? static_cast<std::int64_t>(random.below(next_key + 1)) : 0);
+    if (random.chance(0.0002)) time = random.one_of({Range::all().min, Range::all().max, 2 * kRows});
+    table.add_new(std::array<Value, 2>{next_key, time});
+    if (next_key % 16 != 0) continue;
+    table.seal();
+    written += compact(Effort::tidy);
+  }
+  EXPECT_EQ(table.version().live_rows(), kRows);
+  EXPECT_LE(written, 16 * kRows);
+  for (std::int64_t time = 0; time < kRows; time += kRows / 50) {
+    std::int64_t found = 0;
+    for (auto end = layout().segments.size(); (end = layout().end_of_overlapping(end, {time, time})) > 0; --end)
+      ++found;
+    EXPECT_EQ(found,
+              std::ranges::count_if(layout().segments, [&](const Segment& one) { return one.order.contains(time); }));
+    EXPECT_LE(found, 12);
   }
 }
 

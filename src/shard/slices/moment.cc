@@ -41,7 +41,9 @@ Moment::Overlap Moment::overlap(Range range) const {
     total.at_most += rows;
   };
   for (const Member& member : members_) {
-    for (const rows::Segment& segment : member.table->layout->segments) add(segment.order, segment.rows);
+    const rows::Layout& layout = *member.table->layout;
+    for (std::size_t end = layout.segments.size(); (end = layout.end_of_overlapping(end, range)) > 0; --end)
+      add(layout.segments[end - 1].order, layout.segments[end - 1].rows);
     add(member.table->memory_order, member.table->memory_rows);
   }
   return total;
