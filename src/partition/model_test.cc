@@ -53,7 +53,9 @@ class Trial {
       EXPECT_TRUE(node.replica->host().damage.empty());
       finish_checkpoint(node);
       ASSERT_TRUE(node.replica->checkpoint());
-      EXPECT_EQ(node.host.disk().paths("groups/30/").size(), node.replica->stored().files.size());
+      const auto is_primary = [](const std::string& path) { return !path.ends_with(kDerivedSuffix); };
+      EXPECT_EQ(std::ranges::count_if(node.host.disk().paths("groups/30/"), is_primary),
+                node.replica->stored().files.size());
     }
   }
 

@@ -8,6 +8,7 @@
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
 #include "rows/cached_block.h"
+#include "rows/key_files.h"
 
 namespace th {
 namespace {
@@ -39,7 +40,7 @@ Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, 
       host_(std::move(host)),
       home_(std::make_shared<const rows::BlockHome>(
           rows::BlockHome{upkeep_->env(), folder, upkeep_->cache(),
-                          [host = host_](const Error& cause) { host->report_damage(cause); }})) {
+                          [host = host_](const Error& cause) { host->report_damage(cause); }, upkeep_->key_shelf()})) {
   replace_contents(*load_contents({}, home_, upkeep_->shapes()));
 }
 
@@ -72,6 +73,9 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   const std::lock_guard lock(mutex_);
   applied_ = checkpoint.index;
   replace_contents(std::move(contents));
+  std::vector<rows::KeyFiles*> tables;
+  for (const auto& [id, table] : contents_->tables) tables.push_back(table.rows.version().key_files.get());
+  rows::adopt_key_files(*home_, tables);
   if (!checkpoint.files.empty() && !untidy_.exchange(true)) upkeep_->wake();
   return {};
 }
@@ -167,6 +171,11 @@ bool Partition::has_stale_files() const {
   bool shed = false;
   contents_->for_each_table([&](const rows::Table& table) { shed = shed || table.has_shed(); });
   return shed;
+}
+
+void Partition::purge_key_files() const {
+  const auto current = version();
+  for (const auto& [id, table] : current->tables_) table.key_files->purge();
 }
 
 std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {

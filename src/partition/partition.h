@@ -108,6 +108,8 @@ class Partition final : public StateMachine {
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;
   // Whether rows were deleted or purged since the last freeze(), so that a checkpoint would take them off the disk.
   bool has_stale_files() const;
+  // Has the key files that hold rows of blocks that have gone made again.
+  void purge_key_files() const;
   void request_checkpoint() const { host_->request_checkpoint(); }
 
  private:

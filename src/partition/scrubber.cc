@@ -55,6 +55,7 @@ std::optional<std::uint64_t> Scrubber::advance() {
     const std::uint32_t rows = partition->compact(rows::Effort::purge);
     if (rows > 0 && ++rewrites_ < kMostRewrites) return rows * kBytesToRewriteARow;
     if (partition->has_stale_files()) partition->request_checkpoint();
+    partition->purge_key_files();
     blocks_ = partition->blocks();
   }
   rewrites_ = 0;

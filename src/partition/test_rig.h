@@ -179,7 +179,7 @@ class Replica {
   Result<> restore(Checkpoint checkpoint) {
     stored_ = std::move(checkpoint);
     for (const std::string& name : TH_TRY(disk_.list(folder_))) {
-      if (!names(name)) TH_TRY(disk_.remove(folder_ + "/" + name));
+      if (!names(name) && !name.ends_with(kDerivedSuffix)) TH_TRY(disk_.remove(folder_ + "/" + name));
     }
     return partition_->restore(stored_);
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "env/on_storage.h"
 #include "partition/partition.h"
 #include "rows/block_cache.h"
+#include "rows/key_shelf.h"
 
 namespace th {
 
@@ -14,6 +16,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
 
   Env& env() const { return env_; }
   const std::shared_ptr<rows::BlockCache>& cache() const { return cache_; }
+  const std::shared_ptr<rows::KeyShelf>& key_shelf() const { return key_shelf_; }
   const std::shared_ptr<rows::Shapes>& shapes() const { return shapes_; }
   // Never the same twice, on any node.
   std::string unique_name();
@@ -35,6 +38,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   std::shared_ptr<rows::BlockCache> cache_;
   std::shared_ptr<rows::Shapes> shapes_ = std::make_shared<rows::Shapes>();
   const std::uint64_t run_id_;
+  std::shared_ptr<rows::KeyShelf> key_shelf_ = std::make_shared<rows::KeyShelf>(env_, cache_, run_id_);
   std::atomic<std::uint64_t> names_ = 0;
   std::atomic<std::uint64_t> written_bytes_ = 0;
   std::atomic<bool> round_due_ = false;
@@ -49,17 +53,5 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   bool pouring_ = false;
   Instant next_trim_;
 };
-
-// Runs `work` on the object, on Pool::storage, after the delay, unless the object has gone. Safe from any thread.
-template <class Object>
-void on_storage_after(Env& env, Duration delay, std::weak_ptr<Object> object, void (Object::*work)()) {
-  Task run = [object = std::move(object), work] {
-    if (const auto alive = object.lock()) ((*alive).*work)();
-  };
-  env.loop.post([&env, delay, run = std::move(run)]() mutable {
-    env.loop.start_timer(delay,
-                         [&env, run = std::move(run)]() mutable { env.executor.post(Pool::storage, std::move(run)); });
-  });
-}
 
 }  // namespace th

@@ -21,7 +21,8 @@ Result<> restore_machine(FileSystem& disk, GroupId group, StateMachine& machine,
   std::set<std::string_view> named;
   for (const CheckpointFile& file : checkpoint.files) named.insert(file.name);
   for (const std::string& name : TH_TRY(disk.list(folder))) {
-    if (!named.contains(name)) TH_TRY(disk.remove(fmt::format("{}/{}", folder, name)));
+    if (!named.contains(name) && !name.ends_with(kDerivedSuffix))
+      TH_TRY(disk.remove(fmt::format("{}/{}", folder, name)));
   }
   return machine.restore(checkpoint);
 }

@@ -29,11 +29,14 @@ struct Command {
   std::string_view bytes;  // Empty for an entry of Raft's own, which only moves the applied index.
 };
 
+// Ends the name of a file that a state machine has made from its others, and can do without.
+inline constexpr std::string_view kDerivedSuffix = ".derived";
+
 // What a Raft group replicates. The replica never overlaps two calls of apply(), restore() or freeze().
 //
 // Files: the replica deletes a file once a stored checkpoint has named it and the latest one does not, and before
-// restore() it deletes all that the checkpoint does not name. Other files are the state machine's to delete. File
-// names hold a random part, so that a peer's never clash with local ones.
+// restore() it deletes all that the checkpoint does not name, except derived ones. Other files are the state
+// machine's to delete. File names hold a random part, so that a peer's never clash with local ones.
 class StateMachine {
  public:
   enum class Purpose : std::uint8_t {

@@ -1,5 +1,7 @@
 #include "rows/key_scan.h"
 
+#include "rows/key_files.h"
+
 namespace th::rows {
 namespace {
 
@@ -29,7 +31,7 @@ std::size_t KeyScan::locate(std::span<const Target> targets) {
   }
   for (const Target& target : targets) {
     const std::span<const Segment> segments = target.version->layout->segments;
-    const auto newest = segments.last(std::min<std::size_t>(segments.size(), 4));
+    const auto newest = segments.last(std::min<std::size_t>(segments.size(), kRecentSegments));
     prefetch(newest.data(), newest.size_bytes());
   }
   std::size_t taken = 0;
@@ -64,11 +66,12 @@ bool KeyScan::list_sources(Located& target) {
   const Shape& shape = selector_.shape();
   if (version.layout->shape.get() != &shape || shape.type(shape.partition) == ColumnType::string) return false;
   const Range window = selector_.window();
+  const std::vector<Segment>& segments = version.layout->segments;
+  if (segments.size() > kRecentSegments && version.key_files && version.key_files->reaches(window.min)) return false;
   if (version.memory_order.overlaps(window) && version.memory->may_hold_any(target.tokens)) {
     prefetch(version.memory.get(), 1);
     sources_.push_back({&target});
   }
-  const std::vector<Segment>& segments = version.layout->segments;
   std::size_t probes = 0;
   for (auto segment = segments.rbegin(); segment != segments.rend() && segment->order_reach >= window.min; ++segment) {
     if (!segment->order.overlaps(window)) continue;

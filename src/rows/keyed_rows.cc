@@ -1,23 +1,19 @@
 #include "rows/keyed_rows.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/check.h"
+#include "rows/block_reader.h"
+#include "rows/excerpt.h"
+#include "rows/key_files.h"
 #include "rows/predicate.h"
 #include "rows/search.h"
 
 namespace th::rows {
 namespace {
 
-// The newest blocks get a key index at once. An older one earns it, at about the point where the index would have paid.
-constexpr std::size_t kRecentSegments = 4;
+// An old block that is in no key file earns a key index, at about the point where the index would have paid.
 constexpr std::uint32_t kExcerptsBeforeIndex = 3;
-
-// Small blocks that wait to be merged do not make a large one old.
-bool is_recent(std::span<const Segment> it_and_newer) {
-  if (it_and_newer.size() <= kRecentSegments) return true;
-  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
-  std::uint64_t rows = 0;
-  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
-}
 
 }  // namespace
 
@@ -27,32 +23,109 @@ void KeyedRows::open(const TableVersion& version, const abi::Values& keys, Range
   keys_ = &keys;
   window_ = window;
   positions_ = positions;
-  tokens_ = {};
-  if (const auto* integers = std::get_if<std::vector<std::int64_t>>(&keys)) tokens_ = *integers;
-  if (const auto* texts = std::get_if<std::vector<std::string>>(&keys)) {
-    text_tokens_.clear();
-    for (const std::string& text : *texts) text_tokens_.push_back(token_of(text));
-    std::ranges::sort(text_tokens_);
-    tokens_ = std::span(text_tokens_.begin(), std::ranges::unique(text_tokens_).begin());
+  if (const auto* integers = std::get_if<std::vector<std::int64_t>>(&keys)) {
+    tokens_ = *integers;
+  } else {
+    sorted_tokens(keys, text_tokens_);
+    tokens_ = text_tokens_;
   }
-  segments_due_ = window.empty() || tokens_.empty() ? 0 : version.layout->segments.size();
   leave();
+  files_due_ = {};
+  segments_due_.clear();
+  pages_due_.clear();
+  if (window.empty() || tokens_.empty()) return;
+
+  const std::vector<Segment>& segments = version.layout->segments;
+  const bool filed = version.key_files && version.key_files->reaches(window.min);
+  cover_ = filed ? version.key_files->cover_of(version.layout) : nullptr;
+  if (cover_) files_due_ = cover_->entries;
+  for (std::size_t left = cover_ ? cover_->loose.size() : segments.size(); left-- > 0;) {
+    const std::uint32_t at = cover_ ? cover_->loose[left] : static_cast<std::uint32_t>(left);
+    if (segments[at].order_reach < window.min) break;
+    if (segments[at].order.overlaps(window)) segments_due_.push_back(at);
+  }
 }
 
 Result<bool> KeyedRows::next(std::span<const ColumnView*> views, std::vector<Run>& runs) {
-  while (segments_due_ > 0) {
-    const Segment& segment = version_->layout->segments[--segments_due_];
-    if (segment.order_reach < window_.min) break;
-    if (segment.order.overlaps(window_)) TH_TRY(enter_block(segments_due_, views, runs));
-    if (!runs.empty()) return true;
+  while (runs.empty()) {
+    leave();
+    if (!pages_due_.empty()) {
+      enter_page(std::move(pages_due_.back()), views, runs);
+      pages_due_.pop_back();
+    } else if (!files_due_.empty()) {
+      const KeyCover::Entry& entry = files_due_.front();
+      files_due_ = files_due_.subspan(1);
+      if (entry.orders.overlaps(window_)) TH_TRY(enter_file(entry));
+    } else if (!segments_due_.empty()) {
+      const std::uint32_t segment = segments_due_.back();
+      segments_due_.pop_back();
+      TH_TRY(enter_block(segment, views, runs));
+    } else {
+      return false;
+    }
   }
-  segments_due_ = 0;
-  leave();
-  return false;
+  return true;
+}
+
+// All of a file's pages are read before a row of it is given out, so that its blocks can stand in if one is damaged.
+Result<> KeyedRows::enter_file(const KeyCover::Entry& entry) {
+  entry_ = &entry;
+  const std::span<const std::uint32_t> held = entry.file->positions();
+  columns_.clear();
+  for (const std::uint32_t position : positions_)
+    columns_.push_back(static_cast<std::uint32_t>(std::ranges::find(held, position) - held.begin()));
+  if (!absl::c_linear_search(columns_, held.size())) {
+    TH_TRY(list_wanted_rows());
+    if (wanted_rows_.empty()) return {};
+    const Result<> found = entry.file->find(tokens_, {wanted_rows_.front().begin, wanted_rows_.back().end}, pages_due_);
+    if (found) return {};
+    pages_due_.clear();
+    version_->key_files->give_up(entry.file, found.error());
+  }
+  for (const KeyCover::Part& part : entry.parts) {
+    if (part.order.overlaps(window_)) segments_due_.push_back(part.segment);
+  }
+  return {};
+}
+
+Result<> KeyedRows::list_wanted_rows() {
+  wanted_rows_.clear();
+  if (entry_->has_every_block() && window_.contains(entry_->orders)) {
+    wanted_rows_.push_back({0, entry_->file->rows()});
+    return {};
+  }
+  for (const KeyCover::Part& part : entry_->parts) {
+    if (!part.order.overlaps(window_)) continue;
+    Run rows = part.rows;
+    if (!window_.contains(part.order)) {
+      const Run inside = TH_TRY(BlockReader(*version_->layout->segments[part.segment].block).rows_within(window_));
+      rows = {part.rows.begin + inside.begin, part.rows.begin + inside.end};
+    }
+    if (!wanted_rows_.empty() && wanted_rows_.back().end == rows.begin) {
+      wanted_rows_.back().end = rows.end;
+    } else if (rows.size() > 0) {
+      wanted_rows_.push_back(rows);
+    }
+  }
+  return {};
+}
+
+void KeyedRows::enter_page(KeyFile::Found found, std::span<const ColumnView*> views, std::vector<Run>& runs) {
+  TH_PROBE("rows_key_page");
+  page_ = found.page.get();
+  owner_ = std::move(found.page);
+  for (std::size_t at = 0; at < columns_.size(); ++at) views[at] = &page_->column(columns_[at]);
+  if (wanted_rows_[0].size() == entry_->file->rows()) return runs.push_back(found.places);
+  const Range bounds{page_->rows()[found.places.begin], page_->rows()[found.places.end - 1]};
+  for (const Run rows : wanted_rows_) {
+    const Run run = narrow(page_->rows(), found.places, bounds, {rows.begin, rows.end - 1});
+    if (run.size() > 0) runs.push_back(run);
+  }
 }
 
 void KeyedRows::leave() {
   owner_ = nullptr;
+  page_ = nullptr;
   key_index_ = nullptr;
   key_column_ = nullptr;
   dead_ = nullptr;
@@ -68,14 +141,14 @@ Result<> KeyedRows::enter_excerpt(const Segment& segment, std::span<const Column
 }
 
 Result<> KeyedRows::enter_block(std::size_t at_segment, std::span<const ColumnView*> views, std::vector<Run>& runs) {
-  leave();
   const auto it_and_newer = std::span(version_->layout->segments).subspan(at_segment);
   const Segment& segment = it_and_newer.front();
   const Block& block = *segment.block;
   auto pinned = block.cached();
-  if (!pinned || pinned->loaded_key_index() == nullptr) {
-    if (!is_recent(it_and_newer) && block.count_key_miss() <= kExcerptsBeforeIndex)
-      return enter_excerpt(segment, views, runs);
+  if (!is_recent(it_and_newer)) {
+    if (version_->key_files) version_->key_files->demand(positions_, std::max(window_.min, segment.order.min));
+    const bool indexed = pinned && pinned->loaded_key_index() != nullptr;
+    if (!indexed && block.count_key_miss() <= kExcerptsBeforeIndex) return enter_excerpt(segment, views, runs);
   }
   if (!pinned) pinned = block.pin();
   pinned->mark_scanned();
@@ -101,6 +174,8 @@ Result<> KeyedRows::enter_block(std::size_t at_segment, std::span<const ColumnVi
 }
 
 void KeyedRows::thin(Run run, std::uint64_t* mask) const {
+  if (page_ != nullptr) page_->keep_keys(run, *keys_, mask);
+  if (page_ != nullptr) page_->clear_dead(run, *entry_->dead, mask);
   if (key_column_ != nullptr) keep_listed(*key_column_, run, *keys_, mask);
   if (dead_ != nullptr) key_index_->clear_dead(*dead_, run, mask);
 }

@@ -11,14 +11,6 @@ constexpr std::uint64_t kMergeBytes = 32_MiB;
 constexpr std::size_t kLeastOverlapping = 4;
 constexpr std::size_t kMostOverlapping = 8;
 
-std::uint64_t weight_bytes(const Segment& segment) {
-  return segment.block->summary().size_bytes + segment.block->summary().text_bytes;
-}
-
-bool is_full(const Segment& segment, std::uint32_t block_rows) {
-  return segment.live_rows() > block_rows / 2 || weight_bytes(segment) > kMergeBytes / 2;
-}
-
 // The most segments from the end of `open` whose oldest is small enough, beside the newer ones, to be worth rewriting.
 std::span<const Segment> choose_among(std::span<const Segment> open, Effort effort, std::uint32_t block_rows) {
   std::size_t first = open.size();
@@ -102,6 +94,14 @@ std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t bloc
 }
 
 }  // namespace
+
+std::uint64_t weight_bytes(const Segment& segment) {
+  return segment.block->summary().size_bytes + segment.block->summary().text_bytes;
+}
+
+bool is_full(const Segment& segment, std::uint32_t block_rows) {
+  return segment.live_rows() > block_rows / 2 || weight_bytes(segment) > kMergeBytes / 2;
+}
 
 std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows) {
   const std::span<const Segment> segments = layout.segments;

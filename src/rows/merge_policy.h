@@ -12,6 +12,11 @@ enum class Effort : std::uint8_t {
   purge,    // Also rewrites any block that holds a deleted row.
 };
 
+// About the memory that its rows take while they are rewritten.
+std::uint64_t weight_bytes(const Segment& segment);
+// A full block is joined with no other.
+bool is_full(const Segment& segment, std::uint32_t block_rows);
+
 // What to merge next; nothing if the table is in good shape. No new block has more than `block_rows` rows.
 std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows);
 

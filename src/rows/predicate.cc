@@ -27,6 +27,15 @@ void keep_numbers(const Packed& values, Run run, std::span<const std::int64_t> s
   for (std::uint32_t word = 0; word < mask_words(run.size()); ++word) mask[word] &= ~unlisted[word];
 }
 
+// As a run of rows in key order nearly always has for its key.
+bool has_one_value(const Packed& values, Run run) {
+  if (run.size() == 0) return false;
+  Mask others;
+  fill_mask(run.size(), others.data());
+  keep_outside(values, run, {values[run.begin], values[run.begin]}, others.data());
+  return count_mask(run.size(), others.data()) == 0;
+}
+
 // The stored numbers that compare equal to a value: both zeros for a zero, and none for a NaN.
 Range equal_to(double value) {
   if (std::isnan(value)) return {};
@@ -57,9 +66,11 @@ void keep_listed(const Packed& values, Run run, std::span<const std::int64_t> so
 
 void keep_listed(const ColumnView& column, Run run, const abi::Values& sorted, std::uint64_t* mask) {
   if (const auto* texts = std::get_if<std::vector<std::string>>(&sorted)) {
-    keep_if(run.size(), mask, [&](std::uint32_t at) {
+    const auto is_listed = [&](std::uint32_t at) {
       return std::binary_search(texts->begin(), texts->end(), column.text_at(run.begin + at));
-    });
+    };
+    if (!has_one_value(column.values, run)) return keep_if(run.size(), mask, is_listed);
+    if (!is_listed(0)) std::fill_n(mask, mask_words(run.size()), 0);
   } else {
     keep_numbers(column.values, run, std::get<std::vector<std::int64_t>>(sorted), mask);
   }

@@ -4,6 +4,8 @@
 #include "base/limits.h"
 #include "rows/cached_block.h"
 #include "rows/kernels.h"
+#include "rows/key_files.h"
+#include "rows/key_places.h"
 #include "rows/predicate.h"
 #include "rows/write_plan.h"
 
@@ -104,6 +106,7 @@ Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape>
       version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {
   version_.history = History(version_.orders());
   version_.journal = std::make_shared<Journal>();
+  if (home_->keys) version_.key_files = std::make_shared<KeyFiles>(home_, version_.layout);
 }
 
 Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
@@ -150,7 +153,10 @@ Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const Enco
   std::vector<Place> places;
   if (std::visit([](const auto& keys) { return !keys.empty(); }, partition_keys)) {
     const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
-    places = TH_TRY(select_all(version_, shape().partition, listed, [](const Segment&) { return true; }));
+    const KeyPlaces filed = find_in_key_files(version_, partition_keys);
+    const auto unfiled = [&](const Segment& one) { return !filed.searched[&one - version_.layout->segments.data()]; };
+    places = TH_TRY(select_all(version_, shape().partition, listed, unfiled));
+    places.insert(places.end(), filed.places.begin(), filed.places.end());
   }
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     for (const Match& match : TH_TRY(find_rows(version_, slice))) {
@@ -238,6 +244,7 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
   seal();
   version_.history.start_epoch();
   version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
+  if (version_.key_files) version_.key_files->follow(version_.layout);
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
@@ -260,7 +267,8 @@ void Table::seal() {
   version_ = {.layout = std::move(version_.layout),
               .history = std::move(version_.history),
               .journal = std::move(version_.journal),
-              .position = version_.position};
+              .position = version_.position,
+              .key_files = std::move(version_.key_files)};
 }
 
 bool Table::install(const Merge& merge) {
@@ -292,6 +300,7 @@ bool Table::install(const Merge& merge) {
 
 void Table::retire() {
   for (const Segment& segment : version_.layout->segments) segment.block->retire(false);
+  if (version_.key_files) version_.key_files->retire();
 }
 
 std::uint64_t Table::unsaved_bytes() const {
@@ -305,6 +314,7 @@ std::uint64_t Table::unsaved_bytes() const {
 void Table::set_segments(std::vector<Segment> segments) {
   changed_ = true;
   version_.layout = std::make_shared<const Layout>(version_.layout->shape, std::move(segments));
+  if (version_.key_files) version_.key_files->follow(version_.layout);
 }
 
 }  // namespace th::rows

@@ -8,6 +8,8 @@
 
 namespace th::rows {
 
+class KeyFiles;
+
 // A block as one version of a table sees it.
 struct Segment {
   std::shared_ptr<const Block> block;
@@ -46,7 +48,8 @@ struct TableVersion {
   Range memory_order;
   History history;  // Of a table with an order column.
   std::shared_ptr<Journal> journal;
-  std::uint64_t position = 0;  // In the journal.
+  std::uint64_t position = 0;           // In the journal.
+  std::shared_ptr<KeyFiles> key_files;  // May be null.
 
   // Contains the order of every row.
   Range orders() const { return layout->orders | memory_order; }

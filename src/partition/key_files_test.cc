@@ -1,0 +1,250 @@
+// Scans and deletes by key, on a table with many old blocks. TH_SEEDS=n runs more seeds.
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/metrics.h"
+#include "partition/test_model.h"
+#include "rows/key_files.h"
+
+namespace th::rig {
+namespace {
+
+constexpr TableId kTable(7);
+constexpr ColumnId kKey(1), kTime(2), kNote(3), kAmount(4);
+
+class Store {
+ public:
+  Store(std::uint64_t seed, std::uint32_t block_rows) : world(seed) {
+    world.limits().block_rows = block_rows;
+    world.limits().memory_table_rows = block_rows;
+    world.limits().scrub_interval = 5s;
+  }
+
+  // Starts again from a new checkpoint.
+  void boot() {
+    if (replica) {
+      ASSERT_TRUE(replica->checkpoint());
+      host.power_loss();
+    }
+    const Checkpoint stored = replica ? replica->stored() : Checkpoint();
+    env = &host.boot();
+    ASSERT_TRUE(env->disk.make_folder("p"));
+    store.emplace(*env);
+    replica.emplace(*env, *store, "p");
+    ASSERT_TRUE(replica->restore(stored));
+  }
+
+  std::vector<std::string> key_files() {
+    std::vector<std::string> paths = host.disk().paths("p/");
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(kDerivedSuffix); });
+    return paths;
+  }
+
+  Rows select(const ScanSpec& spec, const abi::Values& keys) {
+    Rows rows = scan(*replica->partition().version(), spec, model.schema, &keys).value();
+    std::ranges::sort(rows);
+    return rows;
+  }
+
+  void expect_scan(const ScanSpec& spec, const abi::Values& keys) {
+    Rows expected = model.select(spec, &keys);
+    for (Row& row : expected) row = ModelTable::project(row, spec.columns);
+    std::ranges::sort(expected);
+    const Rows rows = select(spec, keys);
+    ASSERT_EQ(rows.size(), expected.size());
+    ASSERT_TRUE(rows == expected);
+  }
+
+  void write(const Rows& rows) {
+    const WriteRows command{{}, kTable, OnConflict::replace, batch_of(model.schema, rows)};
+    ASSERT_EQ(replica->apply(command), model.write(rows, OnConflict::replace));
+  }
+
+  void erase(const abi::Values& keys) {
+    const auto is_listed = [&](const Row& row) { return ModelTable::passes(row[0], abi::Compare::in, keys); };
+    ASSERT_EQ(replica->apply(DeleteRows{{}, kTable, keys, batch_of(model.schema, {})}), model.erase(is_listed));
+  }
+
+  fake::World world;
+  fake::Host& host = world.host(NodeId(1));
+  Env* env = nullptr;
+  std::optional<PartitionStore> store;
+  std::optional<Replica> replica;
+  ModelTable model;
+};
+
+void run_trial(std::uint64_t seed) {
+  fake::Random random(seed);
+  Draws draws(random);
+  Store node(seed, random.one_of<std::uint32_t>({4, 16, 64, 1024}));
+  node.world.limits().row_cache_bytes = random.one_of<std::uint64_t>({0, 64_KiB, 1_GiB});
+  ModelTable& model = node.model;
+  model.schema = draws.schema();
+  std::uint64_t schema_version = 1;
+  node.boot();
+  ASSERT_TRUE(node.replica->apply(PutTable{kTable, schema_version, model.schema}));
+  const auto draw_keys = [&](std::uint64_t count) { return draws.values(model, model.schema.columns[0], count); };
+
+  for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
+    const std::uint64_t kind = step == 0 ? 0 : random.below(100);
+    if (kind < 12) {
+      Rows rows(node.world.limits().block_rows * (step == 0 ? 6 : 1) + random.below(200));
+      for (Row& row : rows) row = draws.row(model.schema);
+      node.write(rows);
+    } else if (kind < 25 && !model.rows.empty()) {
+      Row row = draws.stored_row(model);
+      if (model.schema.columns.size() > 3) row.back() = draws.row(model.schema).back();
+      node.write({row});
+    } else if (kind < 29) {
+      node.erase(draw_keys(1 + random.below(2)));
+    } else if (kind < 31) {
+      draws.add_column(model.schema, draws.type(), true);
+      for (auto& [key, row] : model.rows) row.emplace_back();
+      ASSERT_TRUE(node.replica->apply(PutTable{kTable, ++schema_version, model.schema}));
+    } else if (kind < 35) {
+      node.boot();
+    } else if (const auto files = node.key_files(); kind < 42 && !files.empty()) {
+      const std::string& path = random.pick(files);
+      node.host.disk().flip_bit(path, random.below(read_file(node.host.disk().files(), path)->size()));
+      if (random.chance(0.3)) ASSERT_TRUE(node.host.disk().files().remove(path));
+    } else if (kind < 65) {
+      node.world.run_for(random.between(1ms, 2s));
+    }
+    ScanSpec spec = draws.spec(kTable, model);
+    spec.grouped = spec.grouped && random.chance(0.5);
+    node.expect_scan(spec, draw_keys(draws.list_length()));
+  }
+  EXPECT_TRUE(node.replica->host().damage.empty());
+}
+
+TEST(KeyFilesModel, ScansAndDeletesMatchANaiveTableWhateverHappensToTheFiles) {
+  const char* wanted = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread runs.
+  const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 40;
+  auto before = probe_counts();
+  for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_trial(seed);
+  }
+  for (const char* probe : {"rows_key_page", "rows_key_file_unreadable"})
+    EXPECT_GT(probe_counts()[probe], before[probe]);
+}
+
+// 100 blocks of 20 string keys in turn, whose notes name the key.
+class KeyFilesTest : public testing::Test, protected Store {
+ protected:
+  static constexpr std::int64_t kBlockRows = 64;
+
+  KeyFilesTest() : Store(1, kBlockRows) {}
+
+  void SetUp() override {
+    model.schema = {.columns = {{kKey, "key", ColumnType::string},
+                                {kTime, "time", ColumnType::timestamp},
+                                {kNote, "note", ColumnType::string},
+                                {kAmount, "amount", ColumnType::int64}},
+                    .partition_by = kKey,
+                    .order_by = kTime,
+                    .primary_key = {kKey, kTime}};
+    boot();
+    ASSERT_TRUE(replica->apply(PutTable{kTable, 1, model.schema}));
+    for (int block = 0; block < 100; ++block) add_block();
+    expect_scan(notes, key(0));
+    world.run_for(2s);
+  }
+
+  static abi::Values key(int number) { return std::vector{fmt::format("key-{:02}", number)}; }
+
+  void add_block() {
+    Rows rows;
+    for (; std::ssize(rows) < kBlockRows; ++now)
+      rows.push_back({fmt::format("key-{:02}", now % 20), now, fmt::format("note-{:02}", now % 20), now * 3});
+    write(rows);
+  }
+
+  template <class Act>
+  static std::uint64_t block_reads(Act act) {
+    const std::uint64_t before = rows::Block::reads_by_this_thread();
+    act();
+    return rows::Block::reads_by_this_thread() - before;
+  }
+
+  bool key_files_hold(std::string_view text) {
+    return std::ranges::any_of(
+        key_files(), [&](const std::string& path) { return read_file(host.disk().files(), path)->contains(text); });
+  }
+
+  // The index and two columns of each block that is too new for a key file.
+  static constexpr std::uint64_t kReadsOfNewBlocks = 3 * rows::kRecentSegments;
+  const ScanSpec notes{kTable, {kNote}};
+  std::int64_t now = 0;
+};
+
+TEST_F(KeyFilesTest, AKeysHistoryReadsNoOldBlockEvenAfterARestart) {
+  const auto files = key_files();
+  EXPECT_EQ(files.size(), 3);
+  boot();
+  EXPECT_LE(block_reads([&] { expect_scan(notes, key(7)); }), kReadsOfNewBlocks);
+  world.run_for(2s);
+  EXPECT_EQ(key_files(), files);
+}
+
+TEST_F(KeyFilesTest, ErasingAKeyReadsNoOldBlock) {
+  EXPECT_LE(block_reads([&] { erase(key(7)); }), kReadsOfNewBlocks);
+  expect_scan(notes, key(7));
+}
+
+TEST_F(KeyFilesTest, AColumnJoinsTheFilesOnceItIsRead) {
+  const ScanSpec amounts{kTable, {kAmount}};
+  expect_scan(amounts, key(1));
+  world.run_for(2s);
+  boot();
+  EXPECT_LE(block_reads([&] { expect_scan(amounts, key(2)); }), kReadsOfNewBlocks);
+}
+
+TEST_F(KeyFilesTest, DeletedRowsLeaveTheFilesWithTheScrub) {
+  write({{"lonely", now++, "secret", std::int64_t{0}}});
+  for (int block = 0; block < 40; ++block) add_block();
+  world.run_for(2s);
+  ASSERT_TRUE(key_files_hold("secret"));
+  erase(std::vector<std::string>{"lonely"});
+  world.run_for(15s);
+  EXPECT_FALSE(key_files_hold("secret") || key_files_hold("lonely"));
+  EXPECT_TRUE(key_files_hold("note-07"));
+}
+
+TEST_F(KeyFilesTest, DeletedRowsLeaveTheFilesEvenIfThereIsNoRoomForNewOnes) {
+  erase(key(7));
+  host.disk().set_free_bytes(0);
+  world.run_for(15s);
+  EXPECT_FALSE(key_files_hold("note-07"));
+  expect_scan(notes, key(8));
+}
+
+TEST_F(KeyFilesTest, ADroppedTableLeavesNoFile) {
+  ASSERT_TRUE(replica->apply(DropTable{kTable}));
+  EXPECT_TRUE(key_files().empty());
+}
+
+TEST_F(KeyFilesTest, FilesStayFewAsTheTableGrows) {
+  for (int block = 0; block < 200; ++block) {
+    add_block();
+    world.run_for(300ms);
+    ASSERT_LE(key_files().size(), now / kBlockRows / 16 + 6);
+  }
+  expect_scan(notes, key(3));
+}
+
+TEST_F(KeyFilesTest, TheNextLeaderMakesItsFilesFromTheHeat) {
+  ASSERT_TRUE(replica->checkpoint());
+  Replica peer(*env, *store, "q");
+  ASSERT_TRUE(peer.install(*replica));
+  peer.partition().warm(replica->partition().heat());
+  world.run_for(2s);
+  const abi::Values keys = key(7);
+  EXPECT_LE(block_reads([&] { EXPECT_TRUE(scan(*peer.partition().version(), notes, model.schema, &keys)); }),
+            kReadsOfNewBlocks);
+}
+
+}  // namespace
+}  // namespace th::rig

@@ -1,0 +1,66 @@
+#include "rows/key_cover.h"
+
+namespace th::rows {
+namespace {
+
+std::shared_ptr<const std::vector<std::uint32_t>> list_dead(const KeyCover::Entry& entry) {
+  auto listed = std::make_shared<std::vector<std::uint32_t>>();
+  auto dead = entry.dead_by_part.begin();
+  for (std::uint32_t first = 0; const KeyFile::Part& part : entry.file->parts()) {
+    std::uint32_t row = std::exchange(first, first + part.rows);
+    const DeadRows& rows = *dead++;
+    if (!rows) continue;
+    const std::vector<std::uint32_t> lengths = rows->stretches();
+    for (std::size_t at = 0; at < lengths.size(); at += 2) {
+      row += lengths[at];
+      for (std::uint32_t left = lengths[at + 1]; left > 0; --left) listed->push_back(row++);
+    }
+  }
+  return listed;
+}
+
+}  // namespace
+
+KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files,
+                   const KeyCover* earlier) {
+  std::vector<std::pair<KeyFile::Part, std::uint32_t>> by_content;
+  for (const Segment& segment : layout.segments)
+    by_content.emplace_back(KeyFile::Part::of(*segment.block), by_content.size());
+  std::ranges::sort(by_content);
+  std::vector<bool> held(layout.segments.size());
+
+  for (const auto& file : files) {
+    Entry& entry = entries.emplace_back(file);
+    for (std::uint32_t first = 0; const KeyFile::Part& part : file->parts()) {
+      const Run rows{first, first + part.rows};
+      first = rows.end;
+      DeadRows& dead = entry.dead_by_part.emplace_back();
+      // Of blocks with the same content, any will do.
+      const auto same = std::ranges::equal_range(by_content, part, {}, [](const auto& each) { return each.first; });
+      const auto free = std::ranges::find_if(same, [&](const auto& each) { return !held[each.second]; });
+      if (free == same.end()) continue;
+      const Segment& segment = layout.segments[free->second];
+      held[free->second] = true;
+      entry.parts.push_back({free->second, rows, segment.order});
+      entry.orders = entry.orders | segment.order;
+      dead = segment.dead;
+    }
+    const std::size_t at = entries.size() - 1;
+    const Entry* before = earlier != nullptr && at < earlier->entries.size() ? &earlier->entries[at] : nullptr;
+    const bool unchanged = before != nullptr && before->file == file && before->dead_by_part == entry.dead_by_part;
+    entry.dead = unchanged ? before->dead : list_dead(entry);
+  }
+  for (std::uint32_t segment = 0; segment < held.size(); ++segment) {
+    if (!held[segment]) loose.push_back(segment);
+  }
+}
+
+// Small blocks that wait to be merged do not make a large one old.
+bool is_recent(std::span<const Segment> it_and_newer) {
+  if (it_and_newer.size() <= kRecentSegments) return true;
+  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
+  std::uint64_t rows = 0;
+  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
+}
+
+}  // namespace th::rows

@@ -1,0 +1,195 @@
+#include "rows/key_files.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "rows/cached_block.h"
+#include "rows/key_file_maker.h"
+#include "rows/key_shelf.h"
+
+namespace th::rows {
+namespace {
+
+constexpr Duration kPauseAfterFailure = 10s;
+// A copy never takes the room that the log and checkpoints need: this many times its blocks' size must be free.
+constexpr std::uint64_t kFreeTimesBlocks = 32;
+
+template <class T>
+bool same_owner(const std::weak_ptr<T>& weak, const std::shared_ptr<T>& shared) {
+  return !weak.owner_before(shared) && !shared.owner_before(weak);
+}
+
+}  // namespace
+
+KeyFiles::KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout)
+    : home_(std::move(home)), layout_(std::move(layout)) {}
+
+std::shared_ptr<const KeyCover> KeyFiles::cover_of(const std::shared_ptr<const Layout>& layout) {
+  if (!has_files_) return nullptr;
+  std::unique_lock lock(mutex_);
+  if (same_owner(covered_layout_, layout) && same_owner(covered_files_, files_)) return cover_;
+  const auto files = files_;
+  const auto earlier = cover_;
+  lock.unlock();
+  auto cover = std::make_shared<const KeyCover>(*layout, *files, earlier.get());
+  lock.lock();
+  // Scans of an older layout are about to end.
+  if (layout == layout_ && files == files_)
+    std::tie(cover_, covered_layout_, covered_files_) = std::tie(cover, layout, files);
+  return cover;
+}
+
+void KeyFiles::demand(std::span<const std::uint32_t> positions, std::int64_t from) {
+  const std::lock_guard lock(mutex_);
+  if (!demand_) demand_.emplace();
+  demand_->from = std::min(demand_->from, from);
+  for (const std::uint32_t position : positions) {
+    const auto at = std::ranges::lower_bound(demand_->positions, position);
+    if (position < layout_->shape->columns() && (at == demand_->positions.end() || *at != position))
+      demand_->positions.insert(at, position);
+  }
+  wake();
+}
+
+std::optional<KeyDemand> KeyFiles::demanded() const {
+  const std::lock_guard lock(mutex_);
+  return demand_;
+}
+
+void KeyFiles::give_up(const std::shared_ptr<const KeyFile>& file, const Error& cause) {
+  TH_PROBE("rows_key_file_unreadable");
+  // A file that has just been replaced is missing to the scans that had picked it.
+  if (cause.code != Code::not_found) log::warn("key file {}/{}: {}", home_->folder, file->name(), cause.detail);
+  swap_files({file}, nullptr);
+}
+
+void KeyFiles::follow(std::shared_ptr<const Layout> layout) {
+  const std::lock_guard lock(mutex_);
+  layout_.swap(layout);
+  wake();
+}
+
+std::shared_ptr<const Layout> KeyFiles::current_layout() const {
+  const std::lock_guard lock(mutex_);
+  return layout_;
+}
+
+bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
+  const auto layout = current_layout();
+  const auto is_held = [&](const Segment& one) {
+    return absl::c_linear_search(head.parts, KeyFile::Part::of(*one.block));
+  };
+  if (!KeyFile::fits(head, *layout->shape) || std::ranges::none_of(layout->segments, is_held)) return false;
+  demand(head.positions, INT64_MAX);
+  swap_files({}, std::make_shared<const KeyFile>(home_, layout->shape, name, head));
+  return true;
+}
+
+void KeyFiles::purge() {
+  const std::lock_guard lock(mutex_);
+  purge_due_ = true;
+  wake();
+}
+
+void KeyFiles::retire() {
+  std::unique_lock lock(mutex_);
+  retired_ = true;
+  const auto files = files_;
+  lock.unlock();
+  if (files) swap_files(*files, nullptr);
+}
+
+void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> added) {
+  const auto layout = current_layout();
+  const std::int64_t reach = added ? KeyCover(*layout, {&added, 1}, nullptr).entries[0].orders.max : INT64_MIN;
+  const auto is_removed = [&](const auto& file) { return absl::c_linear_search(removed, file); };
+  std::shared_ptr<const KeyCover> freed_after_unlock;
+  std::unique_lock lock(mutex_);
+  auto files = files_ ? std::make_shared<Files>(*files_) : std::make_shared<Files>();
+  std::erase_if(*files, is_removed);
+  if (added && !retired_) files->push_back(std::exchange(added, nullptr));
+  reach_ = std::max(reach_.load(), reach);
+  files_ = std::move(files);
+  has_files_ = !files_->empty();
+  if (!removed.empty()) freed_after_unlock.swap(cover_);
+  covered_files_.reset();
+  wake();
+  lock.unlock();
+  for (const auto& file : removed) KeyFile::remove(*home_, file->name());
+  if (added) KeyFile::remove(*home_, added->name());
+}
+
+void KeyFiles::wake() {
+  if (demand_ && !retired_ && !std::exchange(queued_, true)) home_->keys->enqueue(weak_from_this());
+}
+
+KeyFiles::Step KeyFiles::step(bool rested) {
+  std::unique_lock lock(mutex_);
+  queued_ = false;
+  if (retired_) return Step::nothing_to_do;
+  const auto layout = layout_;
+  const KeyDemand demand = demand_.value_or(KeyDemand());
+  const bool purge_due = std::exchange(purge_due_, false);
+  lock.unlock();
+
+  auto cover = cover_of(layout);
+  if (!cover) cover = std::make_shared<const KeyCover>(*layout, Files(), nullptr);
+  Files doomed;
+  for (const KeyCover::Entry& entry : cover->entries) {
+    if (purge_due ? !entry.has_every_block() : absl::c_linear_search(doomed_, entry.file->name()))
+      doomed.push_back(entry.file);
+  }
+  doomed_.clear();
+  for (const auto& file : doomed) doomed_.push_back(file->name());
+  if (home_->env.loop.now() < retry_at_) {
+    if (!doomed.empty()) swap_files(doomed, nullptr);
+    return Step::nothing_to_do;
+  }
+  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, std::max(home_->env.limits.block_rows, 1U));
+  if (!plan) return Step::nothing_to_do;
+  if (plan->segments.empty()) {
+    swap_files(plan->replaced, nullptr);
+    return Step::removed_a_file;
+  }
+  if (plan->urgent || rested) {
+    auto made = make(*layout, *plan, demand);
+    if (made) {
+      swap_files(plan->replaced, *std::move(made));
+      return Step::made_a_file;
+    }
+    log::warn("scans by key in {} go without a key file for now: {}", home_->folder, made.error().detail);
+    retry_at_ = home_->env.loop.now() + kPauseAfterFailure;
+  }
+  lock.lock();
+  wake();
+  return Step::put_off;
+}
+
+Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, const KeyPlan& plan,
+                                                      const KeyDemand& demand) const {
+  std::vector<std::shared_ptr<const Block>> blocks;
+  std::uint64_t size_bytes = 0;
+  for (const std::uint32_t segment : plan.segments)
+    size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
+  if (TH_TRY(home_->env.disk.free_bytes()) / kFreeTimesBlocks < size_bytes)
+    return fail(Code::disk_full, "disk_full", "the disk is nearly full");
+  auto file = TH_TRY(make_key_file(home_, layout.shape, blocks, demand.positions));
+  // The key indexes that scans built meanwhile are of no more use.
+  for (const auto& block : blocks) {
+    if (const auto cached = block->cached(); cached && cached->loaded_key_index() != nullptr) block->evict();
+  }
+  return file;
+}
+
+void adopt_key_files(const BlockHome& home, std::span<KeyFiles* const> tables) {
+  for (const std::string& name : home.env.disk.list(home.folder).value_or(std::vector<std::string>())) {
+    if (!KeyFile::has_name_of_one(name)) continue;
+    const auto head = KeyFile::read_head(home, name);
+    if (!head || std::ranges::none_of(tables, [&](KeyFiles* table) { return table->adopt(name, *head); }))
+      KeyFile::remove(home, name);
+  }
+}
+
+}  // namespace th::rows

@@ -1,0 +1,89 @@
+#include "rows/key_shelf.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "env/on_storage.h"
+#include "rows/block_cache.h"
+#include "rows/key_files.h"
+
+namespace th::rows {
+namespace {
+
+// Files that no call is waiting for take a tenth of one thread's time.
+constexpr int kRestPerWork = 9;
+
+}  // namespace
+
+KeyShelf::KeyShelf(Env& env, std::shared_ptr<BlockCache> cache, std::uint64_t run_id)
+    : env_(env),
+      cache_(std::move(cache)),
+      run_id_(run_id),
+      disk_gauge_(env.metrics.gauge("key_file_bytes", "Disk space taken by copies of old rows in key order.")),
+      made_(env.metrics.counter("key_files_made_total", "Key files written in the background.")) {}
+
+void KeyShelf::add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
+  disk_gauge_.Increment(static_cast<double>(disk_bytes));
+  cache_->charge(memory_bytes);
+}
+
+void KeyShelf::forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
+  disk_gauge_.Decrement(static_cast<double>(disk_bytes));
+  cache_->refund(memory_bytes);
+}
+
+void KeyShelf::refund(std::uint64_t size_bytes) {
+  page_bytes_ -= size_bytes;
+  cache_->refund(size_bytes);
+}
+
+void KeyShelf::admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes) {
+  page_bytes_ += size_bytes;
+  cache_->charge(size_bytes);
+  const std::lock_guard lock(clock_mutex_);
+  if (clock_.size() >= sweep_at_) {
+    std::erase_if(clock_, [](const Held& held) { return held.file.expired(); });
+    sweep_at_ = clock_.size() * 2 + 64;
+  }
+  clock_.push_back({std::move(file), page});
+  for (std::size_t steps = 2 * clock_.size(); steps > 0 && !clock_.empty(); --steps) {
+    if (page_bytes_ <= env_.limits.row_cache_bytes / 2) return;
+    Held held = std::move(clock_.front());
+    clock_.pop_front();
+    const auto holder = held.file.lock();
+    if (holder && !holder->evict_if_unused(held.page)) clock_.push_back(std::move(held));
+  }
+}
+
+void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {
+  const std::lock_guard lock(queue_mutex_);
+  queue_.push_back(std::move(table));
+  // The pause lets the calls of a burst all name their columns before the first file is made.
+  if (!std::exchange(running_, true))
+    on_storage_after(env_, env_.limits.compaction_interval, weak_from_this(), &KeyShelf::take_turn);
+}
+
+void KeyShelf::take_turn() {
+  std::unique_lock lock(queue_mutex_);
+  const auto table = queue_.front().lock();
+  queue_.pop_front();
+  lock.unlock();
+
+  const Instant start = env_.loop.now();
+  const KeyFiles::Step step = table ? table->step(start >= rested_at_) : KeyFiles::Step::nothing_to_do;
+  if (step == KeyFiles::Step::made_a_file) {
+    made_.Increment();
+    const Instant now = env_.loop.now();
+    rested_at_ = now + (now - start) * kRestPerWork;
+  }
+  put_off_ = step == KeyFiles::Step::put_off ? put_off_ + 1 : 0;
+
+  lock.lock();
+  running_ = !queue_.empty();
+  if (!running_) return;
+  const bool all_wait = put_off_ >= queue_.size();
+  if (all_wait) put_off_ = 0;
+  on_storage_after(env_, all_wait ? env_.limits.compaction_interval : Duration(0), weak_from_this(),
+                   &KeyShelf::take_turn);
+}
+
+}  // namespace th::rows

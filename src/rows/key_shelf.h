@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "base/metrics.h"
+#include "env/env.h"
+
+namespace th::rows {
+
+class BlockCache;
+class KeyFile;
+class KeyFiles;
+
+// What the key files of a node share: their part of the row cache, and the turn to be made. Safe from any thread.
+class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
+ public:
+  // `run_id` is never the same twice.
+  KeyShelf(Env& env, std::shared_ptr<BlockCache> cache, std::uint64_t run_id);
+
+  std::string unique_name() { return fmt::format("{:016x}-{}", run_id_, ++names_); }
+  void add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes);
+  void forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes);
+
+  // Counts a page that a file now holds. Pages take at most half of the row cache: beyond that a clock hand evicts
+  // those that were not used since it last passed, or only by the scan that read them.
+  void admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes);
+  void refund(std::uint64_t size_bytes);
+
+  // Runs the table's steps on Pool::storage until it has none left. One step runs at a time, which bounds their memory.
+  void enqueue(std::weak_ptr<KeyFiles> table);
+
+ private:
+  struct Held {
+    std::weak_ptr<const KeyFile> file;
+    std::uint32_t page = 0;
+  };
+
+  void take_turn();
+
+  Env& env_;
+  const std::shared_ptr<BlockCache> cache_;
+  const std::uint64_t run_id_;
+  std::atomic<std::uint64_t> names_ = 0;
+  std::atomic<std::uint64_t> page_bytes_ = 0;
+  prometheus::Gauge& disk_gauge_;
+  prometheus::Counter& made_;
+
+  std::mutex clock_mutex_;
+  std::deque<Held> clock_;
+  std::size_t sweep_at_ = 0;  // The length at which the pages of files that no longer exist are cleared out.
+
+  std::mutex queue_mutex_;
+  std::deque<std::weak_ptr<KeyFiles>> queue_;
+  bool running_ = false;
+
+  // For turns only.
+  Instant rested_at_;
+  std::size_t put_off_ = 0;  // Turns in a row that had to wait for that.
+};
+
+}  // namespace th::rows
