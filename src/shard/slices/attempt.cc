@@ -8,13 +8,26 @@ namespace {
 
 Scope scope_of(Shelf& shelf, const SliceOrder& order) {
   const TableId table = order.family->table();
-  std::vector<Moment::Member> members;
-  members.reserve(order.setup.shards.size());
-  for (const auto& [position, version] : order.setup.shards) {
-    members.push_back(
-        {order.setup.order.targets.partitions[position], version->shared_from_this(), version->find(table)});
+  const auto& shards = order.setup.shards;
+  const Instant now = shelf.env.loop.now();
+  Timelines::Name name{table, std::vector<PartitionId>(shards.size())};
+  for (std::size_t at = 0; at < shards.size(); ++at) {
+    name.partitions[at] = order.setup.order.targets.partitions[shards[at].position];
   }
-  return shelf.timelines.reach(table, members, order.family->columns(), shelf.env.loop.now());
+  std::vector<Moment::Member> members(shards.size());
+  const auto fill_in = [&](std::size_t at) {
+    members[at] = {name.partitions[at], shards[at].version->shared_from_this(), shards[at].version->find(table)};
+  };
+  // Few partitions change between two orders, and looking at the others would miss the CPU's cache at each.
+  if (const auto timeline = shelf.timelines.find(name, now)) {
+    const auto last = timeline->moment();
+    for (std::size_t at = 0; at < shards.size(); ++at) {
+      if (shards[at].version != last->members()[at].version.get()) fill_in(at);
+    }
+    if (auto moment = timeline->catch_up(members, order.family->columns(), now)) return {timeline, std::move(moment)};
+  }
+  for (std::size_t at = 0; at < shards.size(); ++at) fill_in(at);
+  return shelf.timelines.reach(table, members, order.family->columns(), now);
 }
 
 // A receipt has each partition's rows, so each is added up on its own.
@@ -38,9 +51,9 @@ void share_out(const Moment& moment, std::optional<std::uint64_t> rows, Duration
   std::uint64_t rows_left = rows.value_or(0);
   for (std::size_t at = 0; at < details.size(); ++at) {
     const Moment::Member& member = moment.members()[at];
-    const double share = static_cast<double>(member.table->live_rows()) / static_cast<double>(moment.rows() + 1);
+    const double share = static_cast<double>(member.rows) / static_cast<double>(moment.rows() + 1);
     const auto part = [share](auto whole) { return static_cast<std::uint64_t>(share * static_cast<double>(whole)); };
-    details[at].index = member.version->index();
+    details[at].index = member.index;
     details[at].run_us = part(worked.count());
     if (rows) rows_left -= details[at].rows = std::min(rows_left, part(*rows));
   }
@@ -58,10 +71,10 @@ void learn_from(Shelf& shelf, Family& family, Range window, const Slice& whole) 
 std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope,
                                             double expected_rows) {
   return [shelf = std::move(shelf), family = order.family, program = order.setup.program, scope = std::move(scope),
-          window = order.window, budget = order.setup.job.budget, deadline = order.setup.deadline,
+          window = order.window, band = order.band, budget = order.setup.job.budget, deadline = order.setup.deadline,
           expected_rows]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
-    WindowSum sums(*shelf, {*family, *program, budget, deadline, shelf->sizes.turn});
+    WindowSum sums(*shelf, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
     const Result<Slice> whole = sums.sum(scope, window);
     family->note_failure(expected_rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
     // The coordinator then orders the partitions again, and that order does not abridge.
@@ -99,7 +112,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const double expected_rows = rows * family.selectivity();
   if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
 
-  WindowSum sums(*shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows});
+  WindowSum sums(*shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
   if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {

@@ -10,6 +10,7 @@ struct SliceOrder {
   OrderRun::Setup setup;
   std::shared_ptr<Family> family;
   Range window;
+  std::shared_ptr<const Band> band;  // Null if the family is the order's own.
   double allowance_rows = 0;
   std::optional<std::uint64_t> check;  // A random number, if its sum is to be cross-checked.
   // Set by an attempt.

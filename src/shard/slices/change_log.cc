@@ -1,6 +1,7 @@
 #include "shard/slices/change_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -10,9 +11,11 @@ namespace {
 using rows::Change;
 using rows::Range;
 
-// A chunk that has a slice's rows is searched in full, which takes about as long as the patch's invocation.
-constexpr std::uint32_t kChunkRows = 512;
+// What a scan takes in one piece.
+constexpr std::uint32_t kChunkRows = rows::RowSelector::kPieceRows;
 constexpr std::uint32_t kLeastRows = 8;
+// Several times the minute after which a dashboard asks again.
+constexpr Duration kChangeLife = 5min;
 // A forgotten chunk is noted as this many ranges: enough to tell scattered corrections from the newest rows.
 constexpr std::size_t kRangesOfAChunk = 64;
 // Beyond this, neighbouring ranges are joined. It is about the number of smallest slices in a partition's year.
@@ -34,47 +37,56 @@ std::vector<Range> ranges_over(std::span<const std::int64_t> sorted) {
 
 }  // namespace
 
+double rows_in(const Stretches& stretches) {
+  double rows = 0;
+  for (const rows::Stretch& stretch : stretches) rows += stretch.run.size();
+  return rows;
+}
+
 bool ChangeLog::keeps(std::span<const std::uint32_t> columns) const {
-  return layout_ && std::ranges::includes(columns_, columns);
+  return shape_ && std::ranges::includes(*columns_, columns);
 }
 
 void ChangeLog::widen(const rows::Shape& table, std::span<const std::uint32_t> columns) {
-  while (!chunks_.empty()) forget_oldest();
-  columns_.insert(columns_.end(), columns.begin(), columns.end());
-  columns_.push_back(table.order.value_or(table.partition));
-  std::ranges::sort(columns_);
-  columns_.erase(std::ranges::unique(columns_).begin(), columns_.end());
-  std::erase_if(columns_, [&](std::uint32_t column) { return column >= table.columns(); });
+  while (auto* lane = oldest_lane()) forget_oldest(*lane);
+  std::vector<std::uint32_t> all = *columns_;
+  all.insert(all.end(), columns.begin(), columns.end());
+  all.push_back(table.order.value_or(table.partition));
+  std::ranges::sort(all);
+  all.erase(std::ranges::unique(all).begin(), all.end());
+  std::erase_if(all, [&](std::uint32_t column) { return column >= table.columns(); });
+  columns_ = std::make_shared<const std::vector<std::uint32_t>>(std::move(all));
 
   auto shape = std::make_shared<rows::Shape>();
-  for (const std::uint32_t column : columns_) {
+  for (const std::uint32_t column : *columns_) {
     if (column == table.order.value_or(table.partition)) shape->primary_key = {shape->columns()};
     if (column == table.order) shape->order = shape->columns();
     shape->schema.columns.push_back(table.schema.columns[column]);
     shape->dictionaries.push_back(table.dictionaries[column]);
   }
-  layout_ = std::make_shared<const rows::Layout>(std::move(shape), std::vector<rows::Segment>());
+  shape_ = std::move(shape);
 }
 
 std::uint64_t ChangeLog::add(const Change& change, std::uint64_t position, Instant now) {
   const std::uint64_t end = position + (change.end - change.begin);
-  if (change.kind == Change::Kind::unlisted || !layout_ || !add_rows(change, position, now)) forget(change.orders, end);
+  if (change.kind == Change::Kind::unlisted || !shape_ || !add_rows(change, position, now)) forget(change.orders, end);
   return end;
 }
 
 bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant now) {
-  const rows::Shape& shape = *layout_->shape;
+  const rows::Shape& shape = *shape_;
+  const std::vector<std::uint32_t>& columns = *columns_;
   const auto block = change.block.lock();
   if (!change.memory && !block) return false;
   std::deque<rows::OwnedColumn> read;  // Of the change's rows alone.
   std::vector<const rows::ColumnView*> views;
-  for (std::uint32_t at = 0; at < columns_.size(); ++at) {
+  for (std::uint32_t at = 0; at < columns.size(); ++at) {
     if (change.memory) {
-      views.push_back(columns_[at] < change.memory->columns() ? &change.memory->column(columns_[at])
+      views.push_back(columns[at] < change.memory->columns() ? &change.memory->column(columns[at])
                                                               : &rows::null_column());
       continue;
     }
-    auto values = block->read_column(columns_[at], shape.type(at), std::span(change.rows));
+    auto values = block->read_column(columns[at], shape.type(at), std::span(change.rows));
     if (!values) return false;
     views.push_back(&read.emplace_back(*std::move(values), shape.dictionaries[at].get()).view());
   }
@@ -84,22 +96,36 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
     for (std::uint32_t at = 0; at < row.size(); ++at) {
       row[at] = views[at]->value_at(change.memory ? change.rows[i] : i, shape.type(at));
     }
-    if (chunks_.empty() || chunks_.back().orders.size() == kChunkRows) chunks_.emplace_back();
-    Chunk& chunk = chunks_.back();
-    append(chunk.rows, row);
-    chunk.orders.push_back(shape.order ? std::get<std::int64_t>(row[*shape.order]) : 0);
-    chunk.positions.push_back(++position);
-    chunk.removed.push_back(change.kind == Change::Kind::removed);
+    const std::int64_t order = shape.order ? std::get<std::int64_t>(row[*shape.order]) : 0;
+    std::deque<Chunk>& lane = lanes_[change.kind == Change::Kind::removed ? kRemoved : lane_of_added(order)];
+    if (lane.empty() || lane.back().orders.size() == kChunkRows) lane.emplace_back();
+    Chunk& chunk = lane.back();
+    append(chunk, row);
+    chunk.orders.push_back(order);
+    chunk.reach.include(order);
+    chunk.positions.push_back(chunk.last_position = ++position);
     chunk.last_added = now;
-    if (chunk.orders.size() == kChunkRows) std::ranges::sort(chunk.sorted_orders = chunk.orders);
   }
   return true;
 }
 
-void ChangeLog::append(std::shared_ptr<rows::MemoryTable>& table, std::span<const Value> row) const {
-  if (!table) table = std::make_shared<rows::MemoryTable>(layout_->shape, kLeastRows);
-  while (!table->append(row, rows::hash_key(*layout_->shape, row))) {
-    table = table->grown(row, std::bit_ceil(std::max(2 * table->rows(), kLeastRows)));
+ChangeLog::Lane ChangeLog::lane_of_added(std::int64_t order) {
+  newest_orders_.push_back(order);
+  if (newest_orders_.size() == kChunkRows) {
+    std::ranges::nth_element(newest_orders_, newest_orders_.begin() + kChunkRows / 2);
+    late_below_ = newest_orders_[kChunkRows / 2];
+    newest_orders_.clear();
+  }
+  return order < late_below_ ? kLate : kInOrder;
+}
+
+void ChangeLog::append(Chunk& chunk, std::span<const Value> row) const {
+  while (!chunk.rows || !chunk.rows->table->append(row, rows::hash_key(*shape_, row))) {
+    Rows larger{chunk.rows ? chunk.rows->table->grown(row, std::bit_ceil(std::max(chunk.rows->table->rows() + 1, kLeastRows)))
+                           : std::make_shared<rows::MemoryTable>(shape_, kLeastRows)};
+    larger.views.resize(columns_->back() + 1);
+    for (std::uint32_t at = 0; at < row.size(); ++at) larger.views[(*columns_)[at]] = larger.table->column(at);
+    chunk.rows = std::make_shared<const Rows>(std::move(larger));
   }
 }
 
@@ -135,54 +161,66 @@ bool ChangeLog::forgot(Range orders, std::uint64_t since) const {
                      [since](const auto& each) { return each.second > since; });
 }
 
-void ChangeLog::forget_oldest() {
-  TH_PROBE("slices.changes_forgotten");
-  Chunk& chunk = chunks_.front();
-  std::ranges::sort(chunk.orders);
-  for (const Range orders : ranges_over(chunk.orders)) forget(orders, chunk.positions.back());
-  chunks_.pop_front();
+// Null if all are empty.
+std::deque<ChangeLog::Chunk>* ChangeLog::oldest_lane() {
+  const auto age = [](const auto& lane) { return lane.empty() ? UINT64_MAX : lane.front().last_position; };
+  auto& oldest = *std::ranges::min_element(lanes_, {}, age);
+  return oldest.empty() ? nullptr : &oldest;
 }
 
-void ChangeLog::trim(std::uint64_t most_rows, Instant before) {
-  while (!chunks_.empty() && ((chunks_.size() - 1) * kChunkRows > most_rows || chunks_.front().last_added < before)) {
-    forget_oldest();
+void ChangeLog::forget_oldest(std::deque<Chunk>& lane) {
+  TH_PROBE("slices.changes_forgotten");
+  Chunk& chunk = lane.front();
+  std::ranges::sort(chunk.orders);
+  for (const Range orders : ranges_over(chunk.orders)) forget(orders, chunk.last_position);
+  lane.pop_front();
+}
+
+void ChangeLog::trim(std::uint64_t position, std::uint64_t most_rows, Instant now) {
+  if (now - last_checkpoint_ >= kChangeLife / 4) {
+    lasting_from_ = std::max(lasting_from_, std::exchange(checkpoint_, position));
+    last_checkpoint_ = now;
+  }
+  lasting_from_ = std::max(lasting_from_, position - std::min(position, most_rows / 2));
+  const Instant before = now - kChangeLife;
+  while (auto* lane = oldest_lane()) {
+    std::size_t chunks = 0;
+    for (const auto& each : lanes_) chunks += each.size();
+    if (chunks <= most_rows / kChunkRows + kLanes && lane->front().last_added >= before) return;
+    forget_oldest(*lane);
   }
 }
 
 std::optional<ChangeLog::Patch> ChangeLog::patch(Range orders, std::uint64_t from, std::uint64_t to) const {
   const auto [earlier, later] = std::minmax(from, to);
   if (forgot(orders, earlier)) return std::nullopt;
-  std::array<std::shared_ptr<rows::MemoryTable>, 2> tables;
-  std::vector<Value> row;
-  const auto last_position = [](const Chunk& chunk) { return chunk.positions.back(); };
-  for (auto chunk = std::ranges::upper_bound(chunks_, earlier, {}, last_position); chunk != chunks_.end(); ++chunk) {
-    if (!chunk->sorted_orders.empty()) {
-      const auto nearest = std::ranges::lower_bound(chunk->sorted_orders, orders.min);
-      if (nearest == chunk->sorted_orders.end() || *nearest > orders.max) continue;
-    }
-    const auto first_after = [&](std::uint64_t position) {
-      return static_cast<std::size_t>(std::ranges::upper_bound(chunk->positions, position) - chunk->positions.begin());
-    };
-    for (std::size_t at = first_after(earlier), end = first_after(later); at < end; ++at) {
-      if (!orders.contains(chunk->orders[at])) continue;
-      row.clear();
-      for (std::uint32_t column = 0; column < columns_.size(); ++column) {
-        row.push_back(chunk->rows->column(column).value_at(at, layout_->shape->type(column)));
-      }
-      append(tables[chunk->removed[at] == (from < to) ? 1 : 0], row);
+  Patch patch{.lasts = lasting_from_ <= earlier};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    for (const Chunk& chunk : lanes_[lane] | std::views::reverse) {
+      if (chunk.last_position <= earlier) break;
+      if (!chunk.reach.overlaps(orders)) continue;
+      const auto first_after = [&](std::uint64_t position) {
+        const auto& all = chunk.positions;
+        return static_cast<std::uint32_t>(
+            position >= chunk.last_position ? all.size() : std::ranges::upper_bound(all, position) - all.begin());
+      };
+      rows::Run run{first_after(earlier), first_after(later)};
+      while (run.size() > 0 && !orders.contains(chunk.orders[run.begin])) ++run.begin;
+      while (run.size() > 0 && !orders.contains(chunk.orders[run.end - 1])) --run.end;
+      if (run.size() == 0) continue;
+      Stretches& part = (lane == kRemoved) == (from < to) ? patch.removed : patch.added;
+      part.push_back({{chunk.rows, &chunk.rows->views}, run, orders});
     }
   }
-  const auto as_table = [this](const std::shared_ptr<rows::MemoryTable>& rows) -> rows::TableVersion {
-    if (!rows) return {};
-    return {.layout = layout_, .memory = rows, .memory_rows = rows->rows(), .memory_order = Range::all()};
-  };
-  return Patch{as_table(tables[0]), as_table(tables[1])};
+  return patch;
 }
 
 std::uint64_t ChangeLog::size_bytes() const {
   constexpr std::uint64_t kNodeBytes = 48;
-  std::uint64_t total = forgotten_.size() * kNodeBytes;
-  for (const Chunk& chunk : chunks_) total += chunk.rows->size_bytes() + 3 * chunk.orders.size() * sizeof(std::int64_t);
+  std::uint64_t total = forgotten_.size() * kNodeBytes + newest_orders_.capacity() * sizeof(std::int64_t);
+  for (const Chunk& chunk : lanes_ | std::views::join) {
+    total += chunk.rows->table->size_bytes() + 2 * chunk.orders.capacity() * sizeof(std::int64_t);
+  }
   return total;
 }
 

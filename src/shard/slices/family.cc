@@ -31,17 +31,26 @@ std::optional<Question> Question::of(const Job& job, const rows::Shape& shape) {
   for (const BoundFilter& filter : input.filters) {
     const auto position = shape.position_of(filter.column);
     if (!position || !check_filter(shape.schema.columns[*position], filter.compare, filter.values)) return {};
-    const auto range = position == shape.order
+    using enum abi::Compare;
+    const bool bounds = std::ranges::count(std::array{lt, le, gt, ge}, filter.compare) > 0;
+    const auto range = position == shape.order || bounds
                            ? rows::Predicate(shape, *position, filter.compare, filter.values).range()
                            : std::nullopt;
-    if (range) {
+    if (range && position == shape.order) {
       question.window = question.window & *range;
-    } else {
-      question.input.filters.push_back(filter);
+      continue;
     }
+    if (range && !range->empty() && shape.order && !question.threshold) {
+      question.threshold = {question.input.filters.size(), *position, *range};
+    }
+    question.input.filters.push_back(filter);
   }
-  question.name = encode(job.native) + encode(job.stage) + encode(job.args) + encode(question.input);
+  question.name = name_of(job, question.input);
   return question;
+}
+
+Bytes Question::name_of(const Job& job, const ScanSpec& input) {
+  return encode(job.native) + encode(job.stage) + encode(job.args) + encode(input);
 }
 
 Family::Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes)

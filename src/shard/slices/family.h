@@ -13,12 +13,21 @@ namespace th::slices {
 
 // A job, taken apart into its window of the order column and all else.
 struct Question {
+  // The first filter that is a bound on one side of a number.
+  struct Threshold {
+    std::size_t filter = 0;  // Among the input's.
+    std::uint32_t position = 0;
+    rows::Range passing;
+  };
+
   // Nothing if the job does not fit the table, which a plain run then reports.
   static std::optional<Question> of(const Job& job, const rows::Shape& shape);
+  static Bytes name_of(const Job& job, const ScanSpec& input);
 
   rows::Range window = rows::Range::all();
   ScanSpec input;  // Without the window.
   Bytes name;      // The same for all the jobs of a family.
+  std::optional<Threshold> threshold;
 };
 
 // The jobs that differ only in their window, and so share slices. It also holds what their orders have shown about the

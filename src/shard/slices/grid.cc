@@ -44,8 +44,10 @@ Cut cut(Range range, Level level) {
           slices.max < range.max ? Range{slices.max + 1, range.max} : Range()};
 }
 
-std::int64_t slice_start(std::int64_t order, Level level) {
-  return static_cast<std::int64_t>(std::max<Int128>(Int128{order} - offset_in_slice(order, level), INT64_MIN));
+Range slice_at(std::int64_t order, Level level) {
+  const Int128 start = Int128{order} - offset_in_slice(order, level);
+  return {static_cast<std::int64_t>(std::max<Int128>(start, INT64_MIN)),
+          static_cast<std::int64_t>(std::min<Int128>(start + width(level) - 1, INT64_MAX))};
 }
 
 }  // namespace th::slices

@@ -29,7 +29,7 @@ struct Cut {
 };
 Cut cut(Range range, Level level);
 
-// The start of the slice that holds this order, or the lowest order if that slice starts below it.
-std::int64_t slice_start(std::int64_t order, Level level);
+// The slice that holds this order, less what lies beyond the lowest and the highest order.
+Range slice_at(std::int64_t order, Level level);
 
 }  // namespace th::slices

@@ -13,10 +13,16 @@ constexpr std::uint64_t kMeasuredAgainAfterOneIn = 16;
 }  // namespace
 
 Moment::Moment(std::vector<Member> members, const Moment* earlier) : members_(std::move(members)) {
-  for (const Member& member : members_) {
-    position_ += member.table->position;
-    rows_ += member.table->live_rows();
-    orders_ = orders_ | member.table->orders();
+  for (Member& member : members_) {
+    if (!std::exchange(member.noted, true)) {
+      member.index = member.version->index();
+      member.position = member.table->position;
+      member.rows = member.table->live_rows();
+      member.orders = member.table->orders();
+    }
+    position_ += member.position;
+    rows_ += member.rows;
+    orders_ = orders_ | member.orders;
   }
   if (earlier != nullptr && std::max(rows_, earlier->measured_rows_) - std::min(rows_, earlier->measured_rows_) <=
                                 earlier->measured_rows_ / kMeasuredAgainAfterOneIn) {

@@ -12,6 +12,12 @@ class Moment {
     PartitionId partition;
     std::shared_ptr<const PartitionVersion> version;
     const rows::TableVersion* table = nullptr;  // Inside the version.
+    // The first Moment that it is given to notes these, so that later ones need not look into the version.
+    bool noted = false;
+    LogIndex index;
+    std::uint64_t position = 0;
+    std::uint64_t rows = 0;
+    rows::Range orders;
   };
 
   // At least one. `earlier` is of the same partitions, or null.

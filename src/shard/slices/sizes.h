@@ -21,12 +21,19 @@ struct Sizes {
   double abridged = leaf / 64;
   // 1,024. An edge of up to this many costs about as much as the invocation that reads it.
   double edge = leaf / 256;
+  // 256. A slice that lacks fewer new rows is not patched, which costs about as much as reading them twenty times.
+  double newer = edge / 4;
   // About a million: what one task reads before it gives way to other calls, 5 ms or so.
   double turn = leaf * 4;
   // 8 million. A slice that cannot be made from children is not made beyond this, to stay within a function's CPU cap.
   double largest_leaf = leaf * 32;
   // 2. A slice is worth keeping if it takes at most this many bytes for each row that it saves reading.
   double bytes_for_a_row = 2 * Limits().slice_rows / leaf;
+  // Up to this many rows are read from pages. More are worth a visit to each partition, which costs about as much as an
+  // edge.
+  double paged(std::size_t partitions) const { return std::max(made_at_first_sight, edge * static_cast<double>(partitions)); }
+  // The most in a page: enough to pay for those visits, and at most 65,536, which take 2 ms to sort.
+  double page(std::size_t partitions) const { return std::min(2 * paged(partitions), leaf / 4); }
   // 1,024. See Rosters.
   std::uint32_t buckets = std::max(static_cast<std::uint32_t>(edge), 1U);
 };

@@ -21,14 +21,13 @@ SliceStore::Found SliceStore::find(const Key& key) {
   return entry.found;
 }
 
-void SliceStore::put(const Key& key, std::shared_ptr<const Slice> slice, std::uint64_t position, double cost_rows) {
-  const std::uint64_t size_bytes = kEntryBytes + slice->partial.size_bytes();
+void SliceStore::put(const Key& key, Found kept, double cost_rows) {
+  const std::uint64_t size_bytes = kEntryBytes + (kept.slice ? kept.slice->partial.size_bytes() : kept.page->size_bytes());
   const std::lock_guard lock(mutex_);
   const auto [place, is_new] = places_.try_emplace(key, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back(key) : entries_[place->second];
-  if (entry.found.position > position) return;
-  entry.found.slice.swap(slice);
-  entry.found.position = position;
+  if (entry.found.position > kept.position) return;
+  std::swap(entry.found, kept);  // The old one is freed outside the lock.
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
   if (cost_rows > 0) {
     entry.full_lives = static_cast<std::uint8_t>(1 + std::log2(1 + cost_rows / static_cast<double>(size_bytes)));

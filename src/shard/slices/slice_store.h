@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "partial/slice_partial.h"
-#include "rows/packed.h"
+#include "shard/slices/page.h"
 
 namespace th::slices {
 
@@ -17,16 +17,16 @@ struct Slice {
   std::uint64_t rows = 0;  // That passed the filters.
 };
 
-// All the slices of a node, within one budget. Safe from any thread.
+// All the slices and pages of a node, within one budget. Safe from any thread.
 //
 // Eviction is a clock. Each use gives a slice a number of lives that grows with the work that it saves for each of its
 // bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:
   struct Key {
-    std::uint64_t family = 0;
+    std::uint64_t family = 0;  // 0 for a page.
     std::uint64_t timeline = 0;
-    std::uint64_t era = 0;  // Of the rosters, or 0 for whole tallies.
+    std::uint64_t era = 0;  // Of the rosters, or 0 for whole tallies. For a page, it names the columns and the axis.
     std::int64_t min = 0;
     std::int64_t max = 0;
 
@@ -37,7 +37,8 @@ class SliceStore {
     }
   };
   struct Found {
-    std::shared_ptr<const Slice> slice;  // Null if there is none.
+    std::shared_ptr<const Slice> slice;  // At most one of these is set.
+    std::shared_ptr<const Page> page;
     std::uint64_t position = 0;
   };
 
@@ -46,7 +47,7 @@ class SliceStore {
   Found find(const Key& key);
   // Unless it has one of a later position. Making it again would cost about as much as scanning `cost_rows`; zero keeps
   // the cost that is known.
-  void put(const Key& key, std::shared_ptr<const Slice> slice, std::uint64_t position, double cost_rows = 0);
+  void put(const Key& key, Found kept, double cost_rows = 0);
   void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
 
   // Moves the hand by this share of a turn, so that unused slices go even while there is room. `other_bytes` count

@@ -50,21 +50,37 @@ void Slicer::run(Setup setup, Done done) {
                       suits(setup.job, *setup.program) && std::ranges::all_of(setup.shards, table_of);
   const rows::Shape* shape = sliced ? table_of(setup.shards[0])->layout->shape.get() : nullptr;
   auto question = sliced ? Question::of(setup.job, *shape) : std::nullopt;
-  const Known* known = question ? family_of(setup, *question, *shape) : nullptr;
+  std::optional<Band> band;
+  const Known* known = question ? family_of(setup, *question, band, *shape) : nullptr;
   if (known == nullptr) return run_plainly_(std::move(setup), std::move(done));
 
-  submit(std::make_shared<Pending>(SliceOrder{std::move(setup), known->family, question->window},
-                                   std::move(question->name), std::move(done)));
+  SliceOrder order{std::move(setup), known->family, question->window};
+  if (band) order.band = std::make_shared<const Band>(*std::move(band));
+  submit(std::make_shared<Pending>(std::move(order), std::move(question->name), std::move(done)));
 }
 
-// Null for a small job that has not been seen before.
-Slicer::Known* Slicer::family_of(const Setup& setup, const Question& question, const rows::Shape& shape) {
-  if (const auto known = families_.find(question.name); known != families_.end()) {
-    known->second.asked = env_.loop.now();
-    return &known->second;
+// Null for a small job that has not been seen before. A short window with a threshold that has no family becomes the
+// question of a cut, and a band.
+Slicer::Known* Slicer::family_of(const Setup& setup, Question& question, std::optional<Band>& band,
+                                 const rows::Shape& shape) {
+  auto known = families_.find(question.name);
+  if (known == families_.end()) {
+    const double rows = rows_of(setup, question.window);
+    const auto workers = std::min<std::size_t>(env_.executor.width(Pool::scan), setup.shards.size());
+    if (question.threshold && rows <= shelf_->sizes.turn) {
+      auto rounded = bands_.round(setup.job, question, rows);
+      if (!rounded) return nullptr;
+      question = std::move(rounded->question);
+      band = std::move(rounded->band);
+      known = families_.find(question.name);
+    } else if (!shelf_->sightings.seen_before({checksum(question.name)}) &&
+               rows <= kPlainTurns * shelf_->sizes.turn * static_cast<double>(workers)) {
+      return nullptr;
+    }
   }
-  if (!shelf_->sightings.seen_before({checksum(question.name)}) && is_small(setup, question.window)) return nullptr;
-  return &add_family(setup.job, question, shape);
+  if (known == families_.end()) return &add_family(setup.job, question, shape);
+  known->second.asked = env_.loop.now();
+  return &known->second;
 }
 
 Slicer::Known& Slicer::add_family(const Job& job, const Question& question, const rows::Shape& shape) {
@@ -150,16 +166,15 @@ bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, s
   return true;
 }
 
-bool Slicer::is_small(const Setup& setup, Range window) const {
+// About how many the window has, or all if there is no timeline to tell.
+double Slicer::rows_of(const Setup& setup, Range window) const {
   Timelines::Name name{setup.job.inputs[0].table};
+  name.partitions.reserve(setup.shards.size());
+  for (const OrderRun::Shard& shard : setup.shards) name.partitions.push_back(setup.order.targets.partitions[shard.position]);
+  if (const auto timeline = shelf_->timelines.find(name, env_.loop.now())) return timeline->moment()->guess_rows(window);
   double rows = 0;
-  for (const auto& [position, version] : setup.shards) {
-    name.partitions.push_back(setup.order.targets.partitions[position]);
-    rows += static_cast<double>(version->find(name.table)->live_rows());
-  }
-  if (const auto timeline = shelf_->timelines.find(name)) rows = timeline->moment()->guess_rows(window);
-  const auto workers = std::min<std::size_t>(env_.executor.width(Pool::scan), setup.shards.size());
-  return rows <= kPlainTurns * shelf_->sizes.turn * static_cast<double>(workers);
+  for (const OrderRun::Shard& shard : setup.shards) rows += static_cast<double>(shard.version->find(name.table)->live_rows());
+  return rows;
 }
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {

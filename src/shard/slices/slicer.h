@@ -50,11 +50,11 @@ class Slicer {
     Loop::TimerId expiry = 0;
   };
 
-  Known* family_of(const Setup& setup, const Question& question, const rows::Shape& shape);
+  Known* family_of(const Setup& setup, Question& question, std::optional<Band>& band, const rows::Shape& shape);
   Known& add_family(const Job& job, const Question& question, const rows::Shape& shape);
   void drop_families(absl::FunctionRef<bool(const Known&)> unwanted);
   void note_habit(const Pending& pending);
-  bool is_small(const Setup& setup, Range window) const;
+  double rows_of(const Setup& setup, Range window) const;
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& stalled);
@@ -66,6 +66,7 @@ class Slicer {
   std::function<void(Setup, Done)> run_plainly_;
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
+  Bands bands_{shelf_->sizes};
   std::map<Bytes, Known> families_;  // By name.
   std::uint64_t last_family_ = 0;
   Timer tender_;

@@ -9,9 +9,8 @@ namespace {
 // A change takes about 70 bytes in the log, so this is half a byte for each stored row. It holds the erasure of all but
 // the very busiest keys.
 constexpr std::uint64_t kRowsForALoggedOne = 128;
+// For each member. A host of many partitions also has their writes, and its slices are patched every few seconds.
 constexpr std::uint64_t kLeastLoggedRows = 1024;
-// Several times the minute after which a dashboard asks again.
-constexpr Duration kChangeLife = 5min;
 // A host leads one set of partitions at a time. The others are from failovers and from orders that were repeated in
 // part.
 constexpr std::size_t kMostSetsOfATable = 8;
@@ -36,7 +35,7 @@ std::shared_ptr<const Moment> Timeline::catch_up(Members members, std::span<cons
   const Members held = moment_->members();
   std::vector<Moment::Member> newest;
   for (std::size_t at = 0; at < members.size(); ++at) {
-    if (members[at].version == held[at].version) continue;
+    if (!members[at].version || members[at].version == held[at].version) continue;
     if (!readers_[at].reads(*members[at].table->journal)) return nullptr;
     if (members[at].version->index() < held[at].version->index()) continue;
     if (newest.empty()) newest.assign(held.begin(), held.end());
@@ -84,16 +83,23 @@ std::optional<ChangeLog::Patch> Timeline::patch(rows::Range orders, std::uint64_
   return log_.patch(orders, from, to);
 }
 
+std::shared_ptr<const std::vector<std::uint32_t>> Timeline::columns() const {
+  const std::lock_guard lock(mutex_);
+  return log_.columns();
+}
+
 std::uint64_t Timeline::trim(Instant now) {
   const std::lock_guard lock(mutex_);
-  log_.trim(std::max(moment_->rows() / kRowsForALoggedOne, kLeastLoggedRows), now - kChangeLife);
+  log_.trim(moment_->position(), std::max(moment_->rows() / kRowsForALoggedOne, kLeastLoggedRows * readers_.size()), now);
   return log_.size_bytes();
 }
 
-std::shared_ptr<Timeline> Timelines::find(const Name& name) const {
+std::shared_ptr<Timeline> Timelines::find(const Name& name, Instant now) {
   const std::lock_guard lock(mutex_);
   const auto found = known_.find(name);
-  return found == known_.end() ? nullptr : found->second.timeline;
+  if (found == known_.end()) return nullptr;
+  found->second.reached = now;
+  return found->second.timeline;
 }
 
 std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members members, Instant now,

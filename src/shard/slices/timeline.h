@@ -21,10 +21,12 @@ class Timeline {
   std::shared_ptr<const Moment> moment() const;
 
   // A moment at least as new as each member, or null if one of them has another history, as after a restore. Changes
-  // keep these columns from now on, which are ascending.
+  // keep these columns from now on, which are ascending. A member without a version brings no news.
   std::shared_ptr<const Moment> catch_up(Members members, std::span<const std::uint32_t> columns, Instant now);
   // `to` is the position of a moment that it has caught up with.
   std::optional<ChangeLog::Patch> patch(rows::Range orders, std::uint64_t from, std::uint64_t to) const;
+  // Those that changes keep.
+  std::shared_ptr<const std::vector<std::uint32_t>> columns() const;
   // Forgets old changes, and returns the bytes that the rest take.
   std::uint64_t trim(Instant now);
 
@@ -57,8 +59,8 @@ class Timelines {
     auto operator<=>(const Name&) const = default;
   };
 
-  // Null if there is none.
-  std::shared_ptr<Timeline> find(const Name& name) const;
+  // Null if there is none. Otherwise it counts as reached.
+  std::shared_ptr<Timeline> find(const Name& name, Instant now);
   // At whatever moment it has. It starts a timeline if there is none.
   std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
                                  const Timeline* outdated = nullptr);

@@ -12,6 +12,10 @@ constexpr double kChildren = 4;
 // Adding a byte of a slice to a sum takes about as long as reading this many rows, and adding to one that many bytes.
 constexpr double kRowsLikeASummedByte = 0.25;
 constexpr double kRowsLikeACopiedByte = 0.01;
+// A row of a page that a filter turns down costs about this share of one that passes.
+constexpr double kShareOfAPassingRow = 1.0 / 8;
+// The rows of a band are about this share of its window, and edges may as well be as long.
+constexpr double kShareOfABand = 1.0 / 64;
 
 auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
 
@@ -20,7 +24,7 @@ auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the wind
 Range fitted(Range window, const Moment& moment) {
   const Range orders = moment.orders();
   if (!window.overlaps(orders)) return {};
-  if (window.min <= orders.min) window.min = slice_start(orders.min, level_within(length(orders & window)));
+  if (window.min <= orders.min) window.min = slice_at(orders.min, level_within(length(orders & window))).min;
   return {window.min, std::min(window.max, orders.max)};
 }
 
@@ -30,6 +34,7 @@ WindowSum::WindowSum(Shelf& shelf, Setup setup)
     : shelf_(shelf),
       sizes_(shelf.sizes),
       setup_(setup),
+      input_(setup.family.job().inputs[0]),
       runner_(shelf.env.loop, setup.program, setup.family.job(), setup.budget, setup.deadline) {}
 
 Result<> WindowSum::abridge(const Scope& scope, Range window) {
@@ -51,7 +56,8 @@ Result<> WindowSum::abridge(const Scope& scope, Range window) {
       const std::int64_t newest = std::min({window.max, moment.orders().max, moment.dense().max});
       const double from = static_cast<double>(newest) - rows / moment.density();
       const bool all = !moment.ordered() || !(from > static_cast<double>(moment.orders().min));
-      return read(members, std::array{Range{all ? INT64_MIN : static_cast<std::int64_t>(from), window.max}}, rows);
+      const Range orders{all ? INT64_MIN : static_cast<std::int64_t>(from), window.max};
+      return read(std::array{Reading{input_, members, {}, {orders}}}, rows);
     };
     Slice sample = TH_TRY(sample_of(sizes_.leaf / 2));
     const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
@@ -64,22 +70,26 @@ Result<> WindowSum::abridge(const Scope& scope, Range window) {
 
 Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
   const Moment& moment = *scope.moment;
-  if (!moment.ordered()) return *TH_TRY(slice(scope, Range::all(), 0));
-  window = fitted(window, moment);
+  Terms terms;
+  if (!moment.ordered()) {
+    TH_TRY(add_slice(scope, Range::all(), 0, terms));
+    return add_up(scope, std::move(terms));
+  }
+  const Range asked = std::exchange(window, fitted(window, moment));
 
   // Most of a window stays the same while it slides, so the sum of that inside is kept as well. The larger it is, the
   // dearer it is to make, and the longer the edges may be.
   const double rows = moment.guess_rows(window);
+  edge_rows_ = std::max(sizes_.edge / std::max(setup_.family.selectivity(), kShareOfAPassingRow),
+                        setup_.band != nullptr ? kShareOfABand * rows : 0);
   const auto bytes = static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows));
-  const double edge_rows = std::max(sizes_.edge, kRowsLikeACopiedByte * bytes);
-  const Cut parts = cut(window, level_within(edge_rows / moment.density()));
-  Terms terms;
-  if (Shared kept = parts.slices.empty() ? nullptr : TH_TRY(inside(scope, parts.slices))) {
-    terms = {{std::move(kept)}, {parts.before, parts.after}};
+  const Cut parts = cut(window, level_within(std::max(edge_rows_, kRowsLikeACopiedByte * bytes) / moment.density()));
+  if (!parts.slices.empty() && TH_TRY(add_inside(scope, parts.slices, asked, terms))) {
+    terms.edges = {parts.before, parts.after};
   } else {
     TH_TRY(cover(scope, window, level_within(length(window)), terms));
   }
-  return add_up(scope, terms);
+  return add_up(scope, std::move(terms), setup_.band != nullptr ? window : Range());
 }
 
 Result<> WindowSum::prepare(const Scope& scope, Range window) {
@@ -97,10 +107,13 @@ bool WindowSum::is_worth_keeping(double rows) const {
   return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <= rows * sizes_.bytes_for_a_row;
 }
 
-// Null the first time that the family has an inside of this length, as the window may never come again.
-Result<WindowSum::Shared> WindowSum::inside(const Scope& scope, Range range) {
-  if (Shared found = TH_TRY(find(scope, range))) return found;
-  if (!shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), range.spread()})) return nullptr;
+// False, unless the family has had this inside or a window of just this length before: it may never come again.
+Result<bool> WindowSum::add_inside(const Scope& scope, Range range, Range window, Terms& sum) {
+  if (TH_TRY(add_kept(scope, range, sum))) return true;
+  const auto seen = [&](std::int64_t start, std::uint64_t spread) {
+    return shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), std::uint64_t(start), spread});
+  };
+  if (!seen(range.min, range.spread()) && !seen(0, window.spread())) return false;
   Terms terms;
   TH_TRY(cover(scope, range, level_within(length(range)), terms));
   double cost_rows = 0;
@@ -110,17 +123,18 @@ Result<WindowSum::Shared> WindowSum::inside(const Scope& scope, Range range) {
   }
   const double rows = scope.moment->guess_rows(range);
   const bool is_a_slice = terms.slices.size() == 1 && terms.edges.empty();
-  return keep(scope, range, TH_TRY(add_up(scope, terms)), rows, is_a_slice ? rows : cost_rows);
+  sum.slices.push_back(keep(scope, range, TH_TRY(add_up(scope, std::move(terms))), rows, is_a_slice ? rows : cost_rows));
+  return true;
 }
 
 // With slices of this level and lower ones, and edges where those would be too small.
 Result<> WindowSum::cover(const Scope& scope, Range range, Level level, Terms& terms) {
   if (range.empty()) return {};
   const double rows = level < 0 ? 0 : scope.moment->density() * static_cast<double>(width(level));
-  if (rows > sizes_.edge && is_worth_keeping(rows)) {
+  if (rows > edge_rows_ && is_worth_keeping(rows)) {
     const Cut parts = cut(range, level);
     if (parts.slices.empty()) return cover(scope, range, level - 1, terms);
-    const auto parent = static_cast<std::uint64_t>(slice_start(range.min, std::min(level + 1, kTopLevel)));
+    const auto parent = static_cast<std::uint64_t>(slice_at(range.min, std::min(level + 1, kTopLevel)).min);
     if (rows >= sizes_.made_at_first_sight ||
         shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), parent, std::uint64_t(level)})) {
       TH_TRY(cover(scope, parts.after, level - 1, terms));
@@ -145,7 +159,7 @@ Result<> WindowSum::add_slices(const Scope& scope, Range slices, Level level, Te
   for (Range each = slices;; each.max = each.min - 1) {
     if (moment.ordered()) each.min = each.max - (width(level) - 1);
     for (std::size_t member = 0; member < (apart ? members : 1); ++member) {
-      terms.slices.push_back(TH_TRY(slice(apart ? member_scope(scope, member) : scope, each, level)));
+      TH_TRY(add_slice(apart ? member_scope(scope, member) : scope, each, level, terms));
     }
     if (each.min <= slices.min) return {};
   }
@@ -161,8 +175,8 @@ const Scope& WindowSum::member_scope(const Scope& scope, std::size_t member) {
   return alone;
 }
 
-Result<WindowSum::Shared> WindowSum::slice(const Scope& scope, Range range, Level level) {
-  if (Shared found = TH_TRY(find(scope, range))) return found;
+Result<> WindowSum::add_slice(const Scope& scope, Range range, Level level, Terms& sum) {
+  if (TH_TRY(add_kept(scope, range, sum))) return {};
   const double rows = scope.moment->estimate_rows(range);
   Terms terms;
   if (level > 0 && rows > sizes_.leaf && is_worth_keeping(rows / kChildren)) {
@@ -176,34 +190,41 @@ Result<WindowSum::Shared> WindowSum::slice(const Scope& scope, Range range, Leve
     spent_rows_ += rows;
     terms.edges = {range};
   }
-  return keep(scope, range, TH_TRY(add_up(scope, terms)), rows, rows);
+  sum.slices.push_back(keep(scope, range, TH_TRY(add_up(scope, std::move(terms))), rows, rows));
+  return {};
 }
 
 WindowSum::Shared WindowSum::keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows) {
   setup_.family.note_slice(rosters_ != nullptr, rows, made.partial.size_bytes());
   auto shared = std::make_shared<const Slice>(std::move(made));
-  shelf_.store.put(key_of(scope, range), shared, scope.moment->position(), cost_rows);
+  shelf_.store.put(key_of(scope, range), {.slice = shared, .position = scope.moment->position()}, cost_rows);
   return shared;
 }
 
-// At the scope's moment. Null if it has to be made.
-Result<WindowSum::Shared> WindowSum::find(const Scope& scope, Range range) {
+// False if the slice has to be made. One that only lacks a few rows stays as it is, and those are read with the edges.
+Result<bool> WindowSum::add_kept(const Scope& scope, Range range, Terms& terms) {
   const SliceStore::Key key = key_of(scope, range);
-  auto [found, position] = shelf_.store.find(key);
-  if (found && position != scope.moment->position() && !planted(PlantedFault::stale_slice)) {
-    const auto patch = scope.timeline->patch(range, position, scope.moment->position());
-    found = patch ? TH_TRY(patched(found, *patch)) : nullptr;
-    if (found) shelf_.store.put(key, found, scope.moment->position());
+  SliceStore::Found found = shelf_.store.find(key);
+  const std::uint64_t position = scope.moment->position();
+  if (found.slice && found.position != position && !planted(PlantedFault::stale_slice)) {
+    auto patch = scope.timeline->patch(range, found.position, position);
+    if (!patch) return false;
+    if (patch->removed.empty() && !patch->added.empty() && rows_in(patch->added) < sizes_.newer && patch->lasts) {
+      std::ranges::move(patch->added, std::back_inserter(terms.newer));
+    } else if ((found.slice = TH_TRY(patched(scope, found.slice, *std::move(patch))))) {
+      shelf_.store.put(key, {.slice = found.slice, .position = position});
+    }
   }
-  reused_ = reused_ || found;
-  return found;
+  if (!found.slice) return false;
+  terms.slices.push_back(std::move(found.slice));
+  return true;
 }
 
 // Null if the removed rows cannot be subtracted. Rows are added first, since some that went may be among them.
-Result<WindowSum::Shared> WindowSum::patched(const Shared& old, const ChangeLog::Patch& patch) {
-  const auto run = [this](const rows::TableVersion& table) -> Result<Slice> {
-    if (table.memory_rows == 0) return Slice();
-    return runner_.run(std::array{&table}, std::array{Range::all()}, SlicePartial::kListed);
+Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch) {
+  const auto run = [&](Stretches& stretches) -> Result<Slice> {
+    if (stretches.empty()) return Slice();
+    return runner_.run(std::array{Reading{input_, scope.moment->members(), std::move(stretches)}}, SlicePartial::kListed);
   };
   const Slice added = TH_TRY(run(patch.added));
   const Slice removed = TH_TRY(run(patch.removed));
@@ -212,7 +233,7 @@ Result<WindowSum::Shared> WindowSum::patched(const Shared& old, const ChangeLog:
   Slice sum = added.rows == 0 ? *old : TH_TRY(plus(*old, added, rosters_.get()));
   if (removed.rows == 0) return std::make_shared<const Slice>(std::move(sum));
 
-  if (!blank_) blank_ = TH_TRY(runner_.run({}, {}, SlicePartial::kTallied));
+  if (!blank_) blank_ = TH_TRY(runner_.run({}, SlicePartial::kTallied));
   const SlicePartial gone = TH_TRY(plus({}, removed, nullptr)).partial;
   auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters_.get(), setup_.budget));
   TH_ENSURE(sum.rows >= removed.rows, "a slice has the rows that were removed from it");
@@ -229,15 +250,26 @@ Result<Slice> WindowSum::plus(const Slice& base, const Slice& further, const Ros
                base.rows + further.rows};
 }
 
-Result<Slice> WindowSum::add_up(const Scope& scope, const Terms& terms) {
-  absl::InlinedVector<Range, 2> edges;
-  std::ranges::copy_if(terms.edges, std::back_inserter(edges), [](Range edge) { return !edge.empty(); });
+// With the band's rows in `banded`.
+Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
+  const Moment& moment = *scope.moment;
+  absl::InlinedVector<Reading, 2> readings;
+  Reading& own = readings.emplace_back(input_, moment.members(), std::move(terms.newer));
   double edge_rows = 0;
-  for (const Range edge : edges) edge_rows += scope.moment->guess_rows(edge);
-  const bool runs = !edges.empty() || terms.slices.empty();
-  const Slice edge = runs ? TH_TRY(read(scope.moment->members(), edges, edge_rows)) : Slice();
+  for (const Range edge : terms.edges) {
+    if (edge.empty()) continue;
+    edge_rows += moment.guess_rows(edge);
+    pager_.add_edge(scope, edge, own);
+  }
+  if (!banded.empty()) {
+    TH_PROBE("slices.band_read");
+    const Band& band = *setup_.band;
+    pager_.add_band(scope, banded, band.axis, band.values, readings.emplace_back(band.input, moment.members()));
+  }
+  const bool runs = terms.slices.empty() || !banded.empty() || !own.stretches.empty() || !own.ranges.empty();
+  const Slice edge = runs ? TH_TRY(read(readings, edge_rows)) : Slice();
 
-  absl::InlinedVector<const SlicePartial*, 4> parts;
+  absl::InlinedVector<const SlicePartial*, 16> parts;
   std::uint64_t rows = edge.rows;
   for (const Shared& each : terms.slices) {
     parts.push_back(&each->partial);
@@ -248,11 +280,9 @@ Result<Slice> WindowSum::add_up(const Scope& scope, const Terms& terms) {
 }
 
 // Few rows have few keys in common, so the function need not tally them.
-Result<Slice> WindowSum::read(Timeline::Members members, std::span<const Range> ranges, double rows) {
-  absl::InlinedVector<const rows::TableVersion*, 8> tables(members.size());
-  std::ranges::transform(members, tables.begin(), &Moment::Member::table);
+Result<Slice> WindowSum::read(std::span<const Reading> readings, double rows) {
   const bool few = rows * setup_.family.selectivity() < sizes_.abridged && rows < sizes_.leaf / 2;
-  return runner_.run(tables, ranges, few ? SlicePartial::kListed : SlicePartial::kTallied);
+  return runner_.run(readings, few ? SlicePartial::kListed : SlicePartial::kTallied);
 }
 
 }  // namespace th::slices

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "shard/slices/sightings.h"
+#include "shard/slices/sizes.h"
+#include "shard/slices/slice_store.h"
+#include "shard/slices/timeline.h"
+
+namespace th::slices {
+
+// What all of a node's slicing shares. Safe from any thread.
+struct Shelf {
+  explicit Shelf(Env& node) : env(node), sizes(node.limits), store(node.limits.partial_cache_bytes) {}
+
+  Env& env;
+  const Sizes sizes;
+  SliceStore store;
+  Timelines timelines;
+  Sightings sightings;
+};
+
+}  // namespace th::slices
