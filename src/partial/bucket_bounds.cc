@@ -31,11 +31,11 @@ bool BucketBounds::Sum::add(const BucketBounds& bounds) {
 }
 
 void BucketBounds::Sum::add(const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
-  const auto add_by = [&, mask = cells_.size() - 1](auto hash) {
+  const auto add_by = [&, buckets = cells_.size()](auto hash) {
     tally.columns[0].values.visit([&](auto value) {
       Int128 most = most_;
       for (const std::uint32_t row : rows) {
-        std::uint64_t& cell = cells_[(hash(row) >> 32) & mask];
+        std::uint64_t& cell = cells_[bucket_of(hash(row), buckets)];
         if (merge_ == abi::Merge::sum) {
           const auto score = std::max<decltype(value(row))>(value(row), 0);
           cell += static_cast<std::uint64_t>(score);
@@ -55,6 +55,11 @@ void BucketBounds::Sum::add(const abi::TallyView& tally, std::span<const std::ui
   tally.keys.visit([&](auto key) {
     add_by([key](std::uint32_t row) { return tallyhost::detail::QuickHash{}(static_cast<std::int64_t>(key(row))); });
   });
+}
+
+void BucketBounds::Sum::add_sums(std::span<const std::uint64_t> sums, Int128 most) {
+  std::ranges::transform(cells_, sums, cells_.begin(), std::plus());
+  most_ += most;
 }
 
 std::optional<BucketBounds> BucketBounds::Sum::finish() const {

@@ -19,6 +19,9 @@ class BucketBounds {
     // False if it has another number of buckets.
     bool add(const BucketBounds& bounds);
     void add(const abi::TallyView& tally, std::span<const std::uint32_t> rows);
+    // One for each bucket, and none above `most`. The score is a sum.
+    void add_sums(std::span<const std::uint64_t> sums, Int128 most);
+    std::size_t buckets() const { return cells_.size(); }
     // Nothing if a bound needs more than 63 bits.
     std::optional<BucketBounds> finish() const;
 
@@ -27,6 +30,8 @@ class BucketBounds {
     abi::Merge merge_;
     Int128 most_ = 0;  // No cell is above this. While it fits, none has wrapped around.
   };
+
+  static std::size_t bucket_of(std::uint64_t hash, std::size_t buckets) { return (hash >> 32) & (buckets - 1); }
 
   // No key that is left out has a higher score. At least zero.
   Int128 ceiling() const { return Int128{highest_} << unit_bits_; }

@@ -2,6 +2,12 @@
 
 namespace th {
 
+std::vector<std::int64_t> KeySet::integers() const {
+  std::vector<std::int64_t> all(integers_.size());
+  for (std::size_t number = 0; number < all.size(); ++number) all[number] = integers_.key(number);
+  return all;
+}
+
 TallyRows KeySet::insert(const abi::TallyView& tally) {
   TallyRows rows(tally.size());
   insert(tally, rows);

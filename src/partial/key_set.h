@@ -20,6 +20,8 @@ class KeySet {
   abi::KeyKind kind() const { return integer_ ? abi::KeyKind::integer : abi::KeyKind::bytes; }
   std::uint32_t size() const { return integer_ ? integers_.size() : strings_.size(); }
   std::size_t key_bytes() const { return strings_.bytes().size(); }
+  // By number.
+  std::vector<std::int64_t> integers() const;
 
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);

@@ -39,6 +39,7 @@ std::size_t Rosters::enrol(std::size_t position, const abi::TallyView& tally, st
   const Bytes best = rewrite({&tally, 1}, [count](const abi::TallyView& all) { return best_rows(all, count); });
   if (const auto views = read_tallies(best)) roster.keys.insert(views->front());
   roster.editions.resize(roster.keys.size(), edition);
+  if (roster.keys.kind() == abi::KeyKind::integer) roster.seating = Seating(roster.keys.integers());
   return roster.keys.size() - before;
 }
 

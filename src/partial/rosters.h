@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "partial/key_set.h"
+#include "partial/seating.h"
 
 namespace th {
 
@@ -17,6 +18,7 @@ class Rosters {
     KeySet keys;
     std::vector<std::uint32_t> editions;  // By key: the first that has it.
     std::uint32_t buckets = 0;            // A power of two. They bound all other keys.
+    Seating seating;
   };
 
   // A top of 20 gets about `buckets` buckets, and a quarter as many keys. Slices of different eras do not add up.

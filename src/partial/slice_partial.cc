@@ -47,7 +47,12 @@ class SlicePartial::TallySum {
       TH_TRY(common_header(model, *terms_[at]));
       const BucketBounds* bounds = parts_[at]->bounds_of(position_);
       if (bounds != nullptr && !rest.add(*bounds)) return unfit();
-      if (bounds == nullptr || parts_[at]->edition_ != edition) TH_TRY(split(terms_[at], *roster, edition, rest));
+    }
+    header_ = model.header;
+    sums_ = roster->seating.add_up(terms_, roster->editions, edition, rest);
+    for (std::size_t at = 0; !sums_ && at < terms_.size(); ++at) {
+      if (parts_[at]->bounds_of(position_) != nullptr && parts_[at]->edition_ == edition) continue;
+      TH_TRY(split(terms_[at], *roster, edition, rest));
     }
     std::optional<BucketBounds> all = rest.finish();
     if (!all) return unfit();
@@ -55,6 +60,11 @@ class SlicePartial::TallySum {
   }
 
   Result<> write(TallyWriter& out) const {
+    if (sums_) {
+      out.tally(header_, 1, sums_->keys.size(), [this](std::size_t row) { return sums_->keys[row]; }, {});
+      out.column(abi::Merge::sum, sums_->keys.size(), [this](std::size_t row) { return sums_->values[row]; });
+      return {};
+    }
     if (parts_[0]->origin_ != Origin::listed && terms_.size() <= 2) {
       if (terms_.size() == 2) return write_sum(out, *terms_[0], *terms_[1]);
       write_rows(out, *terms_[0], all_rows(*terms_[0]));
@@ -95,8 +105,10 @@ class SlicePartial::TallySum {
 
   std::span<const SlicePartial* const> parts_;
   std::size_t position_;
-  absl::InlinedVector<const abi::TallyView*, 4> terms_;
+  absl::InlinedVector<const abi::TallyView*, 16> terms_;
   absl::InlinedVector<std::shared_ptr<const Tallies>, 2> cut_terms_;
+  std::optional<Seating::Sums> sums_;  // If set, with the header, they stand for the terms.
+  abi::TallyHeader header_;
 };
 
 Result<SlicePartial> SlicePartial::read(Bytes guest_output, std::uint32_t depth) {
@@ -108,7 +120,7 @@ Result<SlicePartial> SlicePartial::read(Bytes guest_output, std::uint32_t depth)
 
 Result<SlicePartial> SlicePartial::sum(std::span<const SlicePartial* const> parts, const Rosters* rosters,
                                        const abi::Budget& budget) {
-  absl::InlinedVector<const SlicePartial*, 4> terms;
+  absl::InlinedVector<const SlicePartial*, 16> terms;
   std::ranges::copy_if(parts, std::back_inserter(terms), [](auto* part) { return !part->views().empty(); });
   if (terms.empty()) return SlicePartial();
   if (terms.size() == 1 && terms[0]->origin_ == Origin::summed) return *terms[0];

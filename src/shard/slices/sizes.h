@@ -17,6 +17,8 @@ struct Sizes {
   double of_a_partition = leaf / 8;
   // 16,384. A smaller slice is made only where a window has been cut before, as its fixed cost would show.
   double made_at_first_sight = leaf / 16;
+  // 8,192. A function that lists its rows gets about this many at a time, which stay in the CPU's cache.
+  double step = leaf / 32;
   // 4,096. With fewer rows that match, whole tallies cost no more than abridged ones.
   double abridged = leaf / 64;
   // 1,024. An edge of up to this many costs about as much as the invocation that reads it.

@@ -1,21 +1,34 @@
 #include "shard/slices/stage_runner.h"
 
+#include <cmath>
+
 namespace th::slices {
 
 Result<Slice> StageRunner::run(std::span<const Reading> readings, std::uint32_t depth) {
-  const Duration time_left = deadline_ - loop_.now();
-  if (time_left <= 0us) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+  Slice all;
+  TH_TRY(run_in_steps(readings, depth, INFINITY, [&](Slice only) { all = std::move(only); }));
+  return all;
+}
+
+Result<> StageRunner::run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows,
+                                   absl::FunctionRef<void(Slice)> take) {
   readings_ = readings;
   depth_ = depth == SlicePartial::kListed && !program_.manifest().stages[job_.stage].lists_rows ? SlicePartial::kTallied
                                                                                                 : depth;
   next_ = 0;
   scan_ = nullptr;
-  opened_ = false;
-  const std::uint64_t rows_before = all_rows_;
-  Bytes output = TH_TRY(program_.run_partitions(job_.stage, job_.args, *this, {budget_, time_left}));
-  // Such a function's partial is not that of the range, and may not be for parts of it either.
-  if (!opened_ || !readings_.empty()) return fail(Code::failed, "function_trapped", "it left rows unread");
-  return Slice{TH_TRY(SlicePartial::read(std::move(output), depth_)), all_rows_ - rows_before};
+  do {
+    const Duration time_left = deadline_ - loop_.now();
+    if (time_left <= 0us) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+    opened_ = drained_ = false;
+    rows_due_ = step_rows;
+    const std::uint64_t rows_before = all_rows_;
+    Bytes output = TH_TRY(program_.run_partitions(job_.stage, job_.args, *this, {budget_, time_left}));
+    // Such a function's partial is not that of the range, and may not be for parts of it either.
+    if (!drained_) return fail(Code::failed, "function_trapped", "it left rows unread");
+    take({TH_TRY(SlicePartial::read(std::move(output), depth_)), all_rows_ - rows_before});
+  } while (!readings_.empty());
+  return {};
 }
 
 Result<> StageRunner::bind(const ScanSpec& input, const rows::TableVersion& table) {
@@ -46,12 +59,14 @@ Result<bool> StageRunner::open_next() {
 }
 
 Result<std::uint32_t> StageRunner::next_chunk(std::uint32_t /*input*/, std::span<std::byte> buffer) {
-  while (opened_ && (scan_ != nullptr || TH_TRY(open_next()))) {
+  while (opened_ && rows_due_ > 0 && (scan_ != nullptr || TH_TRY(open_next()))) {
     const std::uint32_t rows = TH_TRY(scan_->next(buffer, [](std::uint32_t) { return false; }));
     all_rows_ += rows;
+    rows_due_ -= rows;
     if (rows > 0) return rows;
     scan_ = nullptr;
   }
+  drained_ = opened_;
   return 0;
 }
 

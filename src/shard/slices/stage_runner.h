@@ -27,6 +27,9 @@ class StageRunner final : RowSource {
 
   // `depth` is one of SlicePartial's. The slice's partial is of use only as a part of a sum.
   Result<Slice> run(std::span<const Reading> readings, std::uint32_t depth);
+  // The same in steps of about this many rows, which keeps the instances small: one that has grown is dear to reset.
+  Result<> run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows,
+                        absl::FunctionRef<void(Slice)> take);
   // That the function was given, in all runs.
   std::uint64_t rows() const { return all_rows_; }
 
@@ -56,6 +59,8 @@ class StageRunner final : RowSource {
   std::size_t next_ = 0;  // In the first of them: 0 for its stretches, and then each pair of a member and a range.
   rows::TableScan* scan_ = nullptr;
   bool opened_ = false;
+  double rows_due_ = 0;  // In this step.
+  bool drained_ = false;
 };
 
 }  // namespace th::slices

@@ -1,5 +1,7 @@
 #include "shard/slices/window_sum.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "base/ensure.h"
 #include "base/planted.h"
@@ -57,7 +59,7 @@ Result<> WindowSum::abridge(const Scope& scope, Range window) {
       const double from = static_cast<double>(newest) - rows / moment.density();
       const bool all = !moment.ordered() || !(from > static_cast<double>(moment.orders().min));
       const Range orders{all ? INT64_MIN : static_cast<std::int64_t>(from), window.max};
-      return read(std::array{Reading{input_, members, {}, {orders}}}, rows);
+      return runner_.run(std::array{Reading{input_, members, {}, {orders}}}, SlicePartial::kTallied);
     };
     Slice sample = TH_TRY(sample_of(sizes_.leaf / 2));
     const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
@@ -83,8 +85,9 @@ Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
   edge_rows_ = std::max(sizes_.edge / std::max(setup_.family.selectivity(), kShareOfAPassingRow),
                         setup_.band != nullptr ? kShareOfABand * rows : 0);
   const auto bytes = static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows));
-  const Cut parts = cut(window, level_within(std::max(edge_rows_, kRowsLikeACopiedByte * bytes) / moment.density()));
-  if (!parts.slices.empty() && TH_TRY(add_inside(scope, parts.slices, asked, terms))) {
+  const Level level = level_within(std::max(edge_rows_, kRowsLikeACopiedByte * bytes) / moment.density());
+  const Cut parts = cut(window, level);
+  if (!parts.slices.empty() && TH_TRY(add_inside(scope, parts.slices, level, asked, terms))) {
     terms.edges = {parts.before, parts.after};
   } else {
     TH_TRY(cover(scope, window, level_within(length(window)), terms));
@@ -108,14 +111,16 @@ bool WindowSum::is_worth_keeping(double rows) const {
 }
 
 // False, unless the family has had this inside or a window of just this length before: it may never come again.
-Result<bool> WindowSum::add_inside(const Scope& scope, Range range, Range window, Terms& sum) {
+Result<bool> WindowSum::add_inside(const Scope& scope, Range range, Level level, Range window, Terms& sum) {
   if (TH_TRY(add_kept(scope, range, sum))) return true;
   const auto seen = [&](std::int64_t start, std::uint64_t spread) {
     return shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), std::uint64_t(start), spread});
   };
-  if (!seen(range.min, range.spread()) && !seen(0, window.spread())) return false;
   Terms terms;
-  TH_TRY(cover(scope, range, level_within(length(range)), terms));
+  if (!TH_TRY(add_neighbour(scope, range, level, terms))) {
+    if (!seen(range.min, range.spread()) && !seen(0, window.spread())) return false;
+    TH_TRY(cover(scope, range, level_within(length(range)), terms));
+  }
   double cost_rows = 0;
   for (const Range edge : terms.edges) cost_rows += scope.moment->guess_rows(edge);
   for (const Shared& each : terms.slices) {
@@ -125,6 +130,21 @@ Result<bool> WindowSum::add_inside(const Scope& scope, Range range, Range window
   const bool is_a_slice = terms.slices.size() == 1 && terms.edges.empty();
   sum.slices.push_back(keep(scope, range, TH_TRY(add_up(scope, std::move(terms))), rows, is_a_slice ? rows : cost_rows));
   return true;
+}
+
+// Partials that are nearly as large as their rows have no slices. Their inside is made from one that is a little
+// shorter, as is that of the same start from before the newest rows came.
+Result<bool> WindowSum::add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms) {
+  if (is_worth_keeping(scope.moment->guess_rows(inside) / kChildren)) return false;
+  for (std::int64_t less = width(level); less <= kChildren * width(level) && less < length(inside); less += width(level)) {
+    if (TH_TRY(add_kept(scope, {inside.min, inside.max - less}, terms))) {
+      terms.edges = {{inside.max - less + 1, inside.max}};
+    } else if (TH_TRY(add_kept(scope, {inside.min + less, inside.max}, terms))) {
+      terms.edges = {{inside.min, inside.min + less - 1}};
+    }
+    if (!terms.slices.empty()) return true;
+  }
+  return false;
 }
 
 // With slices of this level and lower ones, and edges where those would be too small.
@@ -179,7 +199,9 @@ Result<> WindowSum::add_slice(const Scope& scope, Range range, Level level, Term
   if (TH_TRY(add_kept(scope, range, sum))) return {};
   const double rows = scope.moment->estimate_rows(range);
   Terms terms;
-  if (level > 0 && rows > sizes_.leaf && is_worth_keeping(rows / kChildren)) {
+  // The newest slices come into a window one by one, before their parent does.
+  const auto has_children = [&] { return shelf_.store.find(key_of(scope, slice_at(range.min, level - 1))).slice != nullptr; };
+  if (level > 0 && (rows > sizes_.leaf ? is_worth_keeping(rows / kChildren) : has_children())) {
     TH_TRY(add_slices(scope, range, level - 1, terms));
   } else if (rows > sizes_.largest_leaf) {
     return not_by_slices();
@@ -267,22 +289,26 @@ Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
     pager_.add_band(scope, banded, band.axis, band.values, readings.emplace_back(band.input, moment.members()));
   }
   const bool runs = terms.slices.empty() || !banded.empty() || !own.stretches.empty() || !own.ranges.empty();
-  const Slice edge = runs ? TH_TRY(read(readings, edge_rows)) : Slice();
+  // Few rows have few keys in common, and a roster's keys are looked up here anyway, so the function need not tally.
+  const bool few = edge_rows < sizes_.leaf / 2 &&
+                   (rosters_ != nullptr || edge_rows * setup_.family.selectivity() < sizes_.abridged);
+  absl::InlinedVector<Slice, 2> steps;
+  if (runs) {
+    TH_TRY(runner_.run_in_steps(readings, few ? SlicePartial::kListed : SlicePartial::kTallied,
+                                few && rosters_ != nullptr ? sizes_.step : INFINITY, [&](Slice step) {
+                                  if (step.rows > 0 || (steps.empty() && terms.slices.empty())) steps.push_back(std::move(step));
+                                }));
+  }
 
   absl::InlinedVector<const SlicePartial*, 16> parts;
-  std::uint64_t rows = edge.rows;
-  for (const Shared& each : terms.slices) {
-    parts.push_back(&each->partial);
-    rows += each->rows;
-  }
-  if (edge.rows > 0 || parts.empty()) parts.push_back(&edge.partial);
+  std::uint64_t rows = 0;
+  const auto add = [&](const Slice& each) {
+    parts.push_back(&each.partial);
+    rows += each.rows;
+  };
+  for (const Shared& each : terms.slices) add(*each);
+  for (const Slice& each : steps) add(each);
   return Slice{TH_TRY(SlicePartial::sum(parts, rosters_.get(), setup_.budget)), rows};
-}
-
-// Few rows have few keys in common, so the function need not tally them.
-Result<Slice> WindowSum::read(std::span<const Reading> readings, double rows) {
-  const bool few = rows * setup_.family.selectivity() < sizes_.abridged && rows < sizes_.leaf / 2;
-  return runner_.run(readings, few ? SlicePartial::kListed : SlicePartial::kTallied);
 }
 
 }  // namespace th::slices

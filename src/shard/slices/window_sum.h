@@ -50,7 +50,8 @@ class WindowSum {
 
   SliceStore::Key key_of(const Scope& scope, Range range) const;
   bool is_worth_keeping(double rows) const;
-  Result<bool> add_inside(const Scope& scope, Range range, Range window, Terms& terms);
+  Result<bool> add_inside(const Scope& scope, Range range, Level level, Range window, Terms& sum);
+  Result<bool> add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms);
   Result<> cover(const Scope& scope, Range range, Level level, Terms& terms);
   Result<> add_slices(const Scope& scope, Range slices, Level level, Terms& terms);
   Result<> add_slice(const Scope& scope, Range range, Level level, Terms& terms);
@@ -58,7 +59,6 @@ class WindowSum {
   Result<Shared> patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch);
   Shared keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows);
   Result<Slice> add_up(const Scope& scope, Terms terms, Range banded = {});
-  Result<Slice> read(std::span<const Reading> readings, double rows);
   Result<Slice> plus(const Slice& base, const Slice& further, const Rosters* rosters) const;
 
   Shelf& shelf_;
