@@ -7,8 +7,10 @@ namespace {
 
 // Each cut's family reads every new row a few times, so more than this cost more than their narrower bands save.
 constexpr std::size_t kMostCuts = 32;
-// A new family costs a few reads of the window, which about this many questions should share.
-constexpr std::size_t kQuestionsForACut = 24;
+// A gap is judged, and its median taken, each time that it has had this many questions.
+constexpr std::size_t kQuestionsForACut = 16;
+// A new family reads its window about three times over, and halving a gap saves a quarter of what its bands span.
+constexpr double kWindowsForACut = 12;
 // The same threshold this many times in a row is no accident.
 constexpr std::size_t kRepeatsForACut = 3;
 // A few for each of a service's stages.
@@ -43,9 +45,12 @@ std::optional<std::int64_t> Bands::Ladder::cut_for(std::int64_t bar, double want
   if (repeats || gap.bars.size() == kQuestionsForACut) {
     std::vector<std::int64_t> bars = std::exchange(gap.bars, {});
     std::ranges::sort(bars);
-    // A gap is halved once it has one and a half times its share of the questions.
+    // A gap is halved once that would have paid, if it has one and a half times its share of the questions.
     const double share = static_cast<double>(bars.size()) / static_cast<double>(questions - gap.first_asked + 1);
-    if (cut == cuts.end() || share * wanted_cuts > 1.5 || (repeats && share * kMostCuts > 1)) {
+    gap.windows_read += share * static_cast<double>(bars.size());
+    const bool crowded = gap.windows_read >= kWindowsForACut && share * wanted_cuts > 1.5;
+    if (cut == cuts.end() || crowded || (repeats && share * kMostCuts > 1)) {
+      gap.windows_read = 0;
       TH_PROBE("slices.band_cut");
       cuts[cut == cuts.end() ? bars.back() : bars[bars.size() / 2]].last_asked = questions;
       if (cuts.size() > 2 * kMostCuts) drop_stalest(cuts);

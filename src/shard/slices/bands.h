@@ -35,6 +35,7 @@ class Bands {
   // What lies between one cut and the next laxer one. Higher bars are stricter.
   struct Gap {
     std::vector<std::int64_t> bars;  // Those asked for lately.
+    double windows_read = 0;         // About, in its bands.
     std::uint64_t first_asked = 0;   // Like the next, by the count of the ladder's questions.
     std::uint64_t last_asked = 0;
   };

@@ -89,6 +89,7 @@ void Family::note_failure(double rows, Failure failure) {
 Family::Seeding Family::rosters_for(std::span<const PartitionId> partitions) {
   const std::lock_guard lock(mutex_);
   Seeding seeding{rosters_};
+  if (std::ranges::equal(partitions, last_served_)) return seeding;
   // Only the leaders of a local top differ from partition to partition.
   const bool samples = sampled_.empty() || rosters_->has_local_top();
   for (const PartitionId partition : partitions) {
@@ -96,6 +97,7 @@ Family::Seeding Family::rosters_for(std::span<const PartitionId> partitions) {
       seeding.unsampled.push_back(partition);
     }
   }
+  if (seeding.unsampled.empty()) last_served_.assign(partitions.begin(), partitions.end());
   return seeding;
 }
 
@@ -135,7 +137,10 @@ bool Family::learn(const SlicePartial& whole, double rows) {
   lock.lock();
   if (!better || rosters_ != old) return false;
   TH_PROBE("slices.leaders_learnt");
-  if (better->era() != old->era()) sampled_.clear();
+  if (better->era() != old->era()) {
+    sampled_.clear();
+    last_served_.clear();
+  }
   rosters_ = std::make_shared<const Rosters>(*std::move(better));
   doubts_[octave(rows)] = 0;
   return true;

@@ -85,6 +85,7 @@ class Family {
   std::array<int, kOctaves> doubts_{};
   std::shared_ptr<const Rosters> rosters_;
   std::set<PartitionId> sampled_;
+  std::vector<PartitionId> last_served_;  // All among those.
   bool owes_lesson_ = true;
 };
 

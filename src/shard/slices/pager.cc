@@ -65,7 +65,7 @@ std::shared_ptr<const Page> Pager::current_page(const Scope& scope, Range orders
   const bool may_make = made_rows_ < sizes.leaf / 4;
   auto patch = found.page ? scope.timeline->patch(orders, found.position, position) : std::nullopt;
   const bool patches = patch && patch->removed.empty();
-  if (patches && (patch->added.empty() || (rows_in(patch->added) <= sizes.edge && patch->lasts) || !may_make)) {
+  if (patches && (patch->added.empty() || (rows_in(patch->added) <= 2 * sizes.newer && patch->lasts) || !may_make)) {
     TH_PROBE("slices.page_read");
     if (patch->added.empty()) shelf_.store.put(key, {.page = found.page, .position = position});
     std::ranges::move(patch->added, std::back_inserter(newer));

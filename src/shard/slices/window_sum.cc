@@ -14,6 +14,12 @@ constexpr double kChildren = 4;
 // Adding a byte of a slice to a sum takes about as long as reading this many rows, and adding to one that many bytes.
 constexpr double kRowsLikeASummedByte = 0.25;
 constexpr double kRowsLikeACopiedByte = 0.01;
+// Insides are tried at this many levels. The coarsest changes 20 times less often than the finest.
+constexpr int kTiers = 3;
+// Making one costs a second sum, and its memory.
+constexpr std::uint32_t kWishesForAnInside = 2;
+// Adding an abridged slice costs about as much as reading its keys as rows, so it pays at this many times the size.
+constexpr double kLargerIfAbridged = 4;
 // A row of a page that a filter turns down costs about this share of one that passes.
 constexpr double kShareOfAPassingRow = 1.0 / 8;
 // The rows of a band are about this share of its window, and edges may as well be as long.
@@ -77,7 +83,8 @@ Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
     TH_TRY(add_slice(scope, Range::all(), 0, terms));
     return add_up(scope, std::move(terms));
   }
-  const Range asked = std::exchange(window, fitted(window, moment));
+  slides_ = shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), window.spread()});
+  window = fitted(window, moment);
 
   // Most of a window stays the same while it slides, so the sum of that inside is kept as well. The larger it is, the
   // dearer it is to make, and the longer the edges may be.
@@ -86,12 +93,7 @@ Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
                         setup_.band != nullptr ? kShareOfABand * rows : 0);
   const auto bytes = static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows));
   const Level level = level_within(std::max(edge_rows_, kRowsLikeACopiedByte * bytes) / moment.density());
-  const Cut parts = cut(window, level);
-  if (!parts.slices.empty() && TH_TRY(add_inside(scope, parts.slices, level, asked, terms))) {
-    terms.edges = {parts.before, parts.after};
-  } else {
-    TH_TRY(cover(scope, window, level_within(length(window)), terms));
-  }
+  TH_TRY(add_inside(scope, window, level, kTiers, terms));
   return add_up(scope, std::move(terms), setup_.band != nullptr ? window : Range());
 }
 
@@ -107,29 +109,35 @@ SliceStore::Key WindowSum::key_of(const Scope& scope, Range range) const {
 }
 
 bool WindowSum::is_worth_keeping(double rows) const {
-  return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <= rows * sizes_.bytes_for_a_row;
+  return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <= rows * sizes_.bytes_for_a_row * (rosters_ != nullptr ? kLargerIfAbridged : 1);
 }
 
-// False, unless the family has had this inside or a window of just this length before: it may never come again.
-Result<bool> WindowSum::add_inside(const Scope& scope, Range range, Level level, Range window, Terms& sum) {
-  if (TH_TRY(add_kept(scope, range, sum))) return true;
-  const auto seen = [&](std::int64_t start, std::uint64_t spread) {
-    return shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), std::uint64_t(start), spread});
-  };
-  Terms terms;
-  if (!TH_TRY(add_neighbour(scope, range, level, terms))) {
-    if (!seen(range.min, range.spread()) && !seen(0, window.spread())) return false;
-    TH_TRY(cover(scope, range, level_within(length(range)), terms));
+// Covers the range by its inside at this level, if that is asked for often. Otherwise a coarser inside may be.
+Result<> WindowSum::add_inside(const Scope& scope, Range range, Level level, int tiers, Terms& sum) {
+  const Cut parts = tiers > 0 && level <= kTopLevel ? cut(range, level) : Cut();
+  const Range inside = parts.slices;
+  if (inside.empty()) return cover(scope, range, level_within(length(range)), sum);
+  if (!TH_TRY(add_kept(scope, inside, sum))) {
+    Terms terms;
+    if (!TH_TRY(add_neighbour(scope, inside, level, terms))) {
+      const bool wanted =
+          std::exchange(slides_, false) ||
+          shelf_.sightings.is_nth({setup_.family.id(), scope.timeline->id(), std::uint64_t(inside.min), inside.spread()},
+                                  kWishesForAnInside);
+      if (!wanted) return add_inside(scope, range, level + 1, tiers - 1, sum);
+      TH_TRY(add_inside(scope, inside, level + 1, tiers - 1, terms));
+    }
+    double cost_rows = 0;
+    for (const Range edge : terms.edges) cost_rows += scope.moment->guess_rows(edge);
+    for (const Shared& each : terms.slices) {
+      cost_rows += kRowsLikeASummedByte * static_cast<double>(each->partial.size_bytes());
+    }
+    const double rows = scope.moment->guess_rows(inside);
+    if (terms.slices.size() == 1 && terms.edges.empty()) cost_rows = rows;
+    sum.slices.push_back(keep(scope, inside, TH_TRY(add_up(scope, std::move(terms))), rows, cost_rows));
   }
-  double cost_rows = 0;
-  for (const Range edge : terms.edges) cost_rows += scope.moment->guess_rows(edge);
-  for (const Shared& each : terms.slices) {
-    cost_rows += kRowsLikeASummedByte * static_cast<double>(each->partial.size_bytes());
-  }
-  const double rows = scope.moment->guess_rows(range);
-  const bool is_a_slice = terms.slices.size() == 1 && terms.edges.empty();
-  sum.slices.push_back(keep(scope, range, TH_TRY(add_up(scope, std::move(terms))), rows, is_a_slice ? rows : cost_rows));
-  return true;
+  TH_TRY(cover(scope, parts.after, level - 1, sum));
+  return cover(scope, parts.before, level - 1, sum);
 }
 
 // Partials that are nearly as large as their rows have no slices. Their inside is made from one that is a little
@@ -291,11 +299,11 @@ Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
   const bool runs = terms.slices.empty() || !banded.empty() || !own.stretches.empty() || !own.ranges.empty();
   // Few rows have few keys in common, and a roster's keys are looked up here anyway, so the function need not tally.
   const bool few = edge_rows < sizes_.leaf / 2 &&
-                   (rosters_ != nullptr || edge_rows * setup_.family.selectivity() < sizes_.abridged);
+                   (rosters_ != nullptr || edge_rows * setup_.family.selectivity() < sizes_.of_a_partition);
   absl::InlinedVector<Slice, 2> steps;
   if (runs) {
     TH_TRY(runner_.run_in_steps(readings, few ? SlicePartial::kListed : SlicePartial::kTallied,
-                                few && rosters_ != nullptr ? sizes_.step : INFINITY, [&](Slice step) {
+                                few ? sizes_.step : INFINITY, [&](Slice step) {
                                   if (step.rows > 0 || (steps.empty() && terms.slices.empty())) steps.push_back(std::move(step));
                                 }));
   }

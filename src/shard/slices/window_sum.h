@@ -50,7 +50,7 @@ class WindowSum {
 
   SliceStore::Key key_of(const Scope& scope, Range range) const;
   bool is_worth_keeping(double rows) const;
-  Result<bool> add_inside(const Scope& scope, Range range, Level level, Range window, Terms& sum);
+  Result<> add_inside(const Scope& scope, Range range, Level level, int tiers, Terms& sum);
   Result<bool> add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms);
   Result<> cover(const Scope& scope, Range range, Level level, Terms& terms);
   Result<> add_slices(const Scope& scope, Range slices, Level level, Terms& terms);
@@ -71,6 +71,7 @@ class WindowSum {
   std::shared_ptr<const Rosters> rosters_;
   std::vector<Scope> member_scopes_;
   std::optional<Slice> blank_;  // Of no rows.
+  bool slides_ = false;         // The family has had a window of just this length before.
   double spent_rows_ = 0;
   std::optional<Stall> stall_;
 };
