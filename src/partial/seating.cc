@@ -93,8 +93,8 @@ std::int64_t Seating::tally(const abi::TallyView& term, std::span<std::uint64_t>
       const Spot spot(keys[i]);
       const std::size_t at =
           __builtin_unpredictable(seated[spot.first(seats)] == keys[i]) ? spot.first(seats) : spot.second(seats);
-      targets[i] =
-          static_cast<std::uint32_t>(__builtin_unpredictable(seated[at] == keys[i]) ? at : seats + spot.bucket(buckets));
+      targets[i] = static_cast<std::uint32_t>(
+          __builtin_unpredictable(seated[at] == keys[i]) ? at : seats + spot.bucket(buckets));
     }
     for (std::size_t i = 0; i < count; ++i) {
       const auto to_bucket = static_cast<std::int64_t>(seats - 1 - targets[i]);  // If negative.

@@ -112,7 +112,8 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const double expected_rows = rows * family.selectivity();
   if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
 
-  WindowSum sums(*shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
+  WindowSum sums(
+      *shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
   if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {

@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kMostCuts = 32;
 // A gap is judged, and its median taken, each time that it has had this many questions.
 constexpr std::size_t kQuestionsForACut = 16;
-// A new family reads its window about three times over, and halving a gap saves a quarter of what its bands span.
-constexpr double kWindowsForACut = 12;
+// A new family costs about one read of the window, and halving a gap saves a quarter of what its bands span.
+constexpr double kWindowsForACut = 4;
 // The same threshold this many times in a row is no accident.
 constexpr std::size_t kRepeatsForACut = 3;
 // A few for each of a service's stages.

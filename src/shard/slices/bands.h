@@ -16,9 +16,9 @@ struct Band {
 
 // Rounds thresholds that seldom repeat to a few stricter ones, the *cuts*, so that their questions share families.
 //
-// The cuts are quantiles of the thresholds that were asked. With 30 cuts, each band gets a 30th of the questions, and so
-// a question reads at most a 30th of its window on average, however the rows' values lie. For example, with cuts at 500
-// and 800, "amount >= 650" is the family "amount >= 800" and the band from 650 to 799. Loop thread only.
+// The cuts are quantiles of the thresholds that were asked. With 30 cuts, each band gets a 30th of the questions, and
+// so a question reads at most a 30th of its window on average, however the rows' values lie. For example, with cuts at
+// 500 and 800, "amount >= 650" is the family "amount >= 800" and the band from 650 to 799. Loop thread only.
 class Bands {
  public:
   struct Rounded {

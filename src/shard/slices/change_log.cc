@@ -83,7 +83,7 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
   for (std::uint32_t at = 0; at < columns.size(); ++at) {
     if (change.memory) {
       views.push_back(columns[at] < change.memory->columns() ? &change.memory->column(columns[at])
-                                                              : &rows::null_column());
+                                                             : &rows::null_column());
       continue;
     }
     auto values = block->read_column(columns[at], shape.type(at), std::span(change.rows));
@@ -121,8 +121,9 @@ ChangeLog::Lane ChangeLog::lane_of_added(std::int64_t order) {
 
 void ChangeLog::append(Chunk& chunk, std::span<const Value> row) const {
   while (!chunk.rows || !chunk.rows->table->append(row, rows::hash_key(*shape_, row))) {
-    Rows larger{chunk.rows ? chunk.rows->table->grown(row, std::bit_ceil(std::max(chunk.rows->table->rows() + 1, kLeastRows)))
-                           : std::make_shared<rows::MemoryTable>(shape_, kLeastRows)};
+    Rows larger{chunk.rows
+                    ? chunk.rows->table->grown(row, std::bit_ceil(std::max(chunk.rows->table->rows() + 1, kLeastRows)))
+                    : std::make_shared<rows::MemoryTable>(shape_, kLeastRows)};
     larger.views.resize(columns_->back() + 1);
     for (std::uint32_t at = 0; at < row.size(); ++at) larger.views[(*columns_)[at]] = larger.table->column(at);
     chunk.rows = std::make_shared<const Rows>(std::move(larger));

@@ -46,7 +46,8 @@ class ChangeLog {
   std::uint64_t size_bytes() const;
 
  private:
-  // Rows that come in order are kept apart from the others, so a slice of the past looks at few rows that are not its own.
+  // Rows that come in order are kept apart from the others, so a slice of the past looks at few rows that are not its
+  // own.
   enum Lane : std::uint8_t { kInOrder, kLate, kRemoved, kLanes };
   struct Rows {
     std::shared_ptr<rows::MemoryTable> table;

@@ -13,7 +13,7 @@ Result<std::optional<std::string>> cross_check(WindowSum& sums, const Scope& sco
   // Between two leaves, so that no rows are read for it.
   const double leaves_rows = sizes.leaf * static_cast<double>(moment.members().size());
   const auto place = static_cast<std::int64_t>(static_cast<std::uint64_t>(dense.min) + draw % dense.spread());
-  const std::int64_t middle = slice_start(place, level_within(leaves_rows / moment.density()));
+  const std::int64_t middle = slice_at(place, level_within(leaves_rows / moment.density())).min;
   if (middle <= window.min) return std::nullopt;
 
   const Slice older = TH_TRY(sums.sum(scope, {window.min, middle - 1}));

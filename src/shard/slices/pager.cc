@@ -51,7 +51,8 @@ void Pager::add_band(const Scope& scope, Range orders, std::uint32_t axis, Range
 }
 
 // With the rows that it appends to `newer`, the page has those of the scope's moment.
-std::shared_ptr<const Page> Pager::current_page(const Scope& scope, Range orders, std::uint32_t axis, Stretches& newer) {
+std::shared_ptr<const Page> Pager::current_page(const Scope& scope, Range orders, std::uint32_t axis,
+                                                Stretches& newer) {
   const Sizes& sizes = shelf_.sizes;
   const std::uint64_t position = scope.moment->position();
   const std::shared_ptr<const std::vector<std::uint32_t>> columns = scope.timeline->columns();
@@ -72,7 +73,8 @@ std::shared_ptr<const Page> Pager::current_page(const Scope& scope, Range orders
     return found.page;
   }
   if (!may_make) return nullptr;
-  if (!patches && !shelf_.sightings.is_nth({key.timeline, key.era, std::uint64_t(key.min)}, kWishesForAPage)) return nullptr;
+  if (!patches && !shelf_.sightings.is_nth({key.timeline, key.era, std::uint64_t(key.min)}, kWishesForAPage))
+    return nullptr;
   const double page_rows = sizes.page(scope.moment->members().size());
   found = {.page = Page::make(*scope.moment, orders, *columns, axis, kMostOverfull * page_rows), .position = position};
   made_rows_ += page_rows;

@@ -33,7 +33,9 @@ struct Sizes {
   double bytes_for_a_row = 2 * Limits().slice_rows / leaf;
   // Up to this many rows are read from pages. More are worth a visit to each partition, which costs about as much as an
   // edge.
-  double paged(std::size_t partitions) const { return std::max(made_at_first_sight, edge * static_cast<double>(partitions)); }
+  double paged(std::size_t partitions) const {
+    return std::max(made_at_first_sight, edge * static_cast<double>(partitions));
+  }
   // The most in a page: enough to pay for those visits, and at most 65,536, which take 2 ms to sort.
   double page(std::size_t partitions) const { return std::min(2 * paged(partitions), leaf / 4); }
   // 1,024. See Rosters.

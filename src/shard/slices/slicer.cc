@@ -170,10 +170,13 @@ bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, s
 double Slicer::rows_of(const Setup& setup, Range window) const {
   Timelines::Name name{setup.job.inputs[0].table};
   name.partitions.reserve(setup.shards.size());
-  for (const OrderRun::Shard& shard : setup.shards) name.partitions.push_back(setup.order.targets.partitions[shard.position]);
-  if (const auto timeline = shelf_->timelines.find(name, env_.loop.now())) return timeline->moment()->guess_rows(window);
+  for (const OrderRun::Shard& shard : setup.shards)
+    name.partitions.push_back(setup.order.targets.partitions[shard.position]);
+  if (const auto timeline = shelf_->timelines.find(name, env_.loop.now()))
+    return timeline->moment()->guess_rows(window);
   double rows = 0;
-  for (const OrderRun::Shard& shard : setup.shards) rows += static_cast<double>(shard.version->find(name.table)->live_rows());
+  for (const OrderRun::Shard& shard : setup.shards)
+    rows += static_cast<double>(shard.version->find(name.table)->live_rows());
   return rows;
 }
 

@@ -16,6 +16,11 @@ void slice_by(Host& host, std::uint32_t slice_rows) {
   host.world().limits().slice_rows = slice_rows;
 }
 
+std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds != nullptr ? std::stoull(seeds) : usual;
+}
+
 // Sliding, aligned, anywhere or open.
 std::string random_window(Host& host, std::int64_t length) {
   const std::int64_t now = host.clock();
@@ -49,9 +54,8 @@ void change_rows(Host& host, double unrest) {
 }
 
 TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
-  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   std::array<int, kRoutes> reused{};
-  for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 60) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(60) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
     slice_by(host, host.random().one_of<std::uint32_t>({8, 64, 256, 1024, 8192}));
@@ -94,6 +98,65 @@ std::uint64_t rows_read(Host& host, const Job& job) {
 
 Job last_rows(const Host& host, std::uint32_t route, std::int64_t rows) {
   return Host::job_for(route, fmt::format(R"("k":2,"from":{},"to":{})", host.clock() - rows, host.clock()));
+}
+
+// A bound on one side of a number, of any type and with any compare, beside another filter or alone.
+std::string random_threshold(Host& host, std::uint64_t kind) {
+  switch (kind % 5) {
+    case 0:
+      return fmt::format(R"(,"least":{})", host.random().chance(0.02) ? INT64_MIN : host.below(44) - 22);
+    case 1:
+      return fmt::format(R"(,"most":{})", host.random().chance(0.02) ? INT64_MAX : host.below(44) - 22);
+    case 2:
+      return fmt::format(R"(,"lowest_grade":{})", host.below(120) - 20);
+    case 3:
+      return fmt::format(R"(,"lightest":{})", static_cast<double>(host.below(40) - 20) / 8);
+    default:
+      return fmt::format(R"(,"label":"1","least":{},"most":15)", host.below(44) - 22);
+  }
+}
+
+TEST(Slices, BandsAndPagesGiveWhatAScanGivesWhileRowsChange) {
+  int orders = 0;
+  int reused = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(50) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({1024, 4096, 16384}));
+    if (host.random().chance(0.15)) host.world().limits().partial_cache_bytes = 512_KiB;
+    const double unrest = host.random().one_of({0.0, 0.02, 0.2});
+    std::optional<std::uint32_t> absent;
+    for (int step = 0; step < 300 && !HasFailure(); ++step, ++orders) {
+      const Versions older = host.versions();
+      change_rows(host, unrest);
+      host.world().run_for(host.random().chance(0.9) ? 1ms : step % 10 == 0 ? 200s : 2s);
+      if (host.random().chance(0.01)) absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+      const std::string window = random_window(host, kSpan / 2 + host.below(kSpan));
+      Job job = Host::job_for(seed % kRoutes, R"("k":2)" + window + random_threshold(host, seed / kRoutes));
+      job.wants_receipt = host.random().chance(0.05);
+      reused += host.expect_same_with_runner(job, host.versions(absent)).cached_rows > 0 ? 1 : 0;
+      if (!absent && host.random().chance(0.1)) host.expect_same_with_runner(job, older, std::array{host.versions()});
+    }
+  }
+  EXPECT_GT(reused, orders / 4);
+  for (const char* probe : {"slices.band_cut", "slices.band_read", "slices.page_read"}) {
+    EXPECT_GT(probe_counter(probe), 100) << probe;
+  }
+}
+
+TEST(Slices, AThresholdThatNeverRepeatsCostsABand) {
+  Host host(1);
+  slice_by(host, 4096);
+  std::uint64_t rows = 0;
+  for (int step = -600; step < 100; ++step) {
+    host.insert(0);
+    const std::string bound =
+        fmt::format(R"("k":2,"from":{},"lowest_grade":{})", host.clock() - kSpan, host.below(100));
+    const std::uint64_t read = rows_read(host, Host::job_for(kSums, bound));
+    if (step >= 0) rows += read;
+  }
+  // Half of the rows match.
+  EXPECT_LT(rows / 100, kSpan / 10);
 }
 
 TEST(Slices, AWindowCostsItsEdgesAndACorrectionWhatItTouches) {

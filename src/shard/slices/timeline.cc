@@ -90,7 +90,8 @@ std::shared_ptr<const std::vector<std::uint32_t>> Timeline::columns() const {
 
 std::uint64_t Timeline::trim(Instant now) {
   const std::lock_guard lock(mutex_);
-  log_.trim(moment_->position(), std::max(moment_->rows() / kRowsForALoggedOne, kLeastLoggedRows * readers_.size()), now);
+  log_.trim(moment_->position(), std::max(moment_->rows() / kRowsForALoggedOne, kLeastLoggedRows * readers_.size()),
+            now);
   return log_.size_bytes();
 }
 

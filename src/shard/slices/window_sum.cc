@@ -109,7 +109,8 @@ SliceStore::Key WindowSum::key_of(const Scope& scope, Range range) const {
 }
 
 bool WindowSum::is_worth_keeping(double rows) const {
-  return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <= rows * sizes_.bytes_for_a_row * (rosters_ != nullptr ? kLargerIfAbridged : 1);
+  return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <=
+         rows * sizes_.bytes_for_a_row * (rosters_ != nullptr ? kLargerIfAbridged : 1);
 }
 
 // Covers the range by its inside at this level, if that is asked for often. Otherwise a coarser inside may be.
@@ -120,10 +121,10 @@ Result<> WindowSum::add_inside(const Scope& scope, Range range, Level level, int
   if (!TH_TRY(add_kept(scope, inside, sum))) {
     Terms terms;
     if (!TH_TRY(add_neighbour(scope, inside, level, terms))) {
-      const bool wanted =
-          std::exchange(slides_, false) ||
-          shelf_.sightings.is_nth({setup_.family.id(), scope.timeline->id(), std::uint64_t(inside.min), inside.spread()},
-                                  kWishesForAnInside);
+      const bool wanted = std::exchange(slides_, false) ||
+                          shelf_.sightings.is_nth(
+                              {setup_.family.id(), scope.timeline->id(), std::uint64_t(inside.min), inside.spread()},
+                              kWishesForAnInside);
       if (!wanted) return add_inside(scope, range, level + 1, tiers - 1, sum);
       TH_TRY(add_inside(scope, inside, level + 1, tiers - 1, terms));
     }
@@ -144,7 +145,8 @@ Result<> WindowSum::add_inside(const Scope& scope, Range range, Level level, int
 // shorter, as is that of the same start from before the newest rows came.
 Result<bool> WindowSum::add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms) {
   if (is_worth_keeping(scope.moment->guess_rows(inside) / kChildren)) return false;
-  for (std::int64_t less = width(level); less <= kChildren * width(level) && less < length(inside); less += width(level)) {
+  for (std::int64_t less = width(level); less <= kChildren * width(level) && less < length(inside);
+       less += width(level)) {
     if (TH_TRY(add_kept(scope, {inside.min, inside.max - less}, terms))) {
       terms.edges = {{inside.max - less + 1, inside.max}};
     } else if (TH_TRY(add_kept(scope, {inside.min + less, inside.max}, terms))) {
@@ -208,7 +210,9 @@ Result<> WindowSum::add_slice(const Scope& scope, Range range, Level level, Term
   const double rows = scope.moment->estimate_rows(range);
   Terms terms;
   // The newest slices come into a window one by one, before their parent does.
-  const auto has_children = [&] { return shelf_.store.find(key_of(scope, slice_at(range.min, level - 1))).slice != nullptr; };
+  const auto has_children = [&] {
+    return shelf_.store.find(key_of(scope, slice_at(range.min, level - 1))).slice != nullptr;
+  };
   if (level > 0 && (rows > sizes_.leaf ? is_worth_keeping(rows / kChildren) : has_children())) {
     TH_TRY(add_slices(scope, range, level - 1, terms));
   } else if (rows > sizes_.largest_leaf) {
@@ -254,7 +258,8 @@ Result<bool> WindowSum::add_kept(const Scope& scope, Range range, Terms& terms) 
 Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch) {
   const auto run = [&](Stretches& stretches) -> Result<Slice> {
     if (stretches.empty()) return Slice();
-    return runner_.run(std::array{Reading{input_, scope.moment->members(), std::move(stretches)}}, SlicePartial::kListed);
+    return runner_.run(std::array{Reading{input_, scope.moment->members(), std::move(stretches)}},
+                       SlicePartial::kListed);
   };
   const Slice added = TH_TRY(run(patch.added));
   const Slice removed = TH_TRY(run(patch.removed));
@@ -304,7 +309,8 @@ Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
   if (runs) {
     TH_TRY(runner_.run_in_steps(readings, few ? SlicePartial::kListed : SlicePartial::kTallied,
                                 few ? sizes_.step : INFINITY, [&](Slice step) {
-                                  if (step.rows > 0 || (steps.empty() && terms.slices.empty())) steps.push_back(std::move(step));
+                                  if (step.rows > 0 || (steps.empty() && terms.slices.empty()))
+                                    steps.push_back(std::move(step));
                                 }));
   }
 

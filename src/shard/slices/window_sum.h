@@ -14,7 +14,7 @@ class WindowSum {
     const Program& program;
     const abi::Budget& budget;
     Instant deadline;
-    double allowance_rows = 0;  // It stops once it has read this many for new slices.
+    double allowance_rows = 0;   // It stops once it has read this many for new slices.
     const Band* band = nullptr;  // Its rows are added to the family's.
   };
   // Where it stopped. Nothing of the work is lost.
