@@ -120,6 +120,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
     return job.wants_receipt ? sum_apart(sums, scope, order, details) : sums.sum(scope, order.window);
   };
   Result<Slice> sum = add_up();
+  if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
   // Bounds that would not prove this host's own top will not prove that of all hosts.
   if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
     TH_PROBE("slices.bounds_too_loose");

@@ -39,8 +39,11 @@ Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
 void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done) {
   const auto waiter = std::make_shared<Waiter>(wish.window, timelines.size(), std::move(done));
   for (const std::shared_ptr<Timeline>& timeline : timelines) {
-    Chore& chore =
-        chores_.try_emplace({wish.family->id(), timeline->id(), wish.abridges}, wish, timeline).first->second;
+    const Key next{wish.family->id(), timeline->id(), wish.abridges, ++last_number_};
+    const auto end = chores_.lower_bound(next);
+    const auto overlapping = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
+                                          [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
+    Chore& chore = (overlapping != end ? overlapping : chores_.try_emplace(end, next, wish, timeline))->second;
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
     chore.waiters.push_back(waiter);
@@ -48,9 +51,9 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
   start_turns();
 }
 
-bool Builder::is_building(const Family& family) const {
+bool Builder::is_building(const Family& family, Range window) const {
   return std::any_of(chores_.lower_bound({family.id()}), chores_.lower_bound({family.id() + 1}),
-                     [](const auto& each) { return each.second.wish.pace == Pace::urgent; });
+                     [window](const auto& each) { return each.second.wish.pace == Pace::urgent && each.second.wish.window.overlaps(window); });
 }
 
 void Builder::start_turns() {
@@ -80,8 +83,9 @@ void Builder::end_turn(const Key& key, Range window, std::optional<std::int64_t>
   --running_;
   Chore& chore = chores_.at(key);
   chore.running = false;
-  if (reached && *reached < chore.reached) {
-    chore.reached = *reached;
+  chore.reached = reached.value_or(INT64_MAX);
+  if (chore.reached < chore.furthest) {
+    chore.furthest = chore.reached;
     chore.vain_turns = 0;
   } else if (++chore.vain_turns > kMostVainTurns) {
     reached.reset();

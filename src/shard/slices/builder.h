@@ -32,8 +32,8 @@ class Builder {
 
   // Calls `done` later, once the window's slices are made on all the timelines, or cannot be.
   void build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done);
-  // Urgently.
-  bool is_building(const Family& family) const;
+  // Urgently, in some part of this window.
+  bool is_building(const Family& family, Range window) const;
 
  private:
   struct Waiter {
@@ -45,13 +45,15 @@ class Builder {
     std::uint64_t family = 0;
     std::uint64_t timeline = 0;
     bool abridges = false;
+    std::uint64_t number = 0;  // Windows that do not overlap have a chore each.
     auto operator<=>(const Key&) const = default;
   };
   struct Chore {
     Wish wish;  // Its window contains those of all its waiters.
     std::shared_ptr<Timeline> timeline;
     std::int64_t reached = INT64_MAX;
-    int vain_turns = 0;
+    std::int64_t furthest = INT64_MAX;
+    int vain_turns = 0;  // Since it came that far.
     bool running = false;
     std::vector<std::shared_ptr<Waiter>> waiters;
   };
@@ -62,6 +64,7 @@ class Builder {
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;
   std::map<Key, Chore> chores_;
+  std::uint64_t last_number_ = 0;
   unsigned running_ = 0;
   Timer rest_;
   prometheus::Counter& worked_s_;

@@ -182,7 +182,7 @@ double Slicer::rows_of(const Setup& setup, Range window) const {
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {
   // Orders that would all make the same slices wait for the builder instead.
-  const bool defers = pending->stalls == 0 && builder_.is_building(*pending->order.family);
+  const bool defers = pending->stalls == 0 && builder_.is_building(*pending->order.family, pending->order.window);
   pending->order.allowance_rows = defers ? 0 : shelf_->sizes.turn;
   if (const std::uint64_t draw = env_.loop.random(); draw % kCheckedOneIn == 0)
     pending->order.check = draw / kCheckedOneIn;
