@@ -5,12 +5,12 @@
 namespace th::slices {
 namespace {
 
-// Sizes::turn rows, for the scheduler to count with until the turn has run.
-constexpr Duration kUsualTurn = 5ms;
+// A turn makes about one leaf, so that its decoded rows are still in the CPU's cache for the next family's turn.
+constexpr Duration kUsualTurn = 1ms;
 
 // Turns come no further back while they mend newer slices, or take partitions one by one. After this many, slices are
 // being evicted as fast as they are made.
-constexpr int kMostVainTurns = 64;
+constexpr int kMostVainTurns = 256;
 
 constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 
@@ -21,7 +21,7 @@ std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
   const Scope scope{timeline, timeline->catch_up({}, wish.family->columns(), now)};
   if (!scope.moment) return std::nullopt;
   WindowSum sums(shelf, {*wish.family, *wish.program, wish.family->job().budget,
-                         now + shelf.env.limits.longest_deadline, shelf.sizes.turn});
+                         now + shelf.env.limits.longest_deadline, shelf.sizes.leaf});
   if (wish.abridges && !sums.abridge(scope, wish.window)) return std::nullopt;
   if (sums.prepare(scope, wish.window) || !sums.stall()) return std::nullopt;
   return sums.stall()->order;
@@ -60,7 +60,7 @@ void Builder::start_turns() {
   Env& env = shelf_->env;
   while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
     const auto urgency = [](const auto& each) {
-      return std::tuple(!each.second.running, each.second.wish.pace, each.second.reached);
+      return std::tuple(!each.second.running, each.second.wish.pace, each.second.reached, each.first.timeline);
     };
     auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
     if (chore.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending())) return;
