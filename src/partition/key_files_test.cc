@@ -169,6 +169,12 @@ class KeyFilesTest : public testing::Test, protected Store {
     return rows::Block::reads_by_this_thread() - before;
   }
 
+  void expect_only_new_blocks_read(Replica& other) {
+    const abi::Values keys = key(7);
+    EXPECT_LE(block_reads([&] { EXPECT_TRUE(scan(*other.partition().version(), notes, model.schema, &keys)); }),
+              kReadsOfNewBlocks);
+  }
+
   bool key_files_hold(std::string_view text) {
     return std::ranges::any_of(
         key_files(), [&](const std::string& path) { return read_file(host.disk().files(), path)->contains(text); });
@@ -237,13 +243,20 @@ TEST_F(KeyFilesTest, FilesStayFewAsTheTableGrows) {
 
 TEST_F(KeyFilesTest, TheNextLeaderMakesItsFilesFromTheHeat) {
   ASSERT_TRUE(replica->checkpoint());
-  Replica peer(*env, *store, "q");
+  PartitionStore other_store(*env);
+  Replica peer(*env, other_store, "q");
   ASSERT_TRUE(peer.install(*replica));
   peer.partition().warm(replica->partition().heat());
   world.run_for(2s);
-  const abi::Values keys = key(7);
-  EXPECT_LE(block_reads([&] { EXPECT_TRUE(scan(*peer.partition().version(), notes, model.schema, &keys)); }),
-            kReadsOfNewBlocks);
+  expect_only_new_blocks_read(peer);
+}
+
+TEST_F(KeyFilesTest, AFollowerOnTheSameNodeMakesThemToo) {
+  ASSERT_TRUE(replica->checkpoint());
+  Replica follower(*env, *store, "q");
+  ASSERT_TRUE(follower.install(*replica));
+  world.run_for(15s);
+  expect_only_new_blocks_read(follower);
 }
 
 }  // namespace

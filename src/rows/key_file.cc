@@ -1,8 +1,7 @@
 #include "rows/key_file.h"
 
-#include <absl/algorithm/container.h>
-
 #include "base/codec.h"
+#include "base/contains.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "rows/key_shelf.h"
@@ -83,7 +82,7 @@ bool KeyFile::fits(const Head& head, const Shape& shape) {
   for (const Part& part : head.parts) rows += part.rows;
   return rows <= UINT32_MAX && std::ranges::is_sorted(head.positions) &&
          (head.positions.empty() || head.positions.back() < shape.columns()) &&
-         (!stored_in_key_page(shape, shape.partition) || absl::c_linear_search(head.positions, shape.partition));
+         (!stored_in_key_page(shape, shape.partition) || contains(head.positions, shape.partition));
 }
 
 KeyFile::KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::string name, Head head)

@@ -1,9 +1,8 @@
 #include "rows/key_file_maker.h"
 
-#include <absl/algorithm/container.h>
-
 #include <numeric>
 
+#include "base/contains.h"
 #include "base/limits.h"
 #include "rows/key_index.h"
 #include "rows/numbering.h"
@@ -171,7 +170,7 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
                                                      const std::shared_ptr<const Shape>& shape,
                                                      std::span<const std::shared_ptr<const Block>> blocks,
                                                      std::vector<std::uint32_t> positions) {
-  if (stored_in_key_page(*shape, shape->partition) && !absl::c_linear_search(positions, shape->partition))
+  if (stored_in_key_page(*shape, shape->partition) && !contains(positions, shape->partition))
     positions.insert(std::ranges::lower_bound(positions, shape->partition), shape->partition);
   KeyFile::Head head{.positions = std::move(positions)};
   for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));

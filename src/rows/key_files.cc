@@ -1,8 +1,7 @@
 #include "rows/key_files.h"
 
-#include <absl/algorithm/container.h>
-
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
 #include "rows/cached_block.h"
@@ -43,14 +42,20 @@ std::shared_ptr<const KeyCover> KeyFiles::cover_of(const std::shared_ptr<const L
 
 void KeyFiles::demand(std::span<const std::uint32_t> positions, std::int64_t from) {
   const std::lock_guard lock(mutex_);
-  if (!demand_) demand_.emplace();
-  demand_->from = std::min(demand_->from, from);
-  for (const std::uint32_t position : positions) {
-    const auto at = std::ranges::lower_bound(demand_->positions, position);
-    if (position < layout_->shape->columns() && (at == demand_->positions.end() || *at != position))
-      demand_->positions.insert(at, position);
-  }
+  KeyDemand& wanted = add_demand(positions);
+  wanted.from = std::min(wanted.from, from);
+  home_->keys->share_demand(layout_->shape, wanted.positions);
   wake();
+}
+
+KeyDemand& KeyFiles::add_demand(std::span<const std::uint32_t> positions) {
+  KeyDemand& wanted = demand_ ? *demand_ : demand_.emplace();
+  for (const std::uint32_t position : positions) {
+    const auto at = std::ranges::lower_bound(wanted.positions, position);
+    if (position < layout_->shape->columns() && (at == wanted.positions.end() || *at != position))
+      wanted.positions.insert(at, position);
+  }
+  return wanted;
 }
 
 std::optional<KeyDemand> KeyFiles::demanded() const {
@@ -78,9 +83,7 @@ std::shared_ptr<const Layout> KeyFiles::current_layout() const {
 
 bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
   const auto layout = current_layout();
-  const auto is_held = [&](const Segment& one) {
-    return absl::c_linear_search(head.parts, KeyFile::Part::of(*one.block));
-  };
+  const auto is_held = [&](const Segment& one) { return contains(head.parts, KeyFile::Part::of(*one.block)); };
   if (!KeyFile::fits(head, *layout->shape) || std::ranges::none_of(layout->segments, is_held)) return false;
   demand(head.positions, INT64_MAX);
   swap_files({}, std::make_shared<const KeyFile>(home_, layout->shape, name, head));
@@ -104,7 +107,7 @@ void KeyFiles::retire() {
 void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> added) {
   const auto layout = current_layout();
   const std::int64_t reach = added ? KeyCover(*layout, {&added, 1}, nullptr).entries[0].orders.max : INT64_MIN;
-  const auto is_removed = [&](const auto& file) { return absl::c_linear_search(removed, file); };
+  const auto is_removed = [&](const auto& file) { return contains(removed, file); };
   std::shared_ptr<const KeyCover> freed_after_unlock;
   std::unique_lock lock(mutex_);
   auto files = files_ ? std::make_shared<Files>(*files_) : std::make_shared<Files>();
@@ -122,7 +125,10 @@ void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> a
 }
 
 void KeyFiles::wake() {
-  if (demand_ && !retired_ && !std::exchange(queued_, true)) home_->keys->enqueue(weak_from_this());
+  if (retired_ || queued_ || (layout_->segments.size() <= kRecentSegments && !has_files_)) return;
+  if (const auto shared = home_->keys->shared_demand(layout_->shape)) add_demand(*shared);
+  queued_ = demand_.has_value();
+  if (queued_) home_->keys->enqueue(weak_from_this());
 }
 
 KeyFiles::Step KeyFiles::step(bool rested) {
@@ -138,8 +144,7 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   if (!cover) cover = std::make_shared<const KeyCover>(*layout, Files(), nullptr);
   Files doomed;
   for (const KeyCover::Entry& entry : cover->entries) {
-    if (purge_due ? !entry.has_every_block() : absl::c_linear_search(doomed_, entry.file->name()))
-      doomed.push_back(entry.file);
+    if (purge_due ? !entry.has_every_block() : contains(doomed_, entry.file->name())) doomed.push_back(entry.file);
   }
   doomed_.clear();
   for (const auto& file : doomed) doomed_.push_back(file->name());

@@ -4,8 +4,8 @@
 
 namespace th::rows {
 
-// The key files of one table of one replica (docs/storage.md). The table has none until a scan or a delete by key has
-// had to read an old block. They are then made in the background, nothing waits for them, and any may be lost. Safe
+// The key files of one table of one replica (docs/storage.md). It has none until a scan or a delete by key has
+// read the table on this node. They are then made in the background, nothing waits for them, and any may be lost. Safe
 // from any thread.
 class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
  public:
@@ -41,7 +41,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   Result<std::shared_ptr<const KeyFile>> make(const Layout& layout, const KeyPlan& plan, const KeyDemand& demand) const;
   // `added` may be null.
   void swap_files(const Files& removed, std::shared_ptr<const KeyFile> added);
-  // With the mutex held.
+  // These two with the mutex held.
+  KeyDemand& add_demand(std::span<const std::uint32_t> positions);
   void wake();
 
   std::atomic<bool> has_files_ = false;

@@ -1,7 +1,5 @@
 #include "rows/key_index.h"
 
-#include "rows/kernels.h"
-
 namespace th::rows {
 
 KeyIndex::KeyIndex(const CodedTokens& keys) : slots_(keys.tokens.size() * 3 / 2 + 1), rows_(keys.codes.size()) {
@@ -32,7 +30,12 @@ KeyIndex::KeyIndex(const CodedTokens& keys) : slots_(keys.tokens.size() * 3 / 2 
 }
 
 void KeyIndex::clear_dead(const RowSet& dead, Run places, std::uint64_t* mask) const {
-  keep_if(places.size(), mask, [&](std::uint32_t at) { return !dead.contains(rows_[places.begin + at]); });
+  for (std::uint32_t first = places.begin; first < places.end; first += 64) {
+    std::uint64_t bits = 0;
+    for (std::uint32_t place = std::min(first + 64, places.end); place-- > first;)
+      bits = bits << 1 | static_cast<std::uint64_t>(dead.contains(rows_[place]));
+    *mask++ &= ~bits;
+  }
 }
 
 }  // namespace th::rows

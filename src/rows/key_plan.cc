@@ -1,9 +1,8 @@
 #include "rows/key_plan.h"
 
-#include <absl/algorithm/container.h>
-
 #include <ranges>
 
+#include "base/contains.h"
 #include "rows/merge_policy.h"
 
 namespace th::rows {
@@ -100,7 +99,7 @@ std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cov
   std::optional<KeyPlan> best = planner.cover_loose(cover.loose);
   for (const KeyCover::Entry& entry : cover.entries) {
     if (best && best->urgent) break;
-    auto plan = planner.remake(entry, absl::c_linear_search(doomed, entry.file));
+    auto plan = planner.remake(entry, contains(doomed, entry.file));
     if (plan && (!best || plan->urgent)) best = std::move(plan);
   }
   constexpr double kSmall = 0.5;

@@ -54,6 +54,19 @@ void KeyShelf::admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std:
   }
 }
 
+void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions) {
+  const std::lock_guard lock(demand_mutex_);
+  std::erase_if(demands_, [](const auto& each) { return each.first.expired(); });
+  demands_[shape].insert(positions.begin(), positions.end());
+}
+
+std::optional<std::vector<std::uint32_t>> KeyShelf::shared_demand(const std::shared_ptr<const Shape>& shape) {
+  const std::lock_guard lock(demand_mutex_);
+  const auto found = demands_.find(shape);
+  if (found == demands_.end()) return std::nullopt;
+  return std::vector(found->second.begin(), found->second.end());
+}
+
 void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {
   const std::lock_guard lock(queue_mutex_);
   queue_.push_back(std::move(table));

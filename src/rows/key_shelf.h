@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <mutex>
+#include <set>
 
 #include "base/metrics.h"
 #include "env/env.h"
@@ -12,6 +14,7 @@ namespace th::rows {
 class BlockCache;
 class KeyFile;
 class KeyFiles;
+struct Shape;
 
 // What the key files of a node share: their part of the row cache, and the turn to be made. Safe from any thread.
 class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
@@ -27,6 +30,11 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   // those that were not used since it last passed, or only by the scan that read them.
   void admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes);
   void refund(std::uint64_t size_bytes);
+
+  // The columns that any of a table's replicas here was asked for by key, ascending. Its followers make files of them
+  // too, so that one that takes over finds them there. Nothing if no replica was asked.
+  void share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions);
+  std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape);
 
   // Runs the table's steps on Pool::storage until it has none left. One step runs at a time, which bounds their memory.
   void enqueue(std::weak_ptr<KeyFiles> table);
@@ -50,6 +58,9 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   std::mutex clock_mutex_;
   std::deque<Held> clock_;
   std::size_t sweep_at_ = 0;  // The length at which the pages of files that no longer exist are cleared out.
+
+  std::mutex demand_mutex_;
+  std::map<std::weak_ptr<const Shape>, std::set<std::uint32_t>, std::owner_less<>> demands_;
 
   std::mutex queue_mutex_;
   std::deque<std::weak_ptr<KeyFiles>> queue_;

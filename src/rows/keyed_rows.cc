@@ -1,8 +1,7 @@
 #include "rows/keyed_rows.h"
 
-#include <absl/algorithm/container.h>
-
 #include "base/check.h"
+#include "base/contains.h"
 #include "rows/block_reader.h"
 #include "rows/excerpt.h"
 #include "rows/key_files.h"
@@ -74,7 +73,7 @@ Result<> KeyedRows::enter_file(const KeyCover::Entry& entry) {
   columns_.clear();
   for (const std::uint32_t position : positions_)
     columns_.push_back(static_cast<std::uint32_t>(std::ranges::find(held, position) - held.begin()));
-  if (!absl::c_linear_search(columns_, held.size())) {
+  if (!contains(columns_, held.size())) {
     TH_TRY(list_wanted_rows());
     if (wanted_rows_.empty()) return {};
     const Result<> found = entry.file->find(tokens_, {wanted_rows_.front().begin, wanted_rows_.back().end}, pages_due_);

@@ -41,8 +41,9 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
   for (const std::shared_ptr<Timeline>& timeline : timelines) {
     const Key next{wish.family->id(), timeline->id(), wish.abridges, ++last_number_};
     const auto end = chores_.lower_bound(next);
-    const auto overlapping = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
-                                          [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
+    const auto overlapping =
+        std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
+                     [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
     Chore& chore = (overlapping != end ? overlapping : chores_.try_emplace(end, next, wish, timeline))->second;
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
@@ -53,7 +54,9 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
 
 bool Builder::is_building(const Family& family, Range window) const {
   return std::any_of(chores_.lower_bound({family.id()}), chores_.lower_bound({family.id() + 1}),
-                     [window](const auto& each) { return each.second.wish.pace == Pace::urgent && each.second.wish.window.overlaps(window); });
+                     [window](const auto& each) {
+                       return each.second.wish.pace == Pace::urgent && each.second.wish.window.overlaps(window);
+                     });
 }
 
 void Builder::start_turns() {
