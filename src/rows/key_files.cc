@@ -52,7 +52,7 @@ KeyDemand& KeyFiles::add_demand(std::span<const std::uint32_t> positions) {
   KeyDemand& wanted = demand_ ? *demand_ : demand_.emplace();
   for (const std::uint32_t position : positions) {
     const auto at = std::ranges::lower_bound(wanted.positions, position);
-    if (position == layout_->shape->partition && (at == wanted.positions.end() || *at != position))
+    if (position < layout_->shape->columns() && (at == wanted.positions.end() || *at != position))
       wanted.positions.insert(at, position);
   }
   return wanted;

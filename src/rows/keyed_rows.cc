@@ -49,7 +49,8 @@ Result<bool> KeyedRows::next(std::span<const ColumnView*> views, std::vector<Run
   while (runs.empty()) {
     leave();
     if (!pages_due_.empty()) {
-      TH_TRY(gather(views, runs));
+      enter_page(std::move(pages_due_.back()), views, runs);
+      pages_due_.pop_back();
     } else if (!files_due_.empty()) {
       const KeyCover::Entry& entry = files_due_.front();
       files_due_ = files_due_.subspan(1);
@@ -72,7 +73,7 @@ Result<> KeyedRows::enter_file(const KeyCover::Entry& entry) {
   columns_.clear();
   for (const std::uint32_t position : positions_)
     columns_.push_back(static_cast<std::uint32_t>(std::ranges::find(held, position) - held.begin()));
-  {
+  if (!contains(columns_, held.size())) {
     TH_TRY(list_wanted_rows());
     if (wanted_rows_.empty()) return {};
     const Result<> found = entry.file->find(tokens_, {wanted_rows_.front().begin, wanted_rows_.back().end}, pages_due_);
@@ -105,45 +106,6 @@ Result<> KeyedRows::list_wanted_rows() {
       wanted_rows_.push_back(rows);
     }
   }
-  return {};
-}
-
-// The rows of the last page that lie in one block, picked from the block's cached columns.
-Result<> KeyedRows::gather(std::span<const ColumnView*> views, std::vector<Run>& runs) {
-  KeyFile::Found& found = pages_due_.back();
-  const Packed& numbers = found.page->rows();
-  const auto first = static_cast<std::uint32_t>(numbers[found.places.begin]);
-  const auto part =
-      std::ranges::find_if(entry_->parts, [&](const KeyCover::Part& one) { return first < one.rows.end; });
-  std::vector<std::uint32_t> rows;
-  const Segment* segment = part == entry_->parts.end() ? nullptr : &version_->layout->segments[part->segment];
-  for (; found.places.size() > 0 && (segment == nullptr || numbers[found.places.begin] < part->rows.end);
-       ++found.places.begin) {
-    const auto row = static_cast<std::uint32_t>(numbers[found.places.begin]);
-    const auto wanted = [row](Run run) { return run.begin <= row && row < run.end; };
-    if (std::ranges::any_of(wanted_rows_, wanted) && !is_dead(segment->dead, row - part->rows.begin))
-      rows.push_back(row - part->rows.begin);
-  }
-  if (found.places.size() == 0) pages_due_.pop_back();
-  if (rows.empty()) return {};
-  struct Picked {
-    std::shared_ptr<CachedBlock> block;
-    std::vector<ColumnView> views;
-    std::vector<Buffer> buffers;
-  };
-  auto picked = std::make_shared<Picked>(segment->block->pin(), std::vector<ColumnView>(views.size() + 1),
-                                         std::vector<Buffer>(2 * views.size() + 2));
-  picked->block->mark_scanned();
-  const bool text_keys = shape().type(shape().partition) == ColumnType::string;
-  for (std::size_t at = 0; at < views.size() + (text_keys ? 1 : 0); ++at) {
-    ColumnView& view = picked->views[at] =
-        *TH_TRY(picked->block->column(at < views.size() ? positions_[at] : shape().partition, RowOrder::stored));
-    view.values = pick(view.values, rows, picked->buffers[2 * at]);
-    view.nulls = pick(view.nulls, rows, picked->buffers[2 * at + 1]);
-    (at < views.size() ? views[at] : key_column_) = &view;
-  }
-  runs.push_back({0, static_cast<std::uint32_t>(rows.size())});
-  owner_ = std::move(picked);
   return {};
 }
 

@@ -32,7 +32,6 @@ class KeyedRows {
   void leave();
   Result<> enter_file(const KeyCover::Entry& entry);
   Result<> list_wanted_rows();
-  Result<> gather(std::span<const ColumnView*> views, std::vector<Run>& runs);
   void enter_page(KeyFile::Found found, std::span<const ColumnView*> views, std::vector<Run>& runs);
   Result<> enter_block(std::size_t segment, std::span<const ColumnView*> views, std::vector<Run>& runs);
   Result<> enter_excerpt(const Segment& segment, std::span<const ColumnView*> views, std::vector<Run>& runs);
