@@ -249,7 +249,7 @@ def test_s1_sound_stages_keep_their_shortcuts(start_cluster: StartCluster, sourc
     for route in ("site/min", "site/max", "device/min", "device/max", "device/float-sum"):
         assert len(answers(cluster, route, {"k": 3})) == 1
     assert answers(cluster, "count") == [9000]
-    assert total(cluster, "tallyhost_partial_cache_hits_total") > 0
+    assert total(cluster, "tallyhost_slice_orders_total") > 0
     assert total(cluster, "tallyhost_reuse_audits_total") > 0
     assert total(cluster, "tallyhost_reuse_differences_total") == 0
 

@@ -25,9 +25,8 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And table copies, abridged tops and moves of leaders.
-    "table_copy_price": "1",
-    "whole_tally_keys": "64",
+    # And slices, abridged tops and moves of leaders.
+    "slice_rows": "64",
     "balance_from_rows": "1",
     "balance_above_percent": "0",
     "load_window": "1s",

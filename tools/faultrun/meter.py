@@ -9,9 +9,8 @@ from .record import Record
 STARTED = "process_start_time_seconds"
 COUNTERS = (
     "relay_orders_total",
-    "table_copies_total",
-    "table_copy_orders_total",
-    "partial_cache_hits_total",
+    "slice_orders_total",
+    "slice_band_orders_total",
     "hand_overs_total",
     "elections_total",
     "snapshots_installed_total",

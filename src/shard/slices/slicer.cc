@@ -41,6 +41,7 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
       builder_(shelf_, scheduler),
       tender_(env.loop),
       orders_(env.metrics.counter("slice_orders_total", "Orders that were answered from slices")),
+      band_orders_(env.metrics.counter("slice_band_orders_total", "Those whose threshold was rounded to a cut")),
       waits_(env.metrics.counter("slice_waits_total", "Orders that had to wait for slices to be made")),
       size_gauge_(env.metrics.gauge("slice_cache_bytes", "Memory held by slices and the changes that patch them")) {}
 
@@ -199,6 +200,7 @@ void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
   if (pending->stalls == 0 && !std::holds_alternative<Plainly>(result)) note_habit(*pending);
   if (auto* outcome = std::get_if<OrderRun::Outcome>(&result)) {
     orders_.Increment();
+    if (pending->order.band) band_orders_.Increment();
     return pending->done(std::move(*outcome));
   }
   const auto* stalled = std::get_if<Stalled>(&result);

@@ -72,6 +72,7 @@ class Slicer {
   Timer tender_;
   bool tending_ = false;
   prometheus::Counter& orders_;
+  prometheus::Counter& band_orders_;
   prometheus::Counter& waits_;
   prometheus::Gauge& size_gauge_;
 };
