@@ -76,11 +76,11 @@ Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).re
 
 Result<> Block::verify() const { return BlockReader(*this).verify(); }
 
-std::shared_ptr<const void> Block::find_part(PartId id) const {
+std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
   const std::lock_guard lock(mutex_);
   const auto slot = parts_.find(id);
   if (slot == parts_.end()) return nullptr;
-  slot->second.used = true;
+  if (use == Use::marking) slot->second.used = true;
   return slot->second.part;
 }
 
@@ -91,12 +91,12 @@ void Block::keep_part(PartId id, std::shared_ptr<const void> part, std::size_t s
   home_->cache->admit(*this, id, size_bytes);
 }
 
-bool Block::evict(PartId id, bool spare_used) const {
+bool Block::evict_unmarked(PartId id) const {
   std::shared_ptr<const void> freed_after_unlock;
   const std::lock_guard lock(mutex_);
   const auto slot = parts_.find(id);
   if (slot == parts_.end()) return true;
-  if (spare_used && std::exchange(slot->second.used, false)) return false;
+  if (std::exchange(slot->second.used, false)) return false;
   freed_after_unlock = std::move(slot->second.part);
   parts_.erase(slot);
   if (parts_.size() < parts_.capacity() / 8) parts_.rehash(0);

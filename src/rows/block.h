@@ -48,8 +48,8 @@ class Block : public std::enable_shared_from_this<Block> {
 
   // A part that is in the cache, or null. Each kind has one type.
   template <class T>
-  std::shared_ptr<const T> find(PartId id) const {
-    return std::static_pointer_cast<const T>(find_part(id));
+  std::shared_ptr<const T> find(PartId id, Use use = Use::marking) const {
+    return std::static_pointer_cast<const T>(find_part(id, use));
   }
   // Puts a part into the cache, which counts its memory for as long as anyone holds it.
   template <class T>
@@ -59,8 +59,8 @@ class Block : public std::enable_shared_from_this<Block> {
     keep_part(id, shared, size_bytes);
     return shared;
   }
-  // For the cache. With `spare_used`, a part that was found since the last call stays, and the result is false.
-  bool evict(PartId id, bool spare_used) const;
+  // For the cache. A marked part loses its mark instead, and the result is false.
+  bool evict_unmarked(PartId id) const;
 
   // The block's whole columns and indexes in the cache, which stay in memory while they are held.
   std::shared_ptr<CachedBlock> pin() const;
@@ -101,7 +101,7 @@ class Block : public std::enable_shared_from_this<Block> {
   Result<Source> open() const;
   // Names the block in the error of a read, and reports damage.
   Error blame(Error error) const;
-  std::shared_ptr<const void> find_part(PartId id) const;
+  std::shared_ptr<const void> find_part(PartId id, Use use) const;
   void keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const;
 
   alignas(64) mutable std::mutex mutex_;  // One cache line with the next two.

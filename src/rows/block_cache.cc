@@ -6,15 +6,14 @@
 namespace th::rows {
 namespace {
 
-constexpr std::uint64_t kTrialOneIn = 8;
-// A page takes about 16 KiB, so those that are remembered would fill a quarter of the cache.
-constexpr std::uint64_t kBytesForAGhost = 64_KiB;
-constexpr std::uint64_t kLeastGhosts = 64;
-
-// The same in every run, as a simulation needs. Two parts with one name would only be settled early.
-std::uint64_t name_of(const Block& block, PartId part) {
-  return mix_key(block.summary().sum, static_cast<std::int64_t>(part.number())) >> 16;
-}
+// A quarter of the default cache holds what some tens of scans read side by side, when each reads a million rows a
+// turn.
+constexpr std::uint64_t kTrialOneIn = 4;
+// A map takes about 1 KiB, so a sixteenth of the default cache maps six columns of over a billion rows.
+constexpr std::uint64_t kMapsOneIn = 16;
+// Settled entries that nothing used while pages of this many times the cache went through make room for those pages,
+// down to half of the cache. That is ten seconds or more of decoding at the default size.
+constexpr std::uint64_t kCachefulsBetweenReviews = 16;
 
 // Evicts the CachedBlock if `evicts` picks it. Returns whether it is gone.
 template <class Evicts>
@@ -46,7 +45,7 @@ BlockCache::BlockCache(std::uint64_t capacity_bytes, Metrics& metrics)
 
 std::uint64_t BlockCache::settled_bytes() const {
   const std::uint64_t used = used_bytes_;
-  return used - std::min(used, trial_bytes_.load());
+  return used - std::min(used, on_trial_.part_bytes.load());
 }
 
 void BlockCache::refund(std::uint64_t size_bytes) {
@@ -54,31 +53,47 @@ void BlockCache::refund(std::uint64_t size_bytes) {
   used_gauge_.Decrement(static_cast<double>(size_bytes));
 }
 
+void BlockCache::Queue::push(Entry entry) {
+  if (entries.size() >= sweep_at) {
+    std::erase_if(entries, [this](const Entry& each) {
+      if (!each.block.expired()) return false;
+      part_bytes -= each.size_bytes;
+      return true;
+    });
+    sweep_at = entries.size() * 2 + 64;
+  }
+  part_bytes += entry.size_bytes;
+  entries.push_back(std::move(entry));
+}
+
+BlockCache::Entry BlockCache::Queue::pop() {
+  Entry entry = std::move(entries.front());
+  entries.pop_front();
+  part_bytes -= entry.size_bytes;
+  return entry;
+}
+
 void BlockCache::admit(std::weak_ptr<const Block> block) {
   const std::lock_guard lock(mutex_);
-  add({std::move(block)});
+  settled_.push({std::move(block)});
 }
 
 void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) {
-  const std::uint64_t name = name_of(block, part);
   const std::lock_guard lock(mutex_);
-  const bool settled = part.kind == PartKind::map || (!ghosts_.empty() && ghost_of(name) == name);
-  add({block.weak_from_this(), part, name, settled ? 0 : size_bytes});
+  (part.kind == PartKind::map ? maps_ : on_trial_).push({block.weak_from_this(), part, size_bytes});
 }
 
-void BlockCache::add(Entry entry) {
-  if (on_trial_.size() + settled_.size() >= sweep_at_) {
-    const auto gone = [this](const Entry& each) {
-      if (!each.block.expired()) return false;
-      trial_bytes_ -= each.trial_bytes;
-      return true;
-    };
-    std::erase_if(on_trial_, gone);
-    std::erase_if(settled_, gone);
-    sweep_at_ = (on_trial_.size() + settled_.size()) * 2 + 64;
+BlockCache::Queue& BlockCache::choose_queue(bool last_resort) {
+  if (maps_.part_bytes > capacity_bytes_ / kMapsOneIn) return maps_;
+  if (last_resort || settled_.entries.empty()) return on_trial_;
+  if (tried_bytes_ > capacity_bytes_ * kCachefulsBetweenReviews) {
+    tried_bytes_ = 0;
+    reviews_due_ = settled_.entries.size();
   }
-  trial_bytes_ += entry.trial_bytes;
-  (entry.trial_bytes > 0 ? on_trial_ : settled_).push_back(std::move(entry));
+  if (roomy()) reviews_due_ = 0;
+  if (reviews_due_ == 0) return on_trial_.part_bytes > capacity_bytes_ / kTrialOneIn ? on_trial_ : settled_;
+  --reviews_due_;
+  return settled_;
 }
 
 void BlockCache::charge(std::uint64_t size_bytes) {
@@ -86,32 +101,24 @@ void BlockCache::charge(std::uint64_t size_bytes) {
   used_gauge_.Increment(static_cast<double>(size_bytes));
   if ((used_bytes_ += size_bytes) <= capacity_bytes_) return;
   std::unique_lock lock(mutex_);
-  for (std::size_t steps = on_trial_.size() + 2 * settled_.size(); steps > 0 && used_bytes_ > capacity_bytes_;
-       --steps) {
-    const bool by_trial =
-        !on_trial_.empty() && (trial_bytes_ > capacity_bytes_ / kTrialOneIn || steps <= on_trial_.size());
-    std::deque<Entry>& queue = by_trial || settled_.empty() ? on_trial_ : settled_;
-    if (queue.empty()) return;
-    Entry entry = std::move(queue.front());
-    queue.pop_front();
-    trial_bytes_ -= entry.trial_bytes;
-    if (entry.trial_bytes > 0) remember(entry.name);
+  // Enough for every entry to lose its mark and then go. Pinned ones would keep it going for ever.
+  std::size_t steps = 2 * (on_trial_.entries.size() + settled_.entries.size() + maps_.entries.size());
+  for (; steps > 0 && used_bytes_ > capacity_bytes_; --steps) {
+    Queue& queue = choose_queue(steps <= on_trial_.entries.size());
+    if (queue.entries.empty()) return;
+    Entry entry = queue.pop();
+    if (&queue == &on_trial_) tried_bytes_ += entry.size_bytes;
     lock.unlock();
     const bool gone = try_evict(entry);
     lock.lock();
-    if (!gone) settled_.push_back(std::move(entry));
+    if (!gone) (&queue == &maps_ ? maps_ : settled_).push(std::move(entry));
   }
-}
-
-void BlockCache::remember(std::uint64_t name) {
-  if (ghosts_.empty()) ghosts_.resize(std::max(capacity_bytes_ / kBytesForAGhost, kLeastGhosts));
-  ghost_of(name) = name;
 }
 
 bool BlockCache::try_evict(const Entry& entry) {
   const auto block = entry.block.lock();
   if (!block) return true;
-  if (entry.part) return block->evict(*entry.part, entry.trial_bytes == 0);
+  if (entry.part) return block->evict_unmarked(*entry.part);
   return evict_whole(*block, [](CachedBlock& cached) { return !cached.clear_used(); });
 }
 
@@ -125,16 +132,15 @@ bool BlockCache::evict_unscanned() {
   };
   // A whole turn of the hand leaves the order as it was.
   std::unique_lock lock(mutex_);
-  for (std::size_t steps = settled_.size(); steps > 0 && !settled_.empty(); --steps) {
-    Entry entry = std::move(settled_.front());
-    settled_.pop_front();
+  for (std::size_t steps = settled_.entries.size(); steps > 0 && !settled_.entries.empty(); --steps) {
+    Entry entry = settled_.pop();
     bool gone = false;
     if (!entry.part) {
       lock.unlock();
       if (const auto block = entry.block.lock(); !block || evict_whole(*block, idle)) gone = true;
       lock.lock();
     }
-    if (!gone) settled_.push_back(std::move(entry));
+    if (!gone) settled_.push(std::move(entry));
   }
   return some_stay;
 }

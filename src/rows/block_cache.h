@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include "base/metrics.h"
 #include "rows/part.h"
@@ -17,11 +16,13 @@ class Block;
 
 // Bounds the memory of a node's CachedBlocks and parts of blocks. A hit never comes here: it only leaves a mark of use.
 //
-// The rule is 2Q (Johnson and Shasha, 1994). A new page is on trial, in a queue that it leaves in turn however often it
-// is read, since scans that go through a table side by side read each page many times and then never again. Pages on
-// trial take all free room, and give it up first, down to an eighth of the cache. A page that is wanted again soon
-// after it left is settled, as CachedBlocks and maps of pages are from the start. Among those, a clock hand evicts the
-// ones that were not used since it last passed. Safe from any thread.
+// What it holds waits in three queues. When room is needed, the entry at the head of one is evicted, unless it has a
+// mark, which sends it round again:
+//   - New pages are on trial. They take all free room and give it up first, down to a quarter of the cache. Long scans
+//     leave no marks, since those that go through a table side by side read each page many times and then never again.
+//   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
+//   - Maps of pages are small and dear to make, so they keep up to a sixteenth of the cache whatever else happens.
+// Safe from any thread.
 class BlockCache {
  public:
   BlockCache(std::uint64_t capacity_bytes, Metrics& metrics);
@@ -42,33 +43,40 @@ class BlockCache {
   // Whether there is room for things that are only nice to have.
   bool roomy() const { return settled_bytes() < capacity_bytes_ / 2; }
   // Whether a block can be loaded ahead of its use, with little risk of pushing out one that is in use.
-  bool has_spare_room() const { return settled_bytes() < capacity_bytes_ - capacity_bytes_ / 4; }
+  bool has_spare_room() const { return settled_bytes() < capacity_bytes_ / 8 * 5; }
 
  private:
   struct Entry {
     std::weak_ptr<const Block> block;
     std::optional<PartId> part;  // Nothing for its CachedBlock.
-    std::uint64_t name = 0;
-    std::size_t trial_bytes = 0;  // 0 once it is settled.
+    std::size_t size_bytes = 0;  // Of a part.
+  };
+
+  struct Queue {
+    void push(Entry entry);
+    Entry pop();
+
+    std::deque<Entry> entries;
+    std::atomic<std::uint64_t> part_bytes = 0;
+    std::size_t sweep_at = 0;  // The length at which the entries of blocks that no longer exist are cleared out.
   };
 
   std::uint64_t settled_bytes() const;
-  void add(Entry entry);
-  void remember(std::uint64_t name);
+  // Which gives up its head next. With `last_resort`, the settled entries have had their turns.
+  Queue& choose_queue(bool last_resort);
   // Returns false if it is in use, and stays.
   static bool try_evict(const Entry& entry);
-  std::uint64_t& ghost_of(std::uint64_t name) { return ghosts_[name % ghosts_.size()]; }
 
   const std::uint64_t capacity_bytes_;
   std::atomic<std::uint64_t> used_bytes_ = 0;
-  std::atomic<std::uint64_t> trial_bytes_ = 0;
   prometheus::Counter& loads_;
   prometheus::Gauge& used_gauge_;
   std::mutex mutex_;
-  std::deque<Entry> on_trial_;
-  std::deque<Entry> settled_;
-  std::vector<std::uint64_t> ghosts_;  // Names of parts whose trial ended lately. Empty until one has.
-  std::size_t sweep_at_ = 0;  // The number of entries at which those of blocks that no longer exist are cleared out.
+  Queue on_trial_;
+  Queue settled_;
+  Queue maps_;
+  std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
+  std::size_t reviews_due_ = 0;
 };
 
 }  // namespace th::rows

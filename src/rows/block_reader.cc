@@ -12,8 +12,15 @@ namespace {
 constexpr std::uint32_t kMostPageFrames = 31;
 // A block that is not full has about this many pages.
 constexpr std::uint32_t kUsualPages = 16;
+// An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
+constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 // What a part takes beside its own memory: its counts, and its places in the block and in a queue of the cache.
 constexpr std::size_t kPartBytes = 160;
+
+// The pages whose first row is before this order.
+std::uint32_t pages_before(const PageMap& map, std::int64_t order) {
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(map.firsts, order) - map.firsts.begin());
+}
 
 // One page of those that were read together.
 Frames page_among(const Frames& all, std::span<const Extent> extents, std::uint32_t first, std::uint32_t page) {
@@ -42,30 +49,34 @@ Result<Run> BlockReader::rows_within(Range window) {
   const BlockSummary& summary = block_.summary();
   if (!window.overlaps(summary.order)) return Run();
   Run run{0, summary.rows};
-  if (!block_.shape().order) return run;
-  if (window.min > summary.order.min) run.begin = TH_TRY(first_from(window.min));
-  if (window.max < summary.order.max) run.end = std::max(run.begin, TH_TRY(first_from(window.max + 1)));
+  use_ = Use::in_passing;
+  if (!block_.shape().order || window.contains(summary.order)) return run;
+  const auto map = TH_TRY(map_of(*block_.shape().order));
+  const bool ends_inside = window.max < summary.order.max;
+  const std::uint32_t low = pages_before(*map, window.min);
+  const auto high = ends_inside ? pages_before(*map, window.max + 1) : static_cast<std::uint32_t>(map->firsts.size());
+  if (high < std::max(low, 1U) + kMostPagesOfAnEdge) use_ = Use::marking;
+  Page page;
+  if (window.min > summary.order.min) run.begin = TH_TRY(first_from(*map, window.min, page));
+  if (low != high) page = nullptr;
+  if (ends_inside) run.end = std::max(run.begin, TH_TRY(first_from(*map, window.max + 1, page)));
   return run;
 }
 
-// The first row whose order is at least this.
-Result<std::uint32_t> BlockReader::first_from(std::int64_t order) {
-  const std::uint32_t position = block_.shape().order.value_or(0);
-  const auto map = TH_TRY(map_of(position));
-  const auto after = static_cast<std::uint32_t>(std::ranges::lower_bound(map->firsts, order) - map->firsts.begin());
+// The first row whose order is at least this. `page` is the one to look into, or null.
+Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t order, Page& page) {
+  const std::uint32_t after = pages_before(map, order);
   if (after == 0) return 0;
-  Page page;
-  TH_TRY(load_pages(position, after - 1, {&page, 1}));
+  if (!page) TH_TRY(load_pages(block_.shape().order.value_or(0), after - 1, {&page, 1}));
   const Run rows = rows_of({after - 1, after});
-  const Range bounds{map->firsts[after - 1],
-                     after < map->firsts.size() ? map->firsts[after] : block_.summary().order.max};
+  const Range bounds{map.firsts[after - 1], after < map.firsts.size() ? map.firsts[after] : block_.summary().order.max};
   return rows.begin + Search{{0, rows.size()}, bounds, order}.finish(page->view().values);
 }
 
 Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {
   const auto end = static_cast<std::uint32_t>(first + pages.size());
   for (std::uint32_t page = first; page < end; ++page)
-    pages[page - first] = block_.find<OwnedColumn>({PartKind::page, position, page});
+    pages[page - first] = block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
   for (std::uint32_t page = first; page < end;) {
     Run missing{page, page};
     while (missing.end < end && !pages[missing.end - first]) ++missing.end;
@@ -165,7 +176,7 @@ Result<std::shared_ptr<const PageMap>> BlockReader::map_of(std::uint32_t positio
 Result<Page> BlockReader::dictionary_of(std::uint32_t position, const PageMap& map) {
   if (map.codes == 0) return nullptr;
   const PartId id{PartKind::dictionary, position};
-  if (auto dictionary = block_.find<OwnedColumn>(id)) return dictionary;
+  if (auto dictionary = block_.find<OwnedColumn>(id, use_)) return dictionary;
   const Shape& shape = block_.shape();
   const std::string_view bytes = TH_TRY(read_extents(position, map, {&map.dictionary, 1}, values_)).bytes;
   OwnedColumn decoded =

@@ -25,7 +25,8 @@ class BlockReader {
 
   std::uint32_t page_rows() const { return page_rows_; }
 
-  // The rows whose order is in the window. It looks into one page for each end that lies inside the block.
+  // The rows whose order is in the window. It looks into one page for each end that lies inside the block. If the
+  // window has more than a few pages, the reader then belongs to a long scan, and marks no page as used.
   Result<Run> rows_within(Range window);
   // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
   Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
@@ -41,7 +42,7 @@ class BlockReader {
  private:
   // The rows of these pages.
   Run rows_of(Run pages) const;
-  Result<std::uint32_t> first_from(std::int64_t order);
+  Result<std::uint32_t> first_from(const PageMap& map, std::int64_t order, Page& page);
   Result<std::shared_ptr<const PageMap>> map_of(std::uint32_t position);
   Result<Page> dictionary_of(std::uint32_t position, const PageMap& map);
 
@@ -61,6 +62,7 @@ class BlockReader {
 
   const Block& block_;
   std::uint32_t page_rows_;
+  Use use_ = Use::marking;
   Block::Source source_;
   std::vector<Section> sections_;
   Buffer values_;

@@ -85,6 +85,7 @@ class PagedBlock : public testing::Test {
 
   static std::vector<Page> all_pages(const Block& block, std::uint32_t position) {
     BlockReader reader(block);
+    EXPECT_TRUE(reader.rows_within(Range::all()));
     std::vector<Page> pages((block.summary().rows - 1) / reader.page_rows() + 1);
     EXPECT_TRUE(reader.load_pages(position, 0, pages));
     return pages;
@@ -235,9 +236,25 @@ TEST_F(PagedBlock, LongScansSideBySideShareOneDecodingAndPushOutNothingInUse) {
     edge_reads += static_cast<int>(Block::reads_by_this_thread() - reads);
     ASSERT_LE(cache->used_bytes(), kCacheBytes);
   }
-  EXPECT_EQ(edge_reads, 2);
+  EXPECT_EQ(edge_reads, 1);
+  EXPECT_NE(table.front().block->find<PageMap>({PartKind::map, kNumber}), nullptr);
   EXPECT_NE(keyed.block->cached(), nullptr);
   EXPECT_TRUE(cache->roomy());
+}
+
+TEST_F(PagedBlock, ATableThatIsScannedAgainAndAgainTakesTheRoomOfIdleBlocks) {
+  constexpr std::uint32_t kRows = 20'000;
+  std::vector<Sample> idle;
+  while (cache->used_bytes() < kCacheBytes * 3 / 4)
+    ASSERT_TRUE(idle.emplace_back(store(plain_columns(kRows))).block->pin()->column(kNumber, RowOrder::stored));
+  std::vector<Sample> table;
+  while (table.size() * kRows * sizeof(std::uint32_t) < kCacheBytes / 3) table.push_back(store(plain_columns(kRows)));
+  std::uint64_t reads = 0;
+  for (int scans = 0; scans < 200; ++scans) {
+    reads = Block::reads_by_this_thread();
+    for (const Sample& sample : table) all_pages(*sample.block, kNumber);
+  }
+  EXPECT_EQ(Block::reads_by_this_thread(), reads);
 }
 
 }  // namespace

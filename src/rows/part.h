@@ -14,6 +14,9 @@ enum class PartKind : std::uint8_t {
   page,
 };
 
+// Whether finding a part marks it as used.
+enum class Use : std::uint8_t { marking, in_passing };
+
 // Names something that is derived from one block, and that the cache keeps or evicts by itself.
 struct PartId {
   PartKind kind = PartKind::map;
