@@ -1,6 +1,6 @@
 #include "shard/slices/slice_store.h"
 
-#include <cmath>
+#include <algorithm>
 
 #include "base/check.h"
 
@@ -31,7 +31,7 @@ void SliceStore::put(const Key& key, Found kept, double cost_rows) {
   std::swap(entry.found, kept);  // The old one is freed outside the lock.
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
   if (cost_rows > 0) {
-    entry.full_lives = static_cast<std::uint8_t>(1 + std::log2(1 + cost_rows / static_cast<double>(size_bytes)));
+    entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
   }
   entry.lives = entry.full_lives;
   while (!entries_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) step();

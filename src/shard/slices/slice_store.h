@@ -19,7 +19,7 @@ struct Slice {
 
 // All the slices and pages of a node, within one budget. Safe from any thread.
 //
-// Eviction is a clock. Each use gives a slice a number of lives that grows with the work that it saves for each of its
+// Eviction is a clock. Each use gives a slice a life for each row of work that it saves for each of its
 // bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:

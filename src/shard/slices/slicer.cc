@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTendEvery = 1s;
 // Outlasts a report that is asked for once an hour.
 constexpr Duration kIdleLife = 2h;
+// About those of the least worthy slice that a long window needs, which should last as long as its family.
+constexpr double kLivesOfALeaf = 16;
 // A family takes 2 KiB and its rosters. With more, the half that was asked for longest ago goes.
 constexpr std::size_t kMostFamilies = 4096;
 // An order can stall on its partitions, then on its host, and on both again once it stops abridging.
@@ -257,7 +259,8 @@ void Slicer::tend() {
       }
     }
     // Without timelines no slice can be used again.
-    shelf->store.age(all.empty() ? 1 : std::chrono::duration<double>(kTendEvery) / kIdleLife, log_bytes);
+    shelf->store.age(all.empty() ? UINT8_MAX : kLivesOfALeaf * std::chrono::duration<double>(kTendEvery) / kIdleLife,
+                     log_bytes);
     shelf->env.loop.post([this, any = !all.empty(), size_bytes = shelf->store.size_bytes()] {
       tending_ = false;
       size_gauge_.Set(static_cast<double>(size_bytes));
