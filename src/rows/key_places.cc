@@ -7,7 +7,7 @@ namespace th::rows {
 namespace {
 
 void add_places(const KeyCover::Entry& entry, const KeyFile::Found& found, const abi::Values& keys,
-                std::vector<Place>& places) {
+                std::span<std::vector<std::uint32_t>> by_segment) {
   auto part = entry.parts.begin();
   Mask mask;
   for (Run rest = found.places; rest.size() > 0;) {
@@ -20,7 +20,7 @@ void add_places(const KeyCover::Entry& entry, const KeyFile::Found& found, const
       const auto row = static_cast<std::uint32_t>(found.page->rows()[run.begin + at]);
       while (part != entry.parts.end() && part->rows.end <= row) ++part;
       if (part != entry.parts.end() && part->rows.begin <= row)
-        places.push_back({part->segment, row - part->rows.begin});
+        by_segment[part->segment].push_back(row - part->rows.begin);
     });
   }
 }
@@ -37,14 +37,19 @@ KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys) {
   if (auto* texts = std::get_if<std::vector<std::string>>(&keys)) std::ranges::sort(*texts);
   std::vector<std::int64_t> tokens;
   sorted_tokens(keys, tokens);
+  std::vector<std::vector<std::uint32_t>> by_segment(result.searched.size());
   for (const KeyCover::Entry& entry : cover->entries) {
     std::vector<KeyFile::Found> found;
     if (const Result<> read = entry.file->find(tokens, {0, entry.file->rows()}, found); !read) {
       version.key_files->give_up(entry.file, read.error());
       continue;
     }
-    for (const KeyFile::Found& each : found) add_places(entry, each, keys, result.places);
+    for (const KeyFile::Found& each : found) add_places(entry, each, keys, by_segment);
     for (const KeyCover::Part& part : entry.parts) result.searched[part.segment] = true;
+  }
+  for (std::uint32_t segment = 0; segment < by_segment.size(); ++segment) {
+    if (tokens.size() > 1) std::ranges::sort(by_segment[segment]);
+    for (const std::uint32_t row : std::exchange(by_segment[segment], {})) result.places.push_back({segment, row});
   }
   return result;
 }

@@ -5,7 +5,7 @@
 namespace th::rows {
 
 struct KeyPlaces {
-  std::vector<Place> places;
+  std::vector<Place> places;   // Ascending.
   std::vector<bool> searched;  // By segment.
 };
 

@@ -131,7 +131,8 @@ Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const Enco
     const KeyPlaces filed = find_in_key_files(version_, partition_keys);
     const auto unfiled = [&](const Segment& one) { return !filed.searched[&one - version_.layout->segments.data()]; };
     places = TH_TRY(select_all(version_, shape().partition, listed, unfiled));
-    places.insert(places.end(), filed.places.begin(), filed.places.end());
+    const auto middle = places.insert(places.end(), filed.places.begin(), filed.places.end());
+    std::ranges::inplace_merge(places, middle);
   }
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     for (const Match& match : TH_TRY(find_rows(version_, slice))) {
@@ -169,7 +170,7 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
 
 std::uint64_t Table::kill(std::vector<Place> places) {
   if (places.empty()) return 0;
-  std::ranges::sort(places);
+  if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
   places.erase(std::ranges::unique(places).begin(), places.end());
   for (auto place = places.begin(); place != places.end();) {
     Change change{.kind = Change::Kind::removed, .orders = version_.memory_order};
