@@ -3,8 +3,8 @@
 namespace th::rows {
 namespace {
 
-std::shared_ptr<const std::vector<std::uint32_t>> list_dead(const KeyCover::Entry& entry) {
-  auto listed = std::make_shared<std::vector<std::uint32_t>>();
+std::shared_ptr<const DeadInFile> list_dead(const KeyCover::Entry& entry) {
+  auto listed = std::make_shared<DeadInFile>();
   auto dead = entry.dead_by_part.begin();
   for (std::uint32_t first = 0; const KeyFile::Part& part : entry.file->parts()) {
     std::uint32_t row = std::exchange(first, first + part.rows);
@@ -13,7 +13,7 @@ std::shared_ptr<const std::vector<std::uint32_t>> list_dead(const KeyCover::Entr
     const std::vector<std::uint32_t> lengths = rows->stretches();
     for (std::size_t at = 0; at < lengths.size(); at += 2) {
       row += lengths[at];
-      for (std::uint32_t left = lengths[at + 1]; left > 0; --left) listed->push_back(row++);
+      for (std::uint32_t left = lengths[at + 1]; left > 0; --left) listed->add(row++);
     }
   }
   return listed;

@@ -30,12 +30,7 @@ KeyIndex::KeyIndex(const CodedTokens& keys) : slots_(keys.tokens.size() * 3 / 2 
 }
 
 void KeyIndex::clear_dead(const RowSet& dead, Run places, std::uint64_t* mask) const {
-  for (std::uint32_t first = places.begin; first < places.end; first += 64) {
-    std::uint64_t bits = 0;
-    for (std::uint32_t place = std::min(first + 64, places.end); place-- > first;)
-      bits = bits << 1 | static_cast<std::uint64_t>(dead.contains(rows_[place]));
-    *mask++ &= ~bits;
-  }
+  dead.clear_from(places, mask, [this](std::uint32_t place) { return rows_[place]; });
 }
 
 }  // namespace th::rows

@@ -11,6 +11,11 @@
 namespace th::rows {
 namespace {
 
+// Searching a page for one dead row takes as long as testing this many of its rows.
+constexpr std::size_t kTestsLikeASearch = 16;
+// More would outnumber that share of the rows of nearly any key.
+constexpr std::size_t kMostListedDead = 4096;
+
 std::unexpected<Error> bad_page() { return fail(Code::corrupt, "bad_key_page", "a page cannot be decoded"); }
 
 void add_numbers(std::span<const std::int64_t> numbers, Bytes& page) {
@@ -69,6 +74,11 @@ void add_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page) {
   Bytes encoded;
   encode_column(column, type, encoded);
   abi::Writer(page).put(encoded);
+}
+
+void DeadInFile::add(std::uint32_t row) {
+  all_.add(row);
+  if (listed_.size() < kMostListedDead) listed_.push_back(row);
 }
 
 Result<> KeyPage::read_keys(std::string_view& bytes, std::uint32_t file_rows) {
@@ -134,21 +144,17 @@ void KeyPage::keep_keys(Run places, const abi::Values& keys, std::uint64_t* mask
   if (text_keys_ != nullptr) keep_listed(*text_keys_, places, keys, mask);
 }
 
-// Each list leaps to the other's next row, so the cost follows the shorter one.
-void KeyPage::clear_dead(Run places, std::span<const std::uint32_t> dead, std::uint64_t* mask) const {
-  const std::int64_t last = rows_[places.end - 1];
-  auto next = dead.begin();
-  for (std::uint32_t place = places.begin; place < places.end;) {
-    const std::int64_t row = rows_[place];
-    if (next != dead.end() && *next < row) next = std::lower_bound(next, dead.end(), row);
-    if (next == dead.end() || *next > last) return;
-    if (*next == row) {
-      const std::uint32_t at = place++ - places.begin;
-      mask[at / 64] &= ~(std::uint64_t{1} << (at % 64));
-      ++next;
-    } else {
-      place = Search{{place, places.end}, {row, last}, *next}.finish(rows_);
-    }
+void KeyPage::clear_dead(Run places, const DeadInFile& dead, std::uint64_t* mask) const {
+  const Range rows{rows_[places.begin], rows_[places.end - 1]};
+  const std::span<const std::uint32_t> near(std::ranges::lower_bound(dead.listed_, rows.min),
+                                            std::ranges::upper_bound(dead.listed_, rows.max));
+  if (dead.listed_.size() < dead.all_.size() || near.size() * kTestsLikeASearch > places.size()) {
+    return dead.all_.clear_from(places, mask,
+                                [this](std::uint32_t at) { return static_cast<std::uint32_t>(rows_[at]); });
+  }
+  for (const std::uint32_t row : near) {
+    const std::uint32_t place = row == rows.min ? places.begin : Search{places, rows, row}.finish(rows_);
+    if (rows_[place] == row) mask[(place - places.begin) / 64] &= ~(std::uint64_t{1} << ((place - places.begin) % 64));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "rows/column.h"
+#include "rows/row_set.h"
 #include "rows/shape.h"
 
 namespace th::rows {
@@ -19,6 +20,20 @@ Bytes begin_key_page(std::span<const std::int64_t> tokens, std::span<const std::
 // Whether the values of a column are stored in a page. Those of an integer key follow from the tokens.
 bool stored_in_key_page(const Shape& shape, std::uint32_t position);
 void add_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page);
+
+// The dead rows of a key file's blocks. A few, as replaces leave them, are quicker to find from a list.
+class DeadInFile {
+ public:
+  // In ascending order.
+  void add(std::uint32_t row);
+  bool empty() const { return all_.size() == 0; }
+
+ private:
+  friend class KeyPage;
+
+  RowSet all_;
+  std::vector<std::uint32_t> listed_;  // The first of them.
+};
 
 // The rows of some neighbouring tokens, or a part of those of one, decoded. A *place* is a row's position in the page.
 // Immutable, and safe from any thread.
@@ -39,8 +54,8 @@ class KeyPage {
   // `keys` are sorted.
   void keep_keys(Run places, const abi::Values& keys, std::uint64_t* mask) const;
   bool has_text_keys() const { return text_keys_ != nullptr; }
-  // Clears the bits of the places, all of one token, whose rows are among `dead`, which ascend.
-  void clear_dead(Run places, std::span<const std::uint32_t> dead, std::uint64_t* mask) const;
+  // Clears the bits of the places, all of one token, whose rows are dead.
+  void clear_dead(Run places, const DeadInFile& dead, std::uint64_t* mask) const;
 
   std::size_t size_bytes() const;
   void mark_used() const {

@@ -35,21 +35,24 @@ TEST(KeyPage, StringsThatShareATokenAreToldApart) {
 TEST(KeyPage, ClearsJustTheDeadRowsAtAnyDensity) {
   const auto shape = keyed_by(ColumnType::int64);
   fake::Random random(1);
-  constexpr std::uint32_t kRows = 1000;
-  for (int trial = 0; trial < 500; ++trial) {
+  constexpr std::uint32_t kRows = 5000;
+  for (int trial = 0; trial < 300; ++trial) {
     const double listed_share = random.one_of({0.01, 0.3, 1.0});
     const double dead_share = random.one_of({0.0, 0.01, 0.3, 1.0});
     Numbers rows;
     std::vector<std::uint32_t> dead;
+    DeadInFile dead_in_file;
     for (std::uint32_t row = 0; row < kRows; ++row) {
       if (random.chance(listed_share) || row == kRows / 2) rows.push_back(row);
       if (random.chance(dead_share)) dead.push_back(row);
     }
+    for (const std::uint32_t row : dead) dead_in_file.add(row);
     const auto page = KeyPage::decode(begin_key_page(Numbers{7}, Numbers{std::ssize(rows)}, rows), *shape, {}, kRows);
-    const rows::Run run{static_cast<std::uint32_t>(random.below(rows.size())), static_cast<std::uint32_t>(rows.size())};
+    const auto places = static_cast<std::uint32_t>(rows.size());
+    const rows::Run run = rows::Run{static_cast<std::uint32_t>(random.below(places)), places}.first(kMaskRows);
     Mask mask;
     fill_mask(run.size(), mask.data());
-    page.value()->clear_dead(run, dead, mask.data());
+    page.value()->clear_dead(run, dead_in_file, mask.data());
     for (std::uint32_t at = 0; at < run.size(); ++at)
       ASSERT_EQ((mask[at / 64] >> (at % 64) & 1) == 0, std::ranges::binary_search(dead, rows[run.begin + at]));
   }

@@ -16,6 +16,16 @@ class RowSet {
 
   // Clears the bits that stand for members in a mask of the run.
   void clear_from(Run run, std::uint64_t* mask) const;
+  // The same for a run of places, whose rows `row_at` gives.
+  template <class RowAt>
+  void clear_from(Run places, std::uint64_t* mask, RowAt row_at) const {
+    for (std::uint32_t first = places.begin; first < places.end; first += 64) {
+      std::uint64_t bits = 0;
+      for (std::uint32_t place = std::min(first + 64, places.end); place-- > first;)
+        bits = bits << 1 | static_cast<std::uint64_t>(contains(row_at(place)));
+      *mask++ &= ~bits;
+    }
+  }
 
   // The lengths of the gaps between members and of the stretches of members, in turn.
   std::vector<std::uint32_t> stretches() const;
