@@ -125,7 +125,8 @@ class Machine:
 
     def tallyhost(self, *arguments: object) -> bytes:
         command = [self.args.bundle / "bin/tallyhost", *arguments, "--url", self.urls()[0]]
-        return subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True).stdout
+        plain = {**os.environ, "TALLYHOST_NO_TLS": "1"}  # Earlier releases know no such flag.
+        return subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True, env=plain).stdout
 
     def start(self) -> None:
         if not self.args.secret_file:

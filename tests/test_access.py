@@ -122,7 +122,7 @@ def test_the_commands_rotate_a_token_and_the_log_tells_of_it(cluster, ledger):
     assert re.search(r"audit: PUT /v1/principals/app by admin to .*risk.*other.*: 200", log)
     assert f"audit: POST /v1/principals/app/tokens by admin: 200 id={old_id}" in log
     assert f"audit: DELETE /v1/principals/app/tokens/{old_id} by admin: 200" in log
-    assert "audit: DELETE /v1/tables/{name}: 403 app does not" in log
+    assert "audit: DELETE /v1/tables/activity by app: 403 reason=no_right" in log
     assert not any(token in cluster.log(node) for token in (old, new, cluster.token) for node in cluster.ids)
 
 
@@ -182,3 +182,45 @@ def test_the_commands_deploy_and_roll_back_and_the_log_tells_of_it(cluster, ledg
     assert cluster.call("twice/summary", ALL_TIME).status == 404
     eventually(lambda: f"rollback by admin: 200 version=3 artifact={first[2]}" in cluster.log(1))
     assert f"audit: PUT /v1/services/twice by admin: 200 version=2 artifact={second[2]}" in cluster.log(1)
+
+
+@pytest.mark.parametrize("read", [[], ["other"], ["activity"], ["*"]])
+def test_a3_only_readers_of_its_tables_learn_how_many_rows_a_call_matched(cluster, ledger, read):
+    token = make_token(cluster, "counter", call=["risk"], read=read)["token"]
+    reads = read in (["activity"], ["*"])
+    call = cluster.call("risk/summary", ALL_TIME, token=token, headers={"Tallyhost-Receipt": "full"})
+    assert "slowest" in call.headers["server-timing"]
+    assert [name in call.headers["server-timing"] for name in ("rows;", "bytes;")] == [reads, reads]
+    call_id = call.headers["tallyhost-call-id"]
+    receipt = cluster.retrying("GET", f"/v1/calls/{call_id}/receipt", token=token).ok()
+    assert {"rows" in partition for partition in receipt["partitions"]} == {reads}
+    assert "over 12 partitions" in cluster.cli("receipt", call_id, "--token", token).stdout
+    assert (b"call_rows_total" in cluster.retrying("GET", "/metrics", token=token).body) == (read == ["*"])
+
+
+def test_a4_every_refusal_is_audited_with_its_subject(cluster, ledger):
+    token = make_token(cluster, "prier")["token"]
+    foreign = cluster.call("risk/summary", ALL_TIME).headers["tallyhost-call-id"]
+    large = " " * 100_000  # It is refused before it is read.
+    for method, target, body, sent, ending in [
+        ("POST", "/v1/tables/salaries/rows", large, token, "by prier: 403 reason=no_right"),
+        ("POST", "/v1/tables/bonuses/rows", large, "stale", "by (unknown): 401 reason=unknown_token"),
+        ("GET", "/v1/tables/salaries", None, token, "by prier: 403 reason=no_right"),
+        ("GET", "/v1/tables/salaries/rows?key=personal", None, token, "by prier: 403 reason=no_right"),
+        ("POST", "/services/risk/summary", "{}", "", "by (unknown): 401 reason=no_token"),
+        ("GET", f"/v1/calls/{foreign}", None, token, "by prier: 404 reason=unknown_call"),
+        ("PUT", "/v1/tables/huge", large * 20, None, "by admin: 413 reason=body_bytes"),
+    ]:
+        assert cluster.retrying(method, target, body, token=sent, node=1).status >= 400
+        line = f"audit: {method} {target.split('?')[0]} {ending}"
+        eventually(lambda line=line: line in cluster.log(1), line)
+    assert "personal" not in cluster.log(1)
+
+
+def test_a6_head_answers_as_get_does_without_the_body(cluster):
+    cluster.create_table("readings", json.loads((ROOT / "examples/sensors/tables/readings.json").read_text()))
+    cluster.deploy("sensors", RISK_SERVICE.with_name("sensors.wasm"))
+    for path in ("/services/sensors/sites", "/v1/tables"):
+        got, head = (cluster.retrying(method, path) for method in ("GET", "HEAD"))
+        assert got.status != 404
+        assert (head.status, head.body, head.headers["content-length"]) == (got.status, b"", str(len(got.body)))

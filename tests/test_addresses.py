@@ -47,7 +47,9 @@ class Machines:
 
     def form(self, through, nodes):
         flags = ["--url", f"http://{self.host(through)}:{self.port}", "--secret-file", self.folder / "secret"]
-        self.token = tallyhost("cluster", "init", *flags, "--nodes", nodes, "--partitions", 8).stdout.strip()
+        self.token = tallyhost(
+            "cluster", "init", "--no-tls", *flags, "--nodes", nodes, "--partitions", 8
+        ).stdout.strip()
 
     def ask(self, node, method, path, body=None):
         return send(

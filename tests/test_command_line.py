@@ -19,10 +19,14 @@ def test_an_empty_token_file_does_not_make_an_admin(cluster, tmp_path):
     assert "holds no token" in cluster.cli("token", "list", "--token-file", tmp_path / "token", check=False).stderr
 
 
-def test_an_authority_rules_out_plain_text_off_loopback(scripted):
-    url = scripted.url.replace("127.0.0.1", "0.0.0.0")
-    assert "plain text" in tallyhost("status", f"--url={url}", "--token=t", "--ca=ca.pem", check=False).stderr
+def test_a5_the_token_leaves_loopback_in_plain_text_only_when_asked(scripted):
+    command = ["table", "list", f"--url={scripted.url.replace('127.0.0.1', '0.0.0.0')}", "--token=t"]
+    for flags in ([], ["--ca=ca.pem"], ["--ca=ca.pem", "--no-tls"]):
+        assert "plain text" in tallyhost(*command, *flags, check=False).stderr
     assert scripted.seen == []
+    scripted.script = [(200, {}, {"tables": []})] * 2
+    tallyhost(*command, "--no-tls")
+    tallyhost(*command, env={"TALLYHOST_NO_TLS": "1"})
 
 
 def test_output_that_cannot_be_written_is_a_failure(cluster):

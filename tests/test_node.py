@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import re
 import signal
 import ssl
 import subprocess
+import time
 
 import pytest
 from harness import PATIENCE_S, TALLYHOST, Ports, eventually, send, tallyhost
@@ -105,3 +107,22 @@ def test_a_process_with_only_half_of_the_credentials_cannot_join(start_cluster, 
     eventually(lambda: any("refused the peer" in line and cause in line for line in node.messages()), "the refusal")
     assert [each["id"] for each in cluster.status()["nodes"]] == [1, 2, 3]
     assert node.get("/readyz").status == 503
+
+
+def test_a5_a_key_that_every_user_can_read_is_refused(node):
+    (node.folder / "tls/node.key").chmod(0o644)
+    assert f"chmod 600 {node.folder}/tls/node.key" in tallyhost(*node.command, check=False).stderr
+
+
+def test_a6_the_expiry_is_that_of_the_first_certificate_to_end_and_sighup_ends_nothing(node):
+    tls = node.folder / "tls"
+    resign = ["openssl", "x509", "-in", tls / "ca.pem", "-key", tls / "ca.key", "-days", "3"]
+    (tls / "ca.pem").write_bytes(subprocess.check_output(resign))
+    node.start()
+    node.process.send_signal(signal.SIGHUP)
+    flags = [f"--url={node.url}", f"--ca={tls}/ca.pem", f"--secret-file={tls}/secret", "--nodes=1", "--partitions=1"]
+    token = tallyhost("cluster", "init", *flags).stdout.strip()
+    metrics = eventually(lambda: (got := node.get("/metrics", Authorization=f"Bearer {token}")).status == 200 and got)
+    expiry_s = float(re.search(rb"^tallyhost_certificate_expiry_time_seconds (\S+)", metrics.body, re.MULTILINE)[1])
+    assert 2 < (expiry_s - time.time()) / 86400 <= 3
+    assert node.stop() == 0

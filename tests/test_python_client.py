@@ -54,10 +54,20 @@ def test_an_empty_key_is_not_replaced(scripted):
     assert scripted.seen == [("", b"{}")]
 
 
-def test_an_authority_rules_out_plain_text_off_loopback(scripted):
+def test_a5_the_token_leaves_loopback_in_plain_text_only_when_asked(scripted):
     tallyhost.Client(scripted.url, "token", ca="ca.pem")
-    with pytest.raises(ValueError, match="plain text"):
-        tallyhost.Client(scripted.url.replace("127.0.0.1", "0.0.0.0"), "token", ca="ca.pem")
+    exposed = scripted.url.replace("127.0.0.1", "0.0.0.0")
+    for options in ({}, {"ca": "ca.pem"}, {"ca": "ca.pem", "no_tls": True}):
+        with pytest.raises(ValueError, match="plain text"):
+            tallyhost.Client(exposed, "token", **options)
+    tallyhost.Client(exposed, "token", no_tls=True)
+
+
+def test_a5_an_empty_token_does_not_take_that_of_the_environment(scripted, monkeypatch):
+    monkeypatch.setenv("TALLYHOST_TOKEN", "admin")
+    tallyhost.Client(scripted.url)
+    with pytest.raises(ValueError, match="a token"):
+        tallyhost.Client(scripted.url, token="")
 
 
 def test_the_main_job_goes_on_while_nodes_fail(start_cluster):

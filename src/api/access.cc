@@ -29,6 +29,16 @@ bool Caller::may(Need need, std::string_view subject) const {
          (need == Need::deploy && listed(rights.deploy));
 }
 
+bool Caller::may_count_rows_of(const Digest& artifact) const {
+  if (may(Need::read, "*")) return true;
+  for (const auto& [service_name, service] : catalog->services) {
+    const auto version = std::ranges::find(service.versions, artifact, &ServiceVersion::artifact);
+    if (version == service.versions.end()) continue;
+    return std::ranges::all_of(version->tables, [&](const std::string& table) { return may(Need::read, table); });
+  }
+  return false;
+}
+
 Result<Caller> Access::authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
                                  std::string_view subject) {
   if (need == Need::nothing) return Caller{catalog};

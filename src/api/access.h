@@ -21,6 +21,8 @@ struct Caller {
   Digest token{};  // Its hash.
 
   bool may(Need need, std::string_view subject) const;
+  // Whether it may read every table of this artifact, and so learn how many rows a call matched.
+  bool may_count_rows_of(const Digest& artifact) const;
 };
 
 // Finds the principal behind a bearer token. Tokens are compared by hash, so timing reveals nothing of them.

@@ -33,7 +33,8 @@ std::expected<Match, HttpResponse> match(const HttpRequest& request) {
                    {captured->begin(), captured->end()},
                    std::string(target.substr(std::min(target.size(), path.size() + 1)))};
     }
-    allowed += fmt::format("{}{}", allowed.empty() ? "" : ", ", endpoint.method);
+    allowed +=
+        fmt::format("{}{}", allowed.empty() ? "" : ", ", endpoint.method == "GET" ? "GET, HEAD" : endpoint.method);
   }
   if (allowed.empty()) return std::unexpected(problem({Code::not_found, "unknown_path", "there is no such path"}));
   HttpResponse refusal = problem({Code::bad_method, "bad_method", "this path takes " + allowed});
@@ -88,9 +89,8 @@ bool prefers_fresh_catalog(const Endpoint& endpoint) {
                   endpoint.handler);
 }
 
-HttpResponse turn_away(ApiParts& parts, const HttpRequest& request, const Error& error) {
-  const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
-  return failed_call ? refuse_unstarted_call(parts, error) : problem(error);
+bool lacks_access(const Error& refusal) {
+  return refusal.code == Code::unauthenticated || refusal.code == Code::forbidden;
 }
 
 }  // namespace
@@ -112,6 +112,16 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
 
 Api::~Api() = default;
 
+HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
+  const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
+  HttpResponse refusal = failed_call ? refuse_unstarted_call(parts_->shared, error) : problem(error);
+  if (const auto found = match(request); lacks_access(error) || (found && is_audited(*found->endpoint))) {
+    const auto caller = parts_->access.authorize(parts_->shared.cluster.catalog(), request, Need::any_token, {});
+    audit_refusal(request, caller ? caller->name : "", refusal);
+  }
+  return refusal;
+}
+
 std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
   const auto found = match(head);
   if (!found) return found.error();
@@ -124,10 +134,10 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
   if (allowed) return std::nullopt;
   // There is no waiting for a fresh catalog here, with the body on its way.
   if (may_be_stale(allowed.error()) && !parts_->shared.cluster.ready()) {
-    return turn_away(parts_->shared, head,
+    return turn_away(head,
                      {Code::unavailable, "not_ready", "this node is catching up, and cannot check the token yet"});
   }
-  return turn_away(parts_->shared, head, allowed.error());
+  return turn_away(head, allowed.error());
 }
 
 void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
@@ -139,8 +149,7 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
 
 void Api::retry_when_fresh(Exchange exchange, Duration timeout) {
   parts_->shared.cluster.refresh(timeout, [this, exchange = std::move(exchange)](Result<> fresh) mutable {
-    fresh ? dispatch(std::move(exchange), Copy::fresh)
-          : exchange.respond(turn_away(parts_->shared, exchange.request, fresh.error()));
+    fresh ? dispatch(std::move(exchange), Copy::fresh) : exchange.respond(turn_away(exchange.request, fresh.error()));
   });
 }
 
@@ -156,7 +165,7 @@ void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy 
   if (copy == Copy::unchecked) return retry_if_fresh_or_not(std::move(exchange));
   auto go_on = [this, exchange = std::move(exchange)](bool consulted) mutable {
     if (consulted) return dispatch(std::move(exchange), Copy::consulted);
-    exchange.respond(turn_away(parts_->shared, exchange.request,
+    exchange.respond(turn_away(exchange.request,
                                {Code::unavailable, "no_leader",
                                 "this node has no recent word of the catalog's leader, so it cannot tell whether the "
                                 "token has been revoked"}));
@@ -173,15 +182,13 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   if (!found) return exchange.respond(std::move(found).error());
   const Endpoint& endpoint = *found->endpoint;
   if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
-    return exchange.respond(turn_away(parts, request, open.error()));
+    return exchange.respond(turn_away(request, open.error()));
 
   auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
   if (!caller) {
     if (!catalog_is_fresh && may_be_stale(caller.error()))
       return retry_when_fresh(std::move(exchange), kRefreshTimeout);
-    if (caller.error().code == Code::forbidden)
-      log::info("audit: {} {}: 403 {}", request.method, endpoint.pattern, caller.error().detail);
-    return exchange.respond(turn_away(parts, request, caller.error()));
+    return exchange.respond(turn_away(request, caller.error()));
   }
   if (!catalog_is_fresh && needs_fresh_rights(endpoint))
     return retry_when_fresh(std::move(exchange), kRefreshTimeoutForChanges);
@@ -197,6 +204,7 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   if (handled) handled = check_nothing_ignored(exchange, endpoint);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
+  if (!audit_line && lacks_access(handled.error())) return exchange.respond(turn_away(request, handled.error()));
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
   if (audit_line) audit_line->clear();  // The second try writes its own.
   retry_when_fresh(std::move(exchange), kRefreshTimeout);

@@ -36,6 +36,8 @@ class Api final : public HttpHandler {
     fresh,
   };
 
+  // Makes the refusal of a request that has not reached its handler, and audits it.
+  HttpResponse turn_away(const HttpRequest& request, const Error& error);
   void dispatch(Exchange exchange, Copy copy);
   void retry_when_fresh(Exchange exchange, Duration timeout);
   void retry_if_fresh_or_not(Exchange exchange);

@@ -7,6 +7,7 @@ namespace th {
 namespace {
 
 constexpr std::size_t kLoggedBodyBytes = 2_KiB;
+constexpr std::size_t kLoggedPathBytes = 256;  // Room for any path of ours with its longest names.
 
 // Someone may give a token where its id or its principal belongs.
 std::string without_tokens(std::string text) {
@@ -32,9 +33,20 @@ std::string outcome_of(const HttpResponse& response) {
 
 }  // namespace
 
+bool is_audited(const Endpoint& endpoint) {
+  return endpoint.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy);
+}
+
+// The query is left out, since it may hold the key of a row.
+void audit_refusal(const HttpRequest& request, std::string_view principal, const HttpResponse& refusal) {
+  const std::string what = without_tokens(request.method + ' ' + request.target.substr(0, request.target.find('?')));
+  log::info("audit: {} by {}: {}", what.substr(0, kLoggedPathBytes), principal.empty() ? "(unknown)" : principal,
+            outcome_of(refusal));
+}
+
 std::shared_ptr<std::string> audit(const Endpoint& endpoint, Exchange& exchange) {
   const HttpRequest& request = exchange.request;
-  if (endpoint.method == "GET" || (endpoint.need != Need::admin && endpoint.need != Need::deploy)) return nullptr;
+  if (!is_audited(endpoint)) return nullptr;
   auto what =
       std::make_shared<std::string>(fmt::format("{} {} by {}", request.method, request.target, exchange.caller.name));
   if (endpoint.handler == put_principal) *what += " to " + request.body.substr(0, kLoggedBodyBytes);

@@ -4,6 +4,11 @@
 
 namespace th {
 
+// Whether it is a deploy or an administrative change.
+bool is_audited(const Endpoint& endpoint);
+// Logs a request that was turned away. `principal` is empty if its token names none.
+void audit_refusal(const HttpRequest& request, std::string_view principal, const HttpResponse& refusal);
+
 // Has the log say who asked for a deploy or an administrative change, and how it ended. Other requests are left alone.
 // Clearing the line that it returns takes that back.
 std::shared_ptr<std::string> audit(const Endpoint& endpoint, Exchange& exchange);

@@ -1,3 +1,4 @@
+#include "api/audit.h"
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "base/log.h"
@@ -15,31 +16,48 @@ HttpResponse render_result(StoredResult result) {
   return response;
 }
 
-std::string server_timing(const CallTiming& timing, Duration took) {
+// A service decides what its callers learn of the rows. Their number, and the size of the partials, would tell more.
+enum class Counts : std::uint8_t { hidden, shown };
+
+Counts counts_for(const Caller& caller, const Digest& artifact) {
+  return caller.may_count_rows_of(artifact) ? Counts::shown : Counts::hidden;
+}
+
+// A refused call names no artifact, so it is judged by the live one.
+Counts counts_for(const Caller& caller, const std::string& service, const CallOutcome& outcome) {
+  if (outcome.result) return counts_for(caller, outcome.result->artifact);
+  const auto found = caller.catalog->services.find(service);
+  if (found == caller.catalog->services.end()) return Counts::hidden;
+  return counts_for(caller, found->second.versions.back().artifact);
+}
+
+std::string server_timing(const CallTiming& timing, Duration took, Counts counts) {
   std::string text = fmt::format("total;dur={:.2f}", static_cast<double>(took.count()) / 1e3);
   for (const CallStage& stage : kCallStages) {
     if (timing.*stage.time_us != 0) text += fmt::format(", {};dur={:.2f}", stage.name, timing.*stage.time_us / 1e3);
   }
   if (timing.last_host) {
-    text += fmt::format(R"(, slowest;dur={:.2f};desc="partition {}", last;desc="node {}", rows;desc={}, bytes;desc={})",
-                        timing.slowest_partition_us / 1e3, timing.slowest_partition, timing.last_host, timing.rows,
-                        timing.network_bytes);
+    text += fmt::format(R"(, slowest;dur={:.2f};desc="partition {}", last;desc="node {}")",
+                        timing.slowest_partition_us / 1e3, timing.slowest_partition, timing.last_host);
+    if (counts == Counts::shown)
+      text += fmt::format(", rows;desc={}, bytes;desc={}", timing.rows, timing.network_bytes);
   }
   return text;
 }
 
-HttpResponse render_outcome(CallOutcome outcome, Duration took) {
+HttpResponse render_outcome(CallOutcome outcome, Duration took, Counts counts) {
   HttpResponse response = outcome.result ? render_result(*std::move(outcome.result)) : problem(outcome.result.error());
   response.headers.emplace_back("Tallyhost-Call-Id", to_string(outcome.id));
-  response.headers.emplace_back("Server-Timing", server_timing(outcome.timing, took));
+  response.headers.emplace_back("Server-Timing", server_timing(outcome.timing, took, counts));
   if (outcome.replayed) response.headers.emplace_back("Idempotent-Replayed", "true");
   return response;
 }
 
-HttpResponse render_receipt(const StoredResult& result) {
+HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
   if (!result.receipt) {
     return problem({Code::not_found, "no_receipt", "the call was not made with Tallyhost-Receipt: full"});
   }
+  const Counts counts = counts_for(caller, result.artifact);
   Json partitions = Json::array();
   for (const PartitionReceipt& one : *result.receipt) {
     partitions.push_back({{"id", one.id.value},
@@ -49,6 +67,7 @@ HttpResponse render_receipt(const StoredResult& result) {
                           {"rows", one.rows},
                           {"run_us", one.run_us},
                           {"round", one.round}});
+    if (counts == Counts::hidden) partitions.back().erase("rows");
   }
   return json_response({{"call_id", to_string(result.id)},
                         {"artifact", to_hex(result.artifact)},
@@ -56,15 +75,19 @@ HttpResponse render_receipt(const StoredResult& result) {
 }
 
 // Another principal's call looks like no call at all.
-Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&)) {
+Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&, const Caller&)) {
   const auto unknown = [] { return fail(Code::not_found, "unknown_call", "no result was published under this id"); };
   const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
   if (!id) return unknown();
-  parts.calls.read(*id, [unknown, caller = exchange.caller,
-                         done = exchange.answer<StoredResult>(render)](Result<StoredResult> result) mutable {
-    const bool hidden = result ? result->principal != caller.principal->id && !caller.principal->rights.admin
-                               : result.error().code == Code::not_found;
-    hidden ? done(unknown()) : done(std::move(result));
+  parts.calls.read(*id, [unknown, render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
+    const Caller& caller = exchange.caller;
+    if (!result)
+      return exchange.respond(problem(result.error().code == Code::not_found ? unknown().error() : result.error()));
+    if (result->principal == caller.principal->id || caller.principal->rights.admin)
+      return exchange.respond(render(*result, caller));
+    HttpResponse refusal = problem(unknown().error());
+    audit_refusal(exchange.request, caller.name, refusal);
+    exchange.respond(std::move(refusal));
   });
   return {};
 }
@@ -94,30 +117,32 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
     exchange.respond(refuse_unstarted_call(parts, call.error()));
     return {};
   }
-  parts.calls.call(*std::move(call), [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
-                                      respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
-    const Duration took = parts.env.loop.now() - start;
-    // A name that only the caller typed must not make a series.
-    const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
-    parts.call_metrics.record(real ? service : "", outcome, took);
-    if (!outcome.result && outcome.result.error().reason != "overloaded") {
-      const Error& error = outcome.result.error();
-      log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason,
-                error.detail);
-    }
-    respond(render_outcome(std::move(outcome), took));
-  });
+  parts.calls.call(*std::move(call),
+                   [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
+                    caller = exchange.caller, respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
+                     const Duration took = parts.env.loop.now() - start;
+                     // A name that only the caller typed must not make a series.
+                     const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
+                     parts.call_metrics.record(real ? service : "", outcome, took);
+                     if (!outcome.result && outcome.result.error().reason != "overloaded") {
+                       const Error& error = outcome.result.error();
+                       log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route,
+                                 error.reason, error.detail);
+                     }
+                     const Counts counts = counts_for(caller, service, outcome);
+                     respond(render_outcome(std::move(outcome), took, counts));
+                   });
   return {};
 }
 
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error) {
   const CallId id{GroupId{}, Term{}, parts.env.loop.random()};
   log::info("call {} refused, {}: {}", to_string(id), error.reason, error.detail);
-  return render_outcome({.id = id, .result = std::unexpected(error)}, Duration::zero());
+  return render_outcome({.id = id, .result = std::unexpected(error)}, Duration::zero(), Counts::hidden);
 }
 
 Result<> get_call(ApiParts& parts, Exchange& exchange) {
-  return read_call(parts, exchange, [](const StoredResult& result) {
+  return read_call(parts, exchange, [](const StoredResult& result, const Caller& /*caller*/) {
     HttpResponse response = render_result(result);
     response.headers.emplace_back("Tallyhost-Call-Id", to_string(result.id));
     return response;

@@ -10,8 +10,8 @@ CallMetrics::RouteSeries& CallMetrics::series(const std::string& service, const 
   if (!added) return series;
   series.labels = {{"service", service}, {"route", route}};
   series.latency = &metrics_.latency("call_seconds", "Time to a published result", series.labels);
-  series.rows = &metrics_.counter("call_rows_total", "Rows that calls matched", series.labels);
-  series.network_bytes = &metrics_.counter("call_network_bytes_total", "Plans and partials sent", series.labels);
+  series.rows = &row_counts_.counter("call_rows_total", "Rows that calls matched", series.labels);
+  series.network_bytes = &row_counts_.counter("call_network_bytes_total", "Plans and partials sent", series.labels);
   for (const CallStage& stage : kCallStages) {
     Metrics::Labels labels = series.labels;
     labels["stage"] = stage.name;

@@ -16,6 +16,8 @@ class CallMetrics {
 
   void record(const std::string& service, const CallOutcome& outcome, Duration took);
   std::vector<RouteActivity> activity() const;
+  // The series whose growth tells how many rows a call matched. Safe from any thread.
+  const Metrics& row_counts() const { return row_counts_; }
 
  private:
   struct RouteSeries {
@@ -31,6 +33,7 @@ class CallMetrics {
   RouteSeries& series(const std::string& service, const std::string& route);
 
   Metrics& metrics_;
+  Metrics row_counts_;
   std::map<std::pair<std::string, std::string>, RouteSeries> routes_;
 };
 

@@ -66,11 +66,13 @@ Result<> get_ready(ApiParts& parts, Exchange& exchange) {
 
 Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
   update_gauges(parts);
-  const auto render = [&env = parts.env] {
+  const Metrics* const row_counts = exchange.caller.may(Need::read, "*") ? &parts.call_metrics.row_counts() : nullptr;
+  const auto render = [&env = parts.env, row_counts] {
     if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
       env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
     }
-    return plain_text(env.metrics.text(), "text/plain; version=0.0.4");
+    return plain_text(env.metrics.text() + (row_counts != nullptr ? row_counts->text() : ""),
+                      "text/plain; version=0.0.4");
   };
   offload(parts.env, Pool::request, render, std::move(exchange.respond));
   return {};

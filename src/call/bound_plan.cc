@@ -114,6 +114,7 @@ Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_vie
   for (std::uint32_t i = 0; i < manifest.routes.size(); ++i) {
     if (manifest.routes[i].method == method && match_path(manifest.routes[i].path, path)) return i;
   }
+  if (method == "HEAD") return match_route(manifest, "GET", path);  // RFC 9110, section 9.3.2.
   std::string known;
   for (const abi::Route& route : manifest.routes) {
     known += fmt::format("{}{} {}", known.empty() ? "" : ", ", route.method, route.path);

@@ -46,7 +46,8 @@ Result<> print_receipt(const ClientOptions& client, const std::string& id) {
   std::vector<std::vector<std::string>> rows{{"PARTITION", "NODE", "EPOCH", "INDEX", "ROWS", "MS"}};
   for (const Json& one : partitions) {
     auto& row = rows.emplace_back();
-    for (const char* field : {"id", "node", "epoch", "index", "rows"}) row.push_back(one.at(field).dump());
+    for (const char* field : {"id", "node", "epoch", "index", "rows"})
+      row.push_back(one.contains(field) ? one[field].dump() : "-");
     row.push_back(fmt::format("{:.3f}", one.value("run_us", 0.0) / 1e3));
   }
   print_table(rows);

@@ -35,6 +35,9 @@ Result<ClientOptions> complete(ClientOptions options) {
     default_to_variable(options.url, "TALLYHOST_URL");
     default_to_variable(options.token, "TALLYHOST_TOKEN");
     default_to_variable(options.ca, "TALLYHOST_CA");
+    std::string no_tls;
+    default_to_variable(no_tls, "TALLYHOST_NO_TLS");
+    options.no_tls = options.no_tls || no_tls == "1";
   } else {
     const ClusterFile cluster = TH_TRY(read_cluster_file(options.dir));
     for (const auto& node : cluster.nodes) options.url += node.url + ",";
@@ -85,9 +88,11 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
   Client client;
   for (const std::string& url : std::vector<std::string>(absl::StrSplit(full.url, ',', absl::SkipEmpty()))) {
     const Url parsed = TH_TRY(parse_url(url));
-    if (!parsed.tls && !full.ca.empty() && !is_loopback(parsed.address)) {
-      return fail(Code::bad_request, "usage",
-                  "{} would get the token in plain text; use https://, or give no --ca or TALLYHOST_CA", url);
+    if (!parsed.tls && !is_loopback(parsed.address) && (!full.no_tls || !full.ca.empty())) {
+      return fail(
+          Code::bad_request, "usage",
+          "{} would get the token in plain text; use https://, or give --no-tls (TALLYHOST_NO_TLS=1) and no authority",
+          url);
     }
     client.nodes_.push_back({url, HttpClient(parsed, full.ca)});
   }

@@ -15,6 +15,7 @@ struct ClientOptions {
   std::string token;
   std::string token_file;
   std::string ca;
+  bool no_tls = false;  // Lets the token travel in plain text off loopback.
 };
 
 // Talks to a cluster's HTTP interface with a token. It stays with one node until that fails. One thread at a time:

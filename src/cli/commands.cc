@@ -24,6 +24,7 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
   for (CLI::Option* const option : {dir, url->excludes(dir), token, token_file->excludes(token)})
     option->group(group)->check(not_empty());
   command.add_option("--ca", options.ca, "The authority of the nodes' certificates [TALLYHOST_CA]")->group(group);
+  command.add_flag("--no-tls", options.no_tls, "Allow http:// off loopback [TALLYHOST_NO_TLS=1]")->group(group);
 }
 
 }  // namespace th

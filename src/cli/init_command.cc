@@ -26,6 +26,7 @@ void add_init_command(CLI::App& cluster) {
   const auto options = std::make_shared<InitOptions>();
   command.add_option("--url", options->client.url, "The URL of any node [TALLYHOST_URL]")->check(not_empty());
   command.add_option("--ca", options->client.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
+  command.add_flag("--no-tls", options->client.no_tls, "Allow http:// off loopback [TALLYHOST_NO_TLS=1]");
   command.add_option("--secret-file", options->secret_file, "The secret that the nodes share")->required();
   command.add_option("--nodes", options->formation.nodes, "How many nodes to wait for, gateways included")->required();
   command.add_option("--partitions", options->formation.partitions, "Fixed for the cluster's life")->required();

@@ -42,7 +42,7 @@ auto problem(unsigned status, const std::string& reason) {
 }
 
 std::string post_head(std::string_view target, std::size_t size_bytes, std::string_view more = "") {
-  return fmt::format("POST {} HTTP/1.1\r\nContent-Length: {}\r\n{}\r\n", target, size_bytes, more);
+  return fmt::format("POST {} HTTP/1.1\r\nHost: h\r\nContent-Length: {}\r\n{}\r\n", target, size_bytes, more);
 }
 
 class Http : public testing::TestWithParam<unsigned> {
@@ -120,13 +120,13 @@ TEST_P(Http, TlsServesClientsThatTrustTheAuthorityForThisHost) {
   for (int i = 0; i < 2; ++i) EXPECT_EQ(trusting.send(request, 60s).value().body.size(), 3_MiB + 3);
   EXPECT_EQ(HttpClient({true, {"127.0.0.1", port}}).send(request, 60s).error().reason, "tls");
   EXPECT_EQ(HttpClient({true, {"localhost", port}}, folder / "ca.pem").send(request, 60s).error().reason, "tls");
-  EXPECT_THAT(exchange("GET / HTTP/1.1\r\n\r\n"), problem(400, "tls_required"));
+  EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), problem(400, "tls_required"));
 }
 
 TEST_P(Http, PipelinedRequestsAreAnsweredInOrderAlsoAfterTheClientHasFinished) {
   start();
   RawSocket socket(port);
-  socket.send("GET /hold HTTP/1.1\r\n\r\n" + post_head("/2", 1) + "xGET /3 HTTP/1.1\r\n\r\n");
+  socket.send("GET /hold HTTP/1.1\r\nHost: h\r\n\r\n" + post_head("/2", 1) + "xGET /3 HTTP/1.1\r\nHost: h\r\n\r\n");
   socket.finish();
   ASSERT_TRUE(holds(1));
   release();
@@ -137,7 +137,8 @@ TEST_P(Http, ARequestMayArriveOneByteAtATime) {
   start();
   RawSocket socket(port);
   const std::string_view request =
-      "POST /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;x=y\r\nab\r\n1\r\nc\r\n0\r\nX-Trailer: 1\r\n\r\n";
+      "POST /c HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n2;x=y\r\nab\r\n1\r\nc\r\n0\r\nX-Trailer: "
+      "1\r\n\r\n";
   for (const char byte : request) {
     socket.send({&byte, 1});
     std::this_thread::sleep_for(100us);
@@ -147,7 +148,8 @@ TEST_P(Http, ARequestMayArriveOneByteAtATime) {
 
 TEST_P(Http, HeadGetsTheLengthWithoutTheBodyAndHttp10IsClosed) {
   start();
-  EXPECT_THAT(exchange("HEAD /abc HTTP/1.1\r\n\r\n"), AllOf(HasSubstr("Content-Length: 6\r\n"), EndsWith("\r\n\r\n")));
+  EXPECT_THAT(exchange("HEAD /abc HTTP/1.1\r\nHost: h\r\n\r\n"),
+              AllOf(HasSubstr("Content-Length: 6\r\n"), EndsWith("\r\n\r\n")));
   RawSocket old(port);
   old.send("GET /old HTTP/1.0\r\n\r\n");
   EXPECT_THAT(old.read(), EndsWith("[/old]"));
@@ -161,9 +163,9 @@ TEST_P(Http, EmptyLinesAroundRequestsArePassedOver) {
 
 TEST_P(Http, ATargetMayBeAWholeUrl) {
   start();
-  EXPECT_THAT(exchange("GET HTTP://db1:7101/a?b HTTP/1.1\r\n\r\n"), EndsWith("[/a?b]"));
-  EXPECT_THAT(exchange("GET https://db1?b HTTP/1.1\r\n\r\n"), EndsWith("[/?b]"));
-  EXPECT_THAT(exchange("GET /http://db1/a HTTP/1.1\r\n\r\n"), EndsWith("[/http://db1/a]"));
+  EXPECT_THAT(exchange("GET HTTP://db1:7101/a?b HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/a?b]"));
+  EXPECT_THAT(exchange("GET https://db1?b HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/?b]"));
+  EXPECT_THAT(exchange("GET /http://db1/a HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/http://db1/a]"));
 }
 
 TEST_P(Http, AClientThatAsksIsToldWhetherToSendItsBody) {
@@ -191,21 +193,25 @@ TEST_P(Http, BadRequestsAreRefusedWithTheirCause) {
   limits.body_bytes = 100;
   limits.header_bytes = 2000;
   start();
-  const std::string chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n";
+  const std::string chunked = "POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n";
   std::string many_fields;
   for (int i = 0; i < 200; ++i) many_fields += "a: b\r\n";
   for (const auto& [bytes, status, reason] : std::initializer_list<std::tuple<std::string, unsigned, std::string>>{
            {"\x16\x03\x01 not HTTP\r\n\r\n", 400, "malformed_http"},
            {"GET / HTTP/2.0\r\n\r\n", 400, "malformed_http"},
-           {"GET / HTTP/1.1\r\nBad Name: x\r\n\r\n", 400, "malformed_http"},
+           {"GET / HTTP/1.1\r\n\r\n", 400, "malformed_http"},
+           {"GET / HTTP/1.1\r\nHost: h\r\nHost: h\r\n\r\n", 400, "malformed_http"},
+           {"GET / HTTP/1.1\r\nHost: a b\r\n\r\n", 400, "malformed_http"},
+           {"GET / HTTP/1.1\r\nHost: h\r\nBad Name: x\r\n\r\n", 400, "malformed_http"},
            {post_head("/", 1, "Content-Length: 2\r\n") + "xx", 400, "malformed_http"},
            {post_head("/", 1, "Transfer-Encoding: chunked\r\n") + "x", 400, "malformed_http"},
            {chunked + "Content-Length: 1\r\n\r\nx", 400, "malformed_http"},
-           {"POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\nGET / HTTP/1.1\r\n\r\n", 400, "malformed_http"},
+           {"POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: gzip\r\n\r\nGET / HTTP/1.1\r\nHost: h\r\n\r\n", 400,
+            "malformed_http"},
            {chunked + "\r\nzz\r\n", 400, "malformed_http"},
            {"GET /" + Bytes(2000, 'x'), 431, "header_bytes"},
-           {"GET / HTTP/1.1\r\nA: " + Bytes(2000, 'x') + "\r\n\r\n", 431, "header_bytes"},
-           {"GET / HTTP/1.1\r\n" + many_fields + "\r\n", 431, "header_bytes"},
+           {"GET / HTTP/1.1\r\nHost: h\r\nA: " + Bytes(2000, 'x') + "\r\n\r\n", 431, "header_bytes"},
+           {"GET / HTTP/1.1\r\nHost: h\r\n" + many_fields + "\r\n", 431, "header_bytes"},
            {chunked + "\r\n1;" + Bytes(3000, 'x'), 431, "header_bytes"},
            {post_head("/", 101), 413, "body_bytes"},
            {chunked + "\r\n64\r\n" + Bytes(100, 'x') + "\r\n1\r\nx", 413, "body_bytes"},
@@ -217,7 +223,8 @@ TEST_P(Http, BadRequestsAreRefusedWithTheirCause) {
 
 TEST_P(Http, AHeaderCannotEndItsLine) {
   start();
-  EXPECT_THAT(exchange("GET /split HTTP/1.1\r\n\r\n"), AllOf(Not(HasSubstr("Set-Cookie")), HasSubstr("X-Fine: c\r\n")));
+  EXPECT_THAT(exchange("GET /split HTTP/1.1\r\nHost: h\r\n\r\n"),
+              AllOf(Not(HasSubstr("Set-Cookie")), HasSubstr("X-Fine: c\r\n")));
 }
 
 TEST_P(Http, SlowAndIdleClientsLoseTheirConnections) {
@@ -228,7 +235,7 @@ TEST_P(Http, SlowAndIdleClientsLoseTheirConnections) {
   RawSocket slow_body(port);
   slow_body.send(post_head("/", 1_MiB) + "x");
   RawSocket not_reading(port);
-  not_reading.send("GET /large HTTP/1.1\r\n\r\n");
+  not_reading.send("GET /large HTTP/1.1\r\nHost: h\r\n\r\n");
   EXPECT_EQ(RawSocket(port).read(), "");
   EXPECT_THAT(slow_head.read(), problem(408, "slow_client"));
   EXPECT_THAT(slow_body.read(), problem(408, "slow_client"));
@@ -240,10 +247,11 @@ TEST_P(Http, ConnectionsBeyondTheLimitAreRefusedUntilOneEnds) {
   start();
   {
     const RawSocket first(port);
-    EXPECT_THAT(exchange("GET / HTTP/1.1\r\n\r\n"), AllOf(problem(503, "overloaded"), HasSubstr("Retry-After: 1")));
+    EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"),
+                AllOf(problem(503, "overloaded"), HasSubstr("Retry-After: 1")));
   }
   ASSERT_TRUE(reaches("http_connections 0"));
-  EXPECT_THAT(exchange("GET / HTTP/1.1\r\n\r\n"), EndsWith("[/]"));
+  EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/]"));
 }
 
 TEST_P(Http, LargeBodiesShareABoundThatLeavesRoomForCalls) {
@@ -253,8 +261,9 @@ TEST_P(Http, LargeBodiesShareABoundThatLeavesRoomForCalls) {
   ASSERT_TRUE(holds(1));
   const std::string large = post_head("/", 2_MiB) + Bytes(2_MiB, 'x');
   EXPECT_THAT(exchange(large), problem(503, "overloaded"));
-  EXPECT_THAT(exchange("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n200000\r\n" + Bytes(2_MiB, 'x')),
-              problem(503, "overloaded"));
+  EXPECT_THAT(
+      exchange("POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n200000\r\n" + Bytes(2_MiB, 'x')),
+      problem(503, "overloaded"));
   EXPECT_TRUE(exchange(post_head("/", 1_MiB) + Bytes(1_MiB, 'x')).starts_with("HTTP/1.1 200"));
   release();
   EXPECT_TRUE(exchange(large).starts_with("HTTP/1.1 200"));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
@@ -23,6 +24,15 @@ std::string path_and_query(string_view target) {
     return (rest.starts_with('/') ? "" : "/") + std::string(rest);
   }
   return target;
+}
+
+// RFC 9112, section 3.2. The characters are those of RFC 3986's host and port.
+bool has_sound_host(const HttpRequest& request, bool required) {
+  const auto given = std::ranges::count(request.headers, "host", &HttpHeaders::value_type::first);
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("-._~%!$&'()*+,;=:[]").contains(c);
+  };
+  return given == 0 ? !required : given == 1 && std::ranges::all_of(request.header("host").value_or(""), allowed);
 }
 
 }  // namespace
@@ -107,6 +117,9 @@ Result<std::size_t> RequestParser::feed(std::string_view bytes) {
   if (error && error != http::error::need_more) {
     return fail(Code::bad_request, "malformed_http", "the request is not valid HTTP/1.1: {}", error.message());
   }
+  if (!in_body && has_head() && !has_sound_host(beast_->request, beast_->http_1_1))
+    return fail(Code::bad_request, "malformed_http",
+                "the request needs one Host header, with a host and perhaps a port");
   return used;
 }
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <csignal>
+
 #include "node/node.h"
 #include "os/boot_memory.h"
 #include "os/control_group.h"
@@ -93,9 +95,11 @@ class Runtime {
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
-    if (resources.client_tls) {
-      metrics_.gauge("certificate_expiry_time_seconds", "When this node's certificate expires, since the Unix epoch.")
-          .Set(static_cast<double>(resources.client_tls->expires_at_s()));
+    if (resources.credentials.tls) {
+      metrics_
+          .gauge("certificate_expiry_time_seconds",
+                 "When this node's certificate or an authority's first expires, since the Unix epoch.")
+          .Set(static_cast<double>(resources.credentials.tls->expires_at_s()));
     }
   }
 
@@ -145,6 +149,7 @@ class Runtime {
 }  // namespace
 
 Result<> run_node(NodeConfig config) {
+  std::ignore = std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs must not end a node.
   allow_huge_pages(false);
   TH_TRY(check_config(config));
   config.data_dir = std::filesystem::absolute(config.data_dir);

@@ -22,13 +22,17 @@ Digest random_digest() {
 
 std::string make_secret() { return to_hex(random_digest()); }
 
+Result<> check_private(const std::filesystem::path& path) {
+  std::error_code missing;
+  using std::filesystem::perms;
+  const perms allowed = std::filesystem::status(path, missing).permissions();
+  if (missing || (allowed & perms::others_read) == perms::none) return {};
+  return fail(Code::bad_request, "secret", "every user can read {0}; run: chmod 600 {0}", path.string());
+}
+
 Result<std::string> read_secret_file(const std::filesystem::path& path) {
   std::string secret = TH_TRY(read_local_file(path));
-  std::error_code ignored;
-  using std::filesystem::perms;
-  if ((std::filesystem::status(path, ignored).permissions() & perms::others_read) != perms::none) {
-    return fail(Code::bad_request, "secret", "every user can read {0}; run: chmod 600 {0}", path.string());
-  }
+  TH_TRY(check_private(path));
   absl::StripAsciiWhitespace(&secret);
   if (secret.size() < kShortestSecret) {
     return fail(Code::bad_request, "secret", "the secret in {} is shorter than {} characters", path.string(),

@@ -22,4 +22,7 @@ Digest sign(std::string_view secret, std::string_view message);
 // The bearer token that may form the cluster. It does not reveal the secret.
 std::string formation_token(std::string_view secret);
 
+// Refuses a file that every user can read.
+Result<> check_private(const std::filesystem::path& path);
+
 }  // namespace th

@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "base/check.h"
+#include "os/secret.h"
 
 namespace th {
 namespace {
@@ -28,6 +29,12 @@ Result<> verify_own_certificate(SSL_CTX* context, const std::string& path) {
     X509_STORE_CTX_cleanup(check.get());
   }
   return {};
+}
+
+std::int64_t expiry_s(const X509* certificate) {
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
+  return timegm(&expiry);
 }
 
 }  // namespace
@@ -51,6 +58,7 @@ Result<TlsContext> TlsContext::load(const std::filesystem::path& folder, Purpose
   if (SSL_CTX_use_certificate_chain_file(context, certificate.c_str()) != 1) {
     return tls_failure("cannot load " + certificate);
   }
+  TH_TRY(check_private(key));
   if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context) != 1) {
     return tls_failure("cannot load " + key);
@@ -71,9 +79,15 @@ Result<TlsContext> TlsContext::load(const std::filesystem::path& folder, Purpose
 }
 
 std::int64_t TlsContext::expires_at_s() const {
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &expiry);
-  return timegm(&expiry);
+  std::int64_t earliest_s = expiry_s(SSL_CTX_get0_certificate(context_.get()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
+  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_.get()));
+  for (const auto* list : {chain, authorities}) {
+    for (int at = 0; at < sk_X509_num(list); ++at) earliest_s = std::min(earliest_s, expiry_s(sk_X509_value(list, at)));
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return earliest_s;
 }
 
 // Lets OpenSSL read from input_ and append to output_.

@@ -31,7 +31,7 @@ class TlsContext {
 
   static Result<TlsContext> load(const std::filesystem::path& folder, Purpose purpose);
 
-  // Seconds since the Unix epoch.
+  // When the first of its own, its chain's and its authorities' certificates ends, in seconds since the Unix epoch.
   std::int64_t expires_at_s() const;
 
  private:

@@ -127,19 +127,29 @@ class Client:
     """Stays with one node until it fails, then tries the next. Use one client for each thread.
 
     Without arguments it takes TALLYHOST_URL (URLs separated by commas), TALLYHOST_TOKEN and TALLYHOST_CA.
+    An http URL off loopback shows the token to the network, so it needs `no_tls` or TALLYHOST_NO_TLS=1.
     """
 
     def __init__(
-        self, urls: str | Sequence[str] = "", token: str = "", *, ca: str | None = None, patience_s: float = 60
+        self,
+        urls: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca: str | None = None,
+        no_tls: bool | None = None,
+        patience_s: float = 60,
     ) -> None:
-        urls = urls or os.environ.get("TALLYHOST_URL", "")
+        # An empty argument is a mistake, and must not act with whatever rights the environment has.
+        urls = os.environ.get("TALLYHOST_URL", "") if urls is None else urls
         self._urls = [urlsplit(url.strip()) for url in (urls.split(",") if isinstance(urls, str) else urls)]
-        self._token = (token or os.environ.get("TALLYHOST_TOKEN", "")).strip()
-        if not self._token or any(url.scheme not in ("http", "https") for url in self._urls):
+        self._token = (os.environ.get("TALLYHOST_TOKEN", "") if token is None else token).strip()
+        if not self._token or not self._urls or any(url.scheme not in ("http", "https") for url in self._urls):
             raise ValueError("give http or https URLs and a token, or set TALLYHOST_URL and TALLYHOST_TOKEN")
         self._ca = ca or os.environ.get("TALLYHOST_CA")
-        if self._ca and any(url.scheme == "http" and not _is_loopback(url.hostname or "") for url in self._urls):
-            raise ValueError("an http URL would get the token in plain text; use https, or give no authority")
+        no_tls = os.environ.get("TALLYHOST_NO_TLS") == "1" if no_tls is None else no_tls
+        exposed = any(url.scheme == "http" and not _is_loopback(url.hostname or "") for url in self._urls)
+        if exposed and (self._ca or not no_tls):
+            raise ValueError("an http URL would get the token in plain text; use https, or no_tls and no authority")
         self._patience_s = patience_s
         self._node = random.randrange(len(self._urls))
         self._connection: http.client.HTTPConnection | None = None
