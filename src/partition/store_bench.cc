@@ -21,13 +21,6 @@ constexpr std::int64_t kMinuteUs = Ledger::kHourUs / 60;
 
 double seconds_since(Clock::time_point start) { return std::chrono::duration<double>(Clock::now() - start).count(); }
 
-// Leaves out the time that the thread waited for a core.
-double thread_seconds() {
-  timespec now{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
-}
-
 struct Options {
   std::string folder;
   std::uint32_t partitions = 1200;

@@ -4,12 +4,20 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ctime>
 #include <numbers>
 
 #include "fake/random.h"
 #include "rows/row_batch.h"
 
 namespace th::rig {
+
+// Leaves out the time that the thread waited for a core.
+inline double thread_seconds() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
+}
 
 class LedgerPartition {
  public:
