@@ -105,7 +105,7 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
   std::optional<Lockstep> lockstep;
   if (options.in_step) {
     const auto round_rows = static_cast<int64_t>(options.parts) * options.body_rows;
-    lockstep.emplace(target, options.part, options.parts, kLeadRows + round_rows);
+    lockstep.emplace(target, options.part, options.parts, end - first, kLeadRows + round_rows);
   }
   parallel_for(bodies, options.parallel, [&](size_t body) {
     if (body % options.parts != options.part) return;

@@ -18,18 +18,22 @@ constexpr int64_t kLeastPeriodUs = kSecondUs / 4;
 constexpr int64_t kPeriodUsAPart = 3 * kMillisecondUs;
 constexpr std::string_view kTablePath = "/v1/tables/tallybench_load";
 constexpr const char* kSchema = R"({"columns": [
-  {"name": "parts", "type": "int64"}, {"name": "part", "type": "int64"}, {"name": "reached", "type": "int64"}],
-  "partition_by": "parts", "primary_key": ["parts", "part"]})";
+  {"name": "load", "type": "string"}, {"name": "part", "type": "int64"}, {"name": "reached", "type": "int64"}],
+  "partition_by": "load", "primary_key": ["load", "part"]})";
 
-Response read_progress(Client& client, size_t parts) {
-  const std::string path = fmt::format("{}/rows?key={}&limit={}", kTablePath, parts, parts);
+Response read_progress(Client& client, std::string_view load, size_t parts) {
+  const std::string path = fmt::format("{}/rows?key={}&limit={}", kTablePath, load, parts);
   return client.fetch(std::make_shared<Request>(Request{.method = "GET", .path = path}), kTimeoutUs);
 }
 
 }  // namespace
 
-Lockstep::Lockstep(Target target, size_t part, size_t parts, int64_t lead_rows)
-    : target_(std::move(target)), part_(part), parts_(parts), lead_rows_(lead_rows) {
+Lockstep::Lockstep(Target target, size_t part, size_t parts, int64_t rows, int64_t lead_rows)
+    : target_(std::move(target)),
+      load_(fmt::format("{}-in-{}", rows, parts)),
+      part_(part),
+      parts_(parts),
+      lead_rows_(lead_rows) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
     Client client(target_);
     const int64_t period_us = std::max(kLeastPeriodUs, static_cast<int64_t>(parts_) * kPeriodUsAPart);
@@ -57,13 +61,13 @@ void Lockstep::finish() {
 void Lockstep::exchange(Client& client) {
   if (part_ < parts_) {
     std::unique_lock lock(mutex_);
-    const Json row{{"parts", parts_}, {"part", part_}, {"reached", own_row_}};
+    const Json row{{"load", load_}, {"part", part_}, {"reached", own_row_}};
     lock.unlock();
     const std::string path = fmt::format("{}/rows?on_conflict=replace", kTablePath);
     client.fetch(std::make_shared<Request>(Request{.path = path, .body = Json::array({row}).dump()}), kTimeoutUs);
   }
   std::vector<int64_t> rows;
-  if (const Response response = read_progress(client, parts_); response.status == 200) {
+  if (const Response response = read_progress(client, load_, parts_); response.status == 200) {
     rows.resize(parts_);
     const Json answer = Json::parse(response.body);
     for (const Json& row : answer.at("rows")) rows.at(row.at("part")) = row.at("reached");
@@ -98,7 +102,7 @@ void create_lockstep_table(const Target& target) { put_table(target, kTablePath,
 
 void await_lockstep_table(const Target& target) {
   Client client(target);
-  for (const int64_t give_up_us = now_us() + (3 * kStalledUs); read_progress(client, 1).status != 200;) {
+  for (const int64_t give_up_us = now_us() + (3 * kStalledUs); read_progress(client, "none", 1).status != 200;) {
     if (now_us() > give_up_us) throw std::runtime_error("part 0 has not started");
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }

@@ -15,7 +15,7 @@ namespace tallybench {
 class Lockstep {
  public:
   // A `part` that equals `parts` only watches. No part gets more than `lead_rows` ahead of another.
-  Lockstep(Target target, size_t part, size_t parts, int64_t lead_rows);
+  Lockstep(Target target, size_t part, size_t parts, int64_t rows, int64_t lead_rows);
 
   // Waits until a body that starts at this row may be sent.
   void reach(int64_t row);
@@ -27,6 +27,7 @@ class Lockstep {
   void learn(const std::vector<int64_t>& rows);
 
   const Target target_;
+  const std::string load_;  // Tells it from earlier loads of other sizes.
   const size_t part_;
   const size_t parts_;
   const int64_t lead_rows_;

@@ -116,7 +116,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
     fmt::print(stderr, "usage: find_bench NEW_FOLDER ascending|random|write-ids [M rows] [MiB of cache]\n");
     return 2;
   }
-  const auto number = [&](std::size_t at, std::int64_t usual) { return at < words.size() ? std::stol(words[at]) : usual; };
+  const auto number = [&](std::size_t at, std::int64_t usual) {
+    return at < words.size() ? std::stol(words[at]) : usual;
+  };
   th::rig::Bench(words[0], kinds.at(words[1]), number(3, 1024) << 20).run(number(2, 32) * th::rig::kMillion);
   std::filesystem::remove_all(words[0]);
 }

@@ -16,6 +16,7 @@ namespace {
 // A merged block of this size is worth a checkpoint, to take it out of memory.
 constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
 constexpr std::uint64_t kSealedTextBytes = 32_KiB;
+constexpr std::uint32_t kLocatedRowsForAMergedRow = 8;  // They take the same time to write.
 
 // A scan searches all of the memory table, so a node that has time to spare seals it long before it is full.
 bool worth_sealing(const rows::Table& table, const Limits& limits) {
@@ -55,6 +56,7 @@ void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
   for (const auto& [id, table] : contents_->tables) next->tables_.emplace_back(id, table.rows.version());
+  next->write_id_bytes_ = contents_->writes.size_bytes();
   next->remembers_writes_ = !contents_->writes.empty();
   next->limits_ = &upkeep_->env().limits;
   std::shared_ptr<const PartitionVersion> swapped = std::move(next);
@@ -104,6 +106,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   upkeep_->count_written(written_bytes);
   bool untidy = false;
   contents_->for_each_table([&](rows::Table& table) {
+    untidy = table.locators().take_wish() || untidy;
     untidy = table.take_changed() || worth_sealing(table, upkeep_->env().limits) || untidy;
   });
   if (untidy && !untidy_.exchange(true)) upkeep_->wake();
@@ -138,7 +141,23 @@ std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {
   return plan;
 }
 
+std::uint32_t Partition::make_locator(rows::Effort effort) {
+  std::unique_lock lock(mutex_);
+  std::optional<rows::LocatorPlan> plan;
+  contents_->for_each_table([&](rows::Table& table) {
+    if (!plan) plan = table.locators().choose(*table.version().layout, effort);
+  });
+  if (!plan) return 0;
+  lock.unlock();
+  const auto made = rows::Locator::make(home_, upkeep_->unique_name() + ".locator", plan->sources, plan->segments);
+  lock.lock();
+  contents_->for_each_table([&](rows::Table& table) { table.locators().install(*plan, made); });
+  lock.unlock();
+  return plan->rows / kLocatedRowsForAMergedRow + 1;
+}
+
 std::uint32_t Partition::compact(rows::Effort effort) {
+  if (const std::uint32_t rows = make_locator(effort)) return rows;
   auto plan = choose_merge(effort);
   if (!plan) return 0;
   auto merge = rows::merge_segments(*std::move(plan), home_);

@@ -27,7 +27,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
  public:
   LogIndex index() const { return index_; }
   std::uint64_t stored_rows() const;
-  std::uint64_t stored_bytes() const;  // Of its blocks.
+  std::uint64_t stored_bytes() const;  // Of its blocks, those of write ids included.
+  std::uint64_t write_id_bytes() const { return write_id_bytes_; }
   // Whether AgeWrites has anything to age.
   bool remembers_writes() const { return remembers_writes_; }
   // Null for a table that is unknown or dropped.
@@ -39,6 +40,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
 
   LogIndex index_;
   absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> tables_;
+  std::uint64_t write_id_bytes_ = 0;
   bool remembers_writes_ = false;
   const Limits* limits_ = nullptr;
 };
@@ -102,7 +104,7 @@ class Partition final : public StateMachine {
 
   // Whether there may be something to merge.
   bool untidy() const { return untidy_; }
-  // Makes one merge, while apply() goes on, and returns the rows that it wrote; 0 if there was nothing to do.
+  // Makes one merge or locator, while apply() goes on, and returns its size in rows; 0 if there was nothing to do.
   std::uint32_t compact(rows::Effort effort);
   std::uint64_t unsaved_bytes() const;
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;
@@ -114,6 +116,7 @@ class Partition final : public StateMachine {
 
  private:
   std::optional<rows::MergePlan> choose_merge(rows::Effort effort);
+  std::uint32_t make_locator(rows::Effort effort);
   void replace_contents(Contents contents);
   void publish();
 

@@ -16,7 +16,7 @@ std::uint64_t PartitionVersion::stored_rows() const {
 }
 
 std::uint64_t PartitionVersion::stored_bytes() const {
-  std::uint64_t total = 0;
+  std::uint64_t total = write_id_bytes_;
   for (const auto& [id, table] : tables_) total += table.layout->size_bytes;
   return total;
 }

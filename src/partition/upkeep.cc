@@ -21,6 +21,7 @@ Upkeep::Upkeep(Env& env)
       run_id_(env.loop.random()),
       merged_rows_(env.metrics.counter("compacted_rows_total", "Rows rewritten by compaction.")),
       unsaved_bytes_(env.metrics.gauge("unsaved_row_bytes", "Memory held by rows that are in no block file yet.")),
+      write_id_bytes_(env.metrics.gauge("write_id_bytes", "Blocks that hold the ids and outcomes of recent writes.")),
       measured_at_(env.loop.now()) {}
 
 std::string Upkeep::unique_name() { return fmt::format("{:016x}-{}", run_id_, ++names_); }
@@ -82,11 +83,20 @@ std::uint64_t Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> p
   return total;
 }
 
+void Upkeep::count_write_ids(std::span<const std::weak_ptr<Partition>> partitions) {
+  std::uint64_t total = 0;
+  for (const auto& weak : partitions) {
+    if (const auto partition = weak.lock()) total += partition->version()->write_id_bytes();
+  }
+  write_id_bytes_.Set(static_cast<double>(total));
+}
+
 void Upkeep::run_round() {
   const bool trim_again = trim_cache();
   const auto all = partitions();
   // Merging brings saved rows back into memory, so it waits when checkpoints fall far behind or fail.
   const bool has_room = hold_to_budget(all) / 2 <= env_.limits.new_rows_bytes;
+  count_write_ids(all);
   const rows::Effort effort = choose_effort();
   std::uint64_t merged = 0;
   for (std::size_t finished = 0; has_room && finished < all.size() && merged < kRoundRows;) {

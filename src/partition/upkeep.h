@@ -32,6 +32,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   void run_round();
   bool trim_cache();
   rows::Effort choose_effort();
+  void count_write_ids(std::span<const std::weak_ptr<Partition>> partitions);
   std::uint64_t hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
 
   Env& env_;
@@ -46,6 +47,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   std::vector<std::weak_ptr<Partition>> partitions_;
   prometheus::Counter& merged_rows_;
   prometheus::Gauge& unsaved_bytes_;
+  prometheus::Gauge& write_id_bytes_;
 
   // For rounds only.
   std::size_t next_partition_ = 0;

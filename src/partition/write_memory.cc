@@ -29,11 +29,13 @@ std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
   return shapes.get(TableId(), kSchema);
 }
 
-Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) const {
+Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
   if (is_blank(write)) return std::nullopt;
-  const rows::TableVersion& version = (write.keyed ? keyed_ : unkeyed_).version();
+  rows::Table& table = write.keyed ? keyed_ : unkeyed_;
+  const rows::TableVersion& version = table.version();
   const auto row = row_of(write, 0, {});
-  const auto stored = TH_TRY(rows::find_rows(version, {row.size(), {row.begin(), row.end()}}))[0].stored;
+  const auto stored =
+      TH_TRY(rows::find_rows(version, table.locators(), {row.size(), {row.begin(), row.end()}}))[0].stored;
   if (!stored) return std::nullopt;
   TH_PROBE("partition_write_repeated");
   rows::RowReader reader(version);

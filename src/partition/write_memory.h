@@ -19,12 +19,15 @@ class WriteMemory {
       : keyed_(std::move(keyed)), unkeyed_(std::move(unkeyed)), clock_us_(clock_us) {}
 
   // The encoded outcome for a repeat of this write; nothing for a new one.
-  Result<std::optional<Bytes>> recall(const WriteId& write) const;
+  Result<std::optional<Bytes>> recall(const WriteId& write);
   // recall() has just found nothing.
   void remember(const WriteId& write, std::string_view outcome);
   Result<> age(const AgeWrites& step);
 
   bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }
+  std::uint64_t size_bytes() const {
+    return keyed_.version().layout->size_bytes + unkeyed_.version().layout->size_bytes;
+  }
   std::int64_t clock_us() const { return clock_us_; }
   // For a restore, while it is empty.
   void set_clock(std::int64_t clock_us) { clock_us_ = clock_us; }

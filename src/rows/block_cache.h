@@ -39,6 +39,7 @@ class BlockCache {
   // leave the cache full of key indexes. Returns whether any such block stays.
   bool evict_unscanned();
 
+  std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   std::uint64_t used_bytes() const { return used_bytes_; }
   // Whether there is room for things that are only nice to have.
   bool roomy() const { return settled_bytes() < capacity_bytes_ / 2; }

@@ -14,8 +14,6 @@ constexpr std::uint32_t kMostPageFrames = 31;
 constexpr std::uint32_t kUsualPages = 16;
 // An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
 constexpr std::uint32_t kMostPagesOfAnEdge = 2;
-// What a part takes beside its own memory: its counts, and its places in the block and in a queue of the cache.
-constexpr std::size_t kPartBytes = 160;
 
 // The pages whose first row is before this order.
 std::uint32_t pages_before(const PageMap& map, std::int64_t order) {
@@ -73,7 +71,7 @@ Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t o
   return rows.begin + Search{{0, rows.size()}, bounds, order}.finish(page->view().values);
 }
 
-Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {
+Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages, bool keep) {
   const auto end = static_cast<std::uint32_t>(first + pages.size());
   for (std::uint32_t page = first; page < end; ++page)
     pages[page - first] = block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
@@ -90,7 +88,8 @@ Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, st
         one.nulls = page_among(all.nulls, map->nulls, missing.begin, page);
         OwnedColumn decoded = TH_TRY(blamed(decode_page(one, block_.shape().type(position))));
         const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-        pages[page - first] = block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes);
+        pages[page - first] = keep ? block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes)
+                                   : std::make_shared<const OwnedColumn>(std::move(decoded));
       }
     }
     ++page;

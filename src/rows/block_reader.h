@@ -28,8 +28,9 @@ class BlockReader {
   // The rows whose order is in the window. It looks into one page for each end that lies inside the block. If the
   // window has more than a few pages, the reader then belongs to a long scan, and marks no page as used.
   Result<Run> rows_within(Range window);
-  // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
-  Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
+  // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept
+  // unless the caller says otherwise.
+  Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages, bool keep = true);
 
   // The rest put no rows into the cache. This one reads only the pages that hold the rows, which ascend.
   Result<ColumnValues> read_rows(std::uint32_t position, std::span<const std::uint32_t> rows);

@@ -12,10 +12,14 @@ enum class PartKind : std::uint8_t {
   map,         // A PageMap.
   dictionary,  // An OwnedColumn, like the next.
   page,
+  key_ranks,  // A Range for each page of a column of the primary key.
 };
 
 // Whether finding a part marks it as used.
 enum class Use : std::uint8_t { marking, in_passing };
+
+// What a part takes beside its own memory: its counts, and its places in the block and in a queue of the cache.
+inline constexpr std::size_t kPartBytes = 160;
 
 // Names something that is derived from one block, and that the cache keeps or evicts by itself.
 struct PartId {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "rows/block_cache.h"
 #include "rows/cached_block.h"
 #include "rows/key_filter.h"
@@ -12,56 +13,74 @@ namespace {
 
 // With more keys to test than this, reading a whole filter is cheaper than reading a line for each.
 constexpr std::size_t kMostLineReads = 8;
+// Reading all of a full block's filter costs about as much as this many lines do.
+constexpr std::uint32_t kLineReadsForAFilter = 64;
+// A key that the ranges of this many full blocks allow is cheaper to look up in a locator than in their filters.
+constexpr std::size_t kCrowdedBlocks = 8;
 
 using KeyColumns = absl::InlinedVector<const ColumnView*, 4>;
 
 class Finder {
  public:
-  Finder(const TableVersion& version, const RowBatch& batch)
-      : version_(version), shape_(*version.layout->shape), batch_(batch), matches_(batch.rows()) {}
+  Finder(const TableVersion& version, Locators& locators, const RowBatch& batch)
+      : version_(version),
+        locators_(locators),
+        shape_(*version.layout->shape),
+        batch_(batch),
+        key_columns_(shape_.primary_key.size()),
+        matches_(batch.rows()) {}
 
   Result<std::vector<Match>> run() && {
     link_repeats();
     if (version_.memory) search_memory();
-    Ranges ranks(shape_.primary_key.size());
-    for (std::uint32_t row = 0; row < matches_.size(); ++row) {
-      if (matches_[row].first != row || matches_[row].stored || !within(row, version_.layout->key_ranks)) continue;
-      sought_.push_back(row);
-      for (std::size_t key = 0; key < ranks.size(); ++key) ranks[key].include(rank(row, key));
-    }
-    const auto& segments = version_.layout->segments;
-    for (auto at = static_cast<std::uint32_t>(segments.size()); at-- > 0 && !sought_.empty();) {
-      const auto overlap = [](Range left, Range right) { return left.overlaps(right); };
-      if (std::ranges::equal(ranks, segments[at].block->summary().key_ranks, overlap)) TH_TRY(search_block(at));
-    }
+    list_sought();
+    if (sought_.empty()) return std::move(matches_);
+    TH_TRY(search_located());
+    TH_TRY(search_loose());
     return std::move(matches_);
   }
 
  private:
-  using Ranges = absl::InlinedVector<Range, 4>;
-
-  std::int64_t rank(std::uint32_t row, std::size_t key) const {
-    return rank_of(batch_.row(row)[shape_.primary_key[key]]);
-  }
-
-  bool within(std::uint32_t row, const std::vector<Range>& ranks) const {
-    for (std::size_t key = 0; key < ranks.size(); ++key) {
-      if (!ranks[key].contains(rank(row, key))) return false;
-    }
-    return true;
+  bool same_key(std::span<const Value> left, std::span<const Value> right) const {
+    return std::ranges::all_of(shape_.primary_key, [&](std::uint32_t at) { return left[at] == right[at]; });
   }
 
   void link_repeats() {
     for (std::uint32_t row = 0; row < matches_.size(); ++row) matches_[row].hash = hash_key(shape_, batch_.row(row));
     if (matches_.size() < 2) return;
-    HashIndex seen(batch_.rows());
+    firsts_.emplace(batch_.rows());
     for (std::uint32_t row = 0; row < matches_.size(); ++row) {
-      matches_[row].first = seen.find_or_add(matches_[row].hash, row, [&](std::uint32_t earlier) {
-        return std::ranges::all_of(shape_.primary_key, [&](std::uint32_t position) {
-          return batch_.row(earlier)[position] == batch_.row(row)[position];
-        });
+      matches_[row].first = firsts_->find_or_add(matches_[row].hash, row, [&](std::uint32_t earlier) {
+        return same_key(batch_.row(earlier), batch_.row(row));
       });
     }
+  }
+
+  // The first row of the batch with this primary key.
+  std::optional<std::uint32_t> first_with(std::span<const Value> key) const {
+    const auto has_it = [&](std::uint32_t row) { return same_key(batch_.row(row), key); };
+    if (firsts_) return firsts_->find(hash_key(shape_, key), has_it);
+    return has_it(0) ? std::optional(0U) : std::nullopt;
+  }
+
+  bool within(std::uint32_t row, const Range* ranks) const {
+    bool inside = true;
+    for (std::size_t key = 0; key < key_columns_; ++key)
+      inside &= ranks[key].contains(ranks_[row * key_columns_ + key]);
+    return inside;
+  }
+
+  void list_sought() {
+    ranks_.reserve(matches_.size() * key_columns_);
+    for (std::uint32_t row = 0; row < matches_.size(); ++row) {
+      for (const std::uint32_t position : shape_.primary_key) ranks_.push_back(rank_of(batch_.row(row)[position]));
+      if (matches_[row].first == row && !matches_[row].stored && within(row, version_.layout->key_ranks.data()))
+        sought_.push_back(row);
+    }
+  }
+
+  void drop_found() {
+    std::erase_if(sought_, [&](std::uint32_t row) { return matches_[row].stored.has_value(); });
   }
 
   void search(std::uint32_t row, std::uint32_t segment, const HashIndex& index, const KeyColumns& keys,
@@ -85,51 +104,106 @@ class Finder {
     }
   }
 
-  Result<> search_block(std::uint32_t at) {
-    const Segment& segment = version_.layout->segments[at];
-    const Block& block = *segment.block;
-    candidates_.clear();
-    for (const std::uint32_t row : sought_) {
-      if (within(row, block.summary().key_ranks)) candidates_.push_back(row);
+  Result<> search_located() {
+    absl::InlinedVector<std::uint64_t, 1> hashes;
+    for (const std::uint32_t row : sought_) hashes.push_back(matches_[row].hash);
+    std::vector<Locators::Lead> leads = locators_.locate(*version_.layout, hashes);
+    std::ranges::sort(leads, {}, &Locators::Lead::segment);
+    for (auto lead = leads.begin(); lead != leads.end();) {
+      const std::uint32_t at = lead->segment;
+      std::vector<BlockSearch::Key> keys;
+      std::vector<Run> runs;
+      for (; lead != leads.end() && lead->segment == at; ++lead) {
+        keys.push_back(batch_.row(sought_[lead->key]));
+        runs.push_back(lead->rows);
+      }
+      BlockSearch block(*version_.layout->segments[at].block);
+      TH_TRY(search_runs(at, block, keys, std::move(runs)));
     }
-    if (!candidates_.empty() && block.summary().filter_lines > 0) TH_TRY(filter_candidates(block));
-    if (candidates_.empty()) return {};
+    if (!leads.empty()) drop_found();
+    return {};
+  }
 
-    const auto pinned = block.pin();
+  Result<> search_runs(std::uint32_t segment, BlockSearch& block, std::span<const BlockSearch::Key> keys,
+                       std::vector<Run> runs) {
+    return block.find(keys, std::move(runs), [&](std::uint32_t stored, BlockSearch::Key key) {
+      if (is_dead(version_.layout->segments[segment].dead, stored)) return;
+      if (const auto row = first_with(key)) matches_[*row].stored = Place{segment, stored};
+    });
+  }
+
+  Result<> search_loose() {
+    absl::InlinedVector<Range, 4> all(key_columns_);
+    for (const std::uint32_t row : sought_) {
+      for (std::size_t key = 0; key < key_columns_; ++key) all[key].include(ranks_[row * key_columns_ + key]);
+    }
+    const std::size_t crowd = kCrowdedBlocks * sought_.size();
+    std::size_t full_tests = 0;
+    absl::InlinedVector<std::uint32_t, kCrowdedBlocks> full_blocks;
+    bool dear = false;
+    for (std::size_t at = locators_.loose().size(); at-- > 0 && !sought_.empty();) {
+      const auto ranks = locators_.loose_ranks().subspan(at * key_columns_, key_columns_);
+      if (!std::ranges::equal(all, ranks, [](Range left, Range right) { return left.overlaps(right); })) continue;
+      candidates_.clear();
+      for (const std::uint32_t row : sought_) {
+        if (within(row, ranks.data())) candidates_.push_back(row);
+      }
+      if (candidates_.empty()) continue;
+      const auto [segment, full] = locators_.loose()[at];
+      if (full) {
+        full_tests += candidates_.size();
+        full_blocks.push_back(segment);
+      }
+      dear = TH_TRY(search_block(segment, full)) || dear;
+    }
+    if (dear || full_tests >= crowd) {
+      for (const std::uint32_t segment : full_blocks) locators_.want(version_.layout->segments[segment]);
+    }
+    return {};
+  }
+
+  Result<> search_indexed(std::uint32_t at) {
+    const Segment& segment = version_.layout->segments[at];
+    const auto pinned = segment.block->pin();
     pinned->mark_used();
     const HashIndex* index = TH_TRY(pinned->primary_index());
     KeyColumns keys;
     for (const std::uint32_t position : shape_.primary_key) keys.push_back(TH_TRY(pinned->stored_column(position)));
     for (const std::uint32_t row : candidates_) search(row, at, *index, keys, segment.dead);
-    std::erase_if(sought_, [&](std::uint32_t row) { return matches_[row].stored.has_value(); });
+    drop_found();
     return {};
   }
 
-  // Decodes only the key's columns, past the cache.
-  Result<bool> has_key(const Block& block, std::uint32_t row) const {
-    std::vector<std::uint32_t> alike;
-    for (const std::uint32_t position : shape_.primary_key) {
-      const OnlyRows only = alike.empty() ? OnlyRows() : alike;
-      const auto tokens = TH_TRY(block.read_column(position, shape_.type(position), only)).tokens();
-      const std::int64_t wanted = token_of(batch_.row(row)[position]);
-      std::vector<std::uint32_t> still_alike;
-      for (std::uint32_t at = 0; at < tokens.size(); ++at) {
-        if (tokens[at] == wanted) still_alike.push_back(only ? alike[at] : at);
-      }
-      if (still_alike.empty()) return false;
-      alike = std::move(still_alike);
+  // Returns whether the block is full, and one key alone would have had it read most of a column. A table has few
+  // others, so those may get an index in the cache: if they have no filter, or if many keys pass their ranges.
+  Result<bool> search_block(std::uint32_t at, bool full) {
+    const Segment& segment = version_.layout->segments[at];
+    const auto cached = segment.block->cached();
+    const bool many = candidates_.size() > kMostLineReads;
+    BlockSearch block(*segment.block);
+    const bool indexed = segment.block->summary().filter_lines == 0 || (cached && cached->has_primary_index());
+    if (!indexed) TH_TRY(filter_candidates(*segment.block, cached, block.reader()));
+    if (candidates_.empty()) return false;
+    if (indexed || (many && !full)) {
+      TH_TRY(search_indexed(at));
+      return false;
     }
-    return true;
+    std::vector<BlockSearch::Key> keys;
+    for (const std::uint32_t row : candidates_) keys.push_back(batch_.row(row));
+    std::vector<Run> runs;
+    TH_TRY(block.add_pages(std::span(keys).first(1), runs));
+    const bool dear = full && runs.size() * block.reader().page_rows() > segment.rows / 2;
+    if (keys.size() > 1) TH_TRY(block.add_pages(keys, runs));
+    TH_TRY(search_runs(at, block, keys, std::move(runs)));
+    drop_found();
+    return dear;
   }
 
-  Result<> filter_candidates(const Block& block) {
-    auto cached = block.cached();
-    if (cached && cached->has_primary_index()) return {};
-    const bool few = candidates_.size() <= kMostLineReads;
+  Result<> filter_candidates(const Block& block, std::shared_ptr<CachedBlock> cached, BlockReader& reader) {
     const Bytes* filter = nullptr;
-    if (!few || (cached && cached->has_key_filter()) ||
-        (block.cache().roomy() && block.count_filter_miss() > kMostLineReads)) {
-      cached = block.pin();
+    if (candidates_.size() > kMostLineReads || (cached && cached->has_key_filter()) ||
+        (block.cache().roomy() && block.count_filter_miss() > kLineReadsForAFilter)) {
+      if (!cached) cached = block.pin();
       cached->mark_used();
       filter = TH_TRY(cached->key_filter());
     }
@@ -137,42 +211,45 @@ class Finder {
     Bytes lone_line;
     for (const std::uint32_t row : candidates_) {
       const std::uint32_t line = key_filter::line_of(matches_[row].hash, block.summary().filter_lines);
-      if (filter == nullptr) lone_line = TH_TRY(block.read_filter({line, line + 1}));
+      if (filter == nullptr) lone_line = TH_TRY(reader.read_filter({line, line + 1}));
       const char* bits = filter != nullptr ? filter->data() + line * key_filter::kLineBytes : lone_line.data();
-      // A trickle of random keys passes every filter now and then, and must not index every block for it.
-      if (key_filter::may_hold(bits, matches_[row].hash) && (!few || kept > 0 || TH_TRY(has_key(block, row))))
-        candidates_[kept++] = row;
+      if (key_filter::may_hold(bits, matches_[row].hash)) candidates_[kept++] = row;
     }
     candidates_.resize(kept);
     return {};
   }
 
   const TableVersion& version_;
+  Locators& locators_;
   const Shape& shape_;
   const RowBatch& batch_;
+  const std::size_t key_columns_;
   std::vector<Match> matches_;
-  std::vector<std::uint32_t> sought_;      // Rows of the batch that may still be in a block.
-  std::vector<std::uint32_t> candidates_;  // Those that may be in the current one.
+  std::optional<HashIndex> firsts_;             // Unless the batch has only one row.
+  absl::InlinedVector<std::int64_t, 4> ranks_;  // Of each row's key columns.
+  std::vector<std::uint32_t> sought_;           // Rows of the batch that may still be in a block.
+  std::vector<std::uint32_t> candidates_;       // Those that may be in the current one.
 };
 
 }  // namespace
 
-Result<std::vector<Match>> find_rows(const TableVersion& version, const RowBatch& batch) {
-  return Finder(version, batch).run();
+Result<std::vector<Match>> find_rows(const TableVersion& version, Locators& locators, const RowBatch& batch) {
+  return Finder(version, locators, batch).run();
 }
 
 Result<Value> RowReader::cell(Place place, std::uint32_t position) {
   const ColumnType type = version_.layout->shape->type(position);
   if (place.segment == Place::kMemory) return version_.memory->column(position).value_at(place.row, type);
-  if (place.segment != pinned_segment_) {
-    pinned_ = version_.layout->segments[place.segment].block->pin();
-    pinned_segment_ = place.segment;
+  if (place.segment != open_segment_) {
+    block_.emplace(*version_.layout->segments[place.segment].block);
+    open_segment_ = place.segment;
   }
-  return TH_TRY(pinned_->stored_column(position))->value_at(place.row, type);
+  return block_->cell(place.row, position, type);
 }
 
 Result<bool> RowReader::equals(Place place, std::span<const Value> row) {
   for (std::uint32_t position = 0; position < row.size(); ++position) {
+    if (contains(version_.layout->shape->primary_key, position)) continue;
     if (!same_value(TH_TRY(cell(place, position)), row[position])) return false;
   }
   return true;

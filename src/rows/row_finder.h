@@ -1,7 +1,8 @@
 #pragma once
 
+#include "rows/block_search.h"
+#include "rows/locators.h"
 #include "rows/row_batch.h"
-#include "rows/table_version.h"
 
 namespace th::rows {
 
@@ -20,21 +21,23 @@ struct Match {
   std::optional<Place> stored;  // The stored row with this primary key.
 };
 
-// Looks up the primary keys of a batch. Most blocks are ruled out by the ranges of their keys, and most others by their
-// filter, so new keys seldom read a block. For the thread that appends to the table.
-Result<std::vector<Match>> find_rows(const TableVersion& version, const RowBatch& batch);
+// Looks up the primary keys of a batch. Blocks that are in a locator are asked all at once. Of the others, most are
+// ruled out by the ranges of their keys or by their filter, and of the rest it reads the pages that may hold a key. For
+// the thread that appends to the table.
+Result<std::vector<Match>> find_rows(const TableVersion& version, Locators& locators, const RowBatch& batch);
 
-// Reads stored rows. Strings stay valid until the next call.
+// Reads stored rows, at least cost if their places ascend. Strings stay valid until the next call.
 class RowReader {
  public:
   explicit RowReader(const TableVersion& version) : version_(version) {}
   Result<Value> cell(Place place, std::uint32_t position);
+  // Whether the stored row has these values outside its primary key.
   Result<bool> equals(Place place, std::span<const Value> row);
 
  private:
   const TableVersion& version_;
-  std::uint32_t pinned_segment_ = Place::kMemory;
-  std::shared_ptr<CachedBlock> pinned_;
+  std::uint32_t open_segment_ = Place::kMemory;
+  std::optional<BlockSearch> block_;
 };
 
 }  // namespace th::rows

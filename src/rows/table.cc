@@ -91,7 +91,7 @@ Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
 }
 
 Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict) {
-  WritePlan plan = TH_TRY(plan_write(version_, rows, on_conflict, home_->env.limits));
+  WritePlan plan = TH_TRY(plan_write(version_, locators_, rows, on_conflict));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
   auto rows_to_come = static_cast<std::uint32_t>(plan.winners.size());
@@ -135,7 +135,7 @@ Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const Enco
     std::ranges::inplace_merge(places, middle);
   }
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
-    for (const Match& match : TH_TRY(find_rows(version_, slice))) {
+    for (const Match& match : TH_TRY(find_rows(version_, locators_, slice))) {
       if (match.stored) places.push_back(*match.stored);
     }
     return {};
@@ -279,6 +279,8 @@ std::uint64_t Table::unsaved_bytes() const {
 
 void Table::set_segments(std::vector<Segment> segments) {
   changed_ = true;
+  if (!std::ranges::equal(segments, version_.layout->segments, {}, &Segment::block, &Segment::block))
+    locators_.blocks_changed();
   version_.layout = std::make_shared<const Layout>(version_.layout->shape, std::move(segments));
   if (version_.key_files) version_.key_files->follow(version_.layout);
 }

@@ -17,6 +17,8 @@ class Table {
   const TableVersion& version() const { return version_; }
   const Shape& shape() const { return *version_.layout->shape; }
 
+  Locators& locators() { return locators_; }
+
   // Opens the rows of a write or a delete. A slice has twice Limits::block_rows cells, which is 6 MiB by default.
   Result<EncodedRows> open_rows(std::string_view bytes) const;
   // Nulls are in nullable columns only.
@@ -58,6 +60,7 @@ class Table {
 
   std::shared_ptr<const BlockHome> home_;
   TableVersion version_;
+  Locators locators_{home_};
   std::shared_ptr<MemoryTable> memory_;
   bool changed_ = false;
   bool shed_ = false;

@@ -7,10 +7,6 @@ namespace {
 
 constexpr std::size_t kConflictsListed = 10;
 
-// A write decodes whole blocks only if a full one takes at most this, which is about 60 numbers a row, and a sixteenth
-// of the cache. Otherwise sending a file again would push everything else out.
-constexpr std::uint64_t kMostBlockBytes = 64_MiB;
-
 // A row of a slice, and the stored row with its primary key.
 struct Rival {
   Place stored;
@@ -18,56 +14,24 @@ struct Rival {
   auto operator<=>(const Rival&) const = default;
 };
 
-// Keeps the rivals that equal their stored rows, which ascend in this block. It decodes only those, past the cache.
-Result<> keep_equal(const Shape& shape, const Block& block, const RowBatch& slice, std::vector<Rival>& rivals) {
-  std::vector<std::uint32_t> stored;
-  for (std::uint32_t position = 0; position < shape.columns() && !rivals.empty(); ++position) {
-    stored.clear();
-    for (const Rival& rival : rivals) stored.push_back(rival.stored.row);
-    const ColumnType type = shape.type(position);
-    const OwnedColumn column(TH_TRY(block.read_column(position, type, stored)), shape.dictionaries[position].get());
-    std::size_t kept = 0;
-    for (std::size_t at = 0; at < rivals.size(); ++at) {
-      if (same_value(column.view().value_at(at, type), slice.row(rivals[at].row)[position]))
-        rivals[kept++] = rivals[at];
-    }
-    rivals.resize(kept);
-  }
-  return {};
-}
-
 // For each row of the slice, whether it equals the stored row with its primary key.
 Result<std::vector<bool>> compare_with_stored(const TableVersion& version, const RowBatch& slice,
-                                              std::span<const Match> matches, const Limits& limits) {
+                                              std::span<const Match> matches) {
   std::vector<Rival> all;
   for (std::uint32_t row = 0; row < matches.size(); ++row) {
     if (const auto& stored = matches[matches[row].first].stored) all.push_back({*stored, row});
   }
   std::ranges::sort(all);
-  const Shape& shape = *version.layout->shape;
-  const bool wide = std::uint64_t{limits.block_rows} * shape.memory_row_bytes >
-                    std::min(kMostBlockBytes, limits.row_cache_bytes / 16);
-  RowReader reader(version);
   std::vector<bool> equal(all.empty() ? 0 : matches.size());
-  for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
-    const std::uint32_t at = begin->stored.segment;
-    end = std::find_if(begin, all.end(), [at](const Rival& rival) { return rival.stored.segment != at; });
-    if (wide && at != Place::kMemory) {
-      std::vector<Rival> rivals(begin, end);
-      TH_TRY(keep_equal(shape, *version.layout->segments[at].block, slice, rivals));
-      for (const Rival& rival : rivals) equal[rival.row] = true;
-    } else {
-      for (const auto& [stored, row] : std::span(begin, end))
-        equal[row] = TH_TRY(reader.equals(stored, slice.row(row)));
-    }
-  }
+  RowReader reader(version);
+  for (const auto& [stored, row] : all) equal[row] = TH_TRY(reader.equals(stored, slice.row(row)));
   return equal;
 }
 
 class Planner {
  public:
-  Planner(const TableVersion& version, const EncodedRows& rows, OnConflict on_conflict, const Limits& limits)
-      : version_(version), rows_(rows), on_conflict_(on_conflict), limits_(limits) {}
+  Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict)
+      : version_(version), locators_(locators), rows_(rows), on_conflict_(on_conflict) {}
 
   Result<WritePlan> run() && {
     TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::add_slice, this)));
@@ -85,8 +49,8 @@ class Planner {
       TH_PROBE("rows_write_in_slices");
       winners_by_key_.emplace(rows_.rows());
     }
-    const std::vector<Match> matches = TH_TRY(find_rows(version_, slice));
-    const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches, limits_));
+    const std::vector<Match> matches = TH_TRY(find_rows(version_, locators_, slice));
+    const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches));
     std::vector<Winner> winners(matches.size());  // For the slice's first row of each key.
     for (std::uint32_t row = 0; row < matches.size(); ++row) {
       const Match& key = matches[matches[row].first];
@@ -139,9 +103,9 @@ class Planner {
   }
 
   const TableVersion& version_;
+  Locators& locators_;
   const EncodedRows& rows_;
   const OnConflict on_conflict_;
-  const Limits& limits_;
   WritePlan plan_;
   std::optional<HashIndex> winners_by_key_;  // Only if there are several slices: find_rows() links the rows of one.
   std::vector<Value> scratch_;
@@ -149,9 +113,9 @@ class Planner {
 
 }  // namespace
 
-Result<WritePlan> plan_write(const TableVersion& version, const EncodedRows& rows, OnConflict on_conflict,
-                             const Limits& limits) {
-  return Planner(version, rows, on_conflict, limits).run();
+Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
+                             OnConflict on_conflict) {
+  return Planner(version, locators, rows, on_conflict).run();
 }
 
 }  // namespace th::rows

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/limits.h"
 #include "rows/row_finder.h"
 #include "rows/write_outcome.h"
 
@@ -15,7 +14,7 @@ struct WritePlan {
 
 // Beside one slice of the rows it holds at most 24 bytes a row, however wide they are. For the thread that appends to
 // the table.
-Result<WritePlan> plan_write(const TableVersion& version, const EncodedRows& rows, OnConflict on_conflict,
-                             const Limits& limits);
+Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
+                             OnConflict on_conflict);
 
 }  // namespace th::rows
