@@ -6,6 +6,7 @@
 #include "os/posix_files.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
+#include "rows/column_codec.h"
 
 namespace th::rig {
 namespace {
@@ -57,6 +58,8 @@ class Bench {
     time_edges("edges anywhere", 1000, short_us, 2);
     time_edges("the same edges again", 1000, short_us, 2);
     time_edges("long edges anywhere", 100, 500 * short_us, 3);
+    time_single_rows();
+    time_decoding();
   }
 
  private:
@@ -128,6 +131,38 @@ class Bench {
       rows += scan(family, from_us, from_us + length_us);
     }
     fmt::print("{:30} {:8.1f} us for {} rows\n", name, (cpu_ns() - start_ns) / edges / 1e3, rows / edges);
+  }
+
+  // As a replace does.
+  void time_single_rows() {
+    constexpr int kRows = 2000;
+    const auto layout = replica_->partition().version()->find(kTable)->layout;
+    const double start_ns = cpu_ns();
+    for (int done = 0; done < kRows; ++done) {
+      const rows::Segment segment = random_.pick(layout->segments);
+      const std::array row{static_cast<std::uint32_t>(random_.below(segment.rows))};
+      for (std::uint32_t position = 1; position < layout->shape->columns(); ++position)
+        TH_CHECK(segment.block->read_column(position, layout->shape->type(position), row).has_value());
+    }
+    fmt::print("{:30} {:8.1f} us\n", "seven columns of any row", (cpu_ns() - start_ns) / kRows / 1e3);
+  }
+
+  // Of one block, within the CPU's caches.
+  void time_decoding() {
+    constexpr int kTimes = 500;
+    const auto layout = replica_->partition().version()->find(kTable)->layout;
+    const rows::Shape& shape = *layout->shape;
+    const rows::Segment& segment = *std::ranges::max_element(layout->segments, {}, &rows::Segment::rows);
+    for (std::uint32_t position = 0; position < shape.columns(); ++position) {
+      const ColumnType type = shape.type(position);
+      Bytes bytes;
+      rows::encode_column(segment.block->read_column(position, type).value(), type, bytes);
+      const double start_ns = cpu_ns();
+      for (int done = 0; done < kTimes; ++done)
+        TH_CHECK(rows::decode_whole(bytes, segment.rows, type, shape.dictionaries[position].get()).has_value());
+      fmt::print("decoding {:21} {:8.2f} ns a value\n", shape.schema.columns[position].name,
+                 (cpu_ns() - start_ns) / kTimes / segment.rows);
+    }
   }
 
   // Each family reads ten leaves of a day in its turn.

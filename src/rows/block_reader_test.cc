@@ -155,6 +155,8 @@ TEST_F(PagedBlock, PagesRowsAndWholeColumnsHoldWhatWasWrittenOnEveryInstructionS
     hwy::SetSupportedTargetsForTest(target);
     for (int round = 0; round < 100 && !HasFailure(); ++round) {
       const auto rows = static_cast<std::uint32_t>(1 + random.below(random.one_of({10, 600, 9000})));
+      // A new table now and then, so that the shared dictionary has room.
+      if (round % 10 == 0) shape = shapes.get(TableId(1 + files), shape->schema);
       check_columns(store(draw_columns(rows)));
     }
   }

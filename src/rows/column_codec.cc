@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "rows/kernels.h"
 #include "rows/numbering.h"
 #include "tallyhost/abi/chunk.h"
 
@@ -144,6 +145,15 @@ std::unexpected<Error> bad_column() {
   return fail(Code::corrupt, "bad_column", "a column of a block cannot be decoded");
 }
 
+// Replaces the page's codes, which are in `storage`.
+Packed values_of_codes(const EncodedPage& page, const Packed& codes, Buffer& storage) {
+  const Packed& distinct = page.dictionary->view().values;
+  if (distinct.width != 1 || codes.width != 1 || page.codes > 256) return look_up(distinct, codes, page.rows, storage);
+  translate_bytes(std::span(distinct.as<std::uint8_t>(), page.codes).subspan(codes.base),
+                  {reinterpret_cast<std::uint8_t*>(storage.data()), page.rows});
+  return {storage.data(), distinct.base, 1};
+}
+
 // Walks a column, and notes where its parts lie.
 class Mapper {
  public:
@@ -234,7 +244,7 @@ Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type) {
   const auto flags = page.nulls.bytes.empty() ? Packed() : unpack_narrow(page.nulls, page.rows, {0, 1}, nulls);
   if (!stored || !flags) return bad_column();
   ColumnView view = page.dictionary ? page.dictionary->view() : ColumnView();
-  view.values = page.dictionary && !view.own_codes ? look_up(view.values, *stored, page.rows, values) : *stored;
+  view.values = page.dictionary && !view.own_codes ? values_of_codes(page, *stored, values) : *stored;
   view.nulls = *flags;
   return OwnedColumn(view, std::move(values), std::move(nulls), view.own_codes ? page.dictionary : nullptr);
 }

@@ -10,18 +10,25 @@ namespace {
 constexpr unsigned kWidestShiftedBits = 56;  // Any wider, and a value could straddle nine bytes.
 constexpr std::size_t kMostFrameBytes = kFrameRows * sizeof(std::int64_t);
 
-// Writes up to 8 bytes past the packed values.
+// Writes up to 8 bytes past the packed values. Each step waits for the one before, so it takes
+// kTogether values, which fit kWidestShiftedBits unless there is just one.
+template <std::size_t kTogether>
 void pack_bits(std::span<const std::int64_t> values, std::int64_t base, unsigned bits, char* out) {
   std::uint64_t pending = 0;
   unsigned pending_bits = 0;
-  for (const std::int64_t value : values) {
-    pending |= Range{base, value}.spread() << pending_bits;
-    pending_bits += bits;
+  const auto put = [&](const std::int64_t* some, std::size_t count) {
+    std::uint64_t joined = 0;
+    for (std::size_t at = 0; at < count; ++at) joined |= Range{base, some[at]}.spread() << (at * bits);
+    pending |= joined << pending_bits;
+    pending_bits += count * bits;
     std::memcpy(out, &pending, sizeof pending);
     out += pending_bits / 8;
     pending = bits == 64 ? 0 : pending >> (pending_bits & ~7U);
     pending_bits %= 8;
-  }
+  };
+  std::size_t done = 0;
+  for (; done + kTogether <= values.size(); done += kTogether) put(&values[done], kTogether);
+  for (; done < values.size(); ++done) put(&values[done], 1);
 }
 
 // Calls `visit` with each frame. The last ones may not be read as they are, since no slack follows them.
@@ -89,7 +96,10 @@ void put_frames(std::span<const std::int64_t> values, Bytes& out) {
     writer.put(static_cast<std::int64_t>(Range{base, range.min}.spread()));
     writer.put(bits);
     base = range.min;
-    pack_bits(frame, base, bits, packed.data());
+    const auto pack = bits * 4 <= kWidestShiftedBits   ? pack_bits<4>
+                      : bits * 2 <= kWidestShiftedBits ? pack_bits<2>
+                                                       : pack_bits<1>;
+    pack(frame, base, bits, packed.data());
     out.append(packed.data(), (frame.size() * bits + 7) / 8);
   }
 }

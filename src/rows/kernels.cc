@@ -1,5 +1,7 @@
 #include "rows/kernels.h"
 
+#include <array>
+
 // Highway compiles the part of this file in HWY_NAMESPACE once for each instruction set.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "rows/kernels.cc"
@@ -198,6 +200,27 @@ void unpack(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_w
   if (out_width == 8) unpack_as(frames, base, reinterpret_cast<std::uint64_t*>(out));
 }
 
+// A shuffle looks into 16 entries at once.
+void translate(const std::uint8_t* table, [[maybe_unused]] std::size_t entries, std::uint8_t* bytes,
+               std::size_t count) {
+#if HWY_TARGET == HWY_SCALAR
+  for (std::size_t at = 0; at < count; ++at) bytes[at] = table[bytes[at]];
+#else
+  const Tag<std::uint8_t> lanes;
+  for (std::size_t at = 0; at < count; at += hn::Lanes(lanes)) {
+    const auto codes = hn::LoadU(lanes, bytes + at);
+    const auto low = hn::And(codes, hn::Set(lanes, 15));
+    const auto high = hn::Xor(codes, low);
+    auto found = hn::Zero(lanes);
+    for (std::uint32_t first = 0; first < entries; first += 16) {
+      const auto here = hn::Eq(high, hn::Set(lanes, static_cast<std::uint8_t>(first)));
+      found = hn::IfThenElse(here, hn::TableLookupBytes(hn::LoadDup128(lanes, table + first), low), found);
+    }
+    hn::StoreU(found, lanes, bytes + at);
+  }
+#endif
+}
+
 // The rest are plain loops, which the compiler does well once it may use the instruction set.
 std::uint32_t count(std::uint32_t rows, const std::uint64_t* mask) {
   std::uint32_t set = 0;
@@ -236,6 +259,7 @@ HWY_EXPORT(copy);
 HWY_EXPORT(list);
 HWY_EXPORT(test);
 HWY_EXPORT(unpack);
+HWY_EXPORT(translate);
 HWY_EXPORT(count);
 HWY_EXPORT(highest);
 HWY_EXPORT(extremes);
@@ -299,6 +323,12 @@ void copy_listed(const Packed& values, std::span<const std::uint32_t> rows, std:
 
 void unpack_frames(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out) {
   HWY_DYNAMIC_DISPATCH(unpack)(frames, base, out_width, out);
+}
+
+void translate_bytes(std::span<const std::uint8_t> table, std::span<std::uint8_t> bytes) {
+  alignas(16) std::array<std::uint8_t, 256> padded{};
+  std::ranges::copy(table, padded.begin());
+  HWY_DYNAMIC_DISPATCH(translate)(padded.data(), table.size(), bytes.data(), bytes.size());
 }
 
 std::uint64_t highest_offset(const Packed& values, std::uint32_t count) {

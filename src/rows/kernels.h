@@ -57,6 +57,9 @@ struct Frame {
 // Writes the values of one frame after another, less `base`, as integers of `out_width` bytes. No frame is wider.
 void unpack_frames(std::span<const Frame> frames, std::int64_t base, std::uint8_t out_width, std::byte* out);
 
+// Replaces each byte by that entry of the table, which has at most 256.
+void translate_bytes(std::span<const std::uint8_t> table, std::span<std::uint8_t> bytes);
+
 // The highest of the first `count` offsets from the base.
 std::uint64_t highest_offset(const Packed& values, std::uint32_t count);
 Range range_of(const std::int64_t* values, std::size_t count);
