@@ -200,6 +200,14 @@ TEST_F(KeyFilesTest, ErasingAKeyReadsNoOldBlock) {
   expect_scan(notes, key(7));
 }
 
+TEST_F(KeyFilesTest, ALargeTableThatNobodyReadsByKeyIsIndexedForDeletes) {
+  for (const std::string& path : key_files()) ASSERT_TRUE(host.disk().files().remove(path));
+  boot();
+  world.run_for(15s);
+  EXPECT_LE(block_reads([&] { erase(key(7)); }), kReadsOfNewBlocks);
+  EXPECT_FALSE(key_files_hold("note-08"));
+}
+
 TEST_F(KeyFilesTest, AColumnJoinsTheFilesOnceItIsRead) {
   const ScanSpec amounts{kTable, {kAmount}};
   expect_scan(amounts, key(1));

@@ -15,6 +15,10 @@ constexpr Duration kPauseAfterFailure = 10s;
 // A copy never takes the room that the log and checkpoints need: this many times its blocks' size must be free.
 constexpr std::uint64_t kFreeTimesBlocks = 32;
 
+// A table that nobody reads by key gets files without columns from this size on, where a delete by key would otherwise
+// keep calls waiting for over 10 ms.
+constexpr std::size_t kBlocksWorthAnIndex = 48;
+
 template <class T>
 bool same_owner(const std::weak_ptr<T>& weak, const std::shared_ptr<T>& shared) {
   return !weak.owner_before(shared) && !shared.owner_before(weak);
@@ -93,6 +97,7 @@ bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
 void KeyFiles::purge() {
   const std::lock_guard lock(mutex_);
   purge_due_ = true;
+  if (layout_->segments.size() >= kBlocksWorthAnIndex) add_demand({});
   wake();
 }
 

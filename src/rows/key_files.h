@@ -4,9 +4,9 @@
 
 namespace th::rows {
 
-// The key files of one table of one replica (docs/storage.md). It has none until a scan or a delete by key has
-// read the table on this node. They are then made in the background, nothing waits for them, and any may be lost. Safe
-// from any thread.
+// The key files of one table of one replica (docs/storage.md). A small table has none until a scan or a delete by
+// key has read it on this node. They are made in the background, nothing waits for them, and any may be lost. Safe from
+// any thread.
 class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
  public:
   KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout);
@@ -26,6 +26,7 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   // Takes over a file that an earlier run left, if it holds a block of this table.
   bool adopt(const std::string& name, const KeyFile::Head& head);
   // Soon replaces each file that holds a block which the table no longer has, so that deleted rows leave the disk.
+  // A large table that has no files yet gets them.
   void purge();
   // Removes all files, for good.
   void retire();

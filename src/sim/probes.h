@@ -40,6 +40,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "replica.spare_called",
     "rows_cache_eviction",
     "rows_damaged_block",
+    "rows_key_page",
     "partition_checkpoint_failed",
     "partition_over_memory_budget",
     "partition_write_repeated",
