@@ -9,7 +9,7 @@ namespace {
 // Under Zipf's law the first key left out then has an eighth of the last winner's total.
 constexpr std::size_t kKeysForAWinner = 8;
 // Keys beyond the roster hold about half of a Zipf total, and this many buckets a winner share it out thinly enough.
-constexpr std::size_t kBucketsForAWinner = 32;
+constexpr std::size_t kBucketsForAWinner = 64;
 constexpr std::size_t kBucketsForAKey = kBucketsForAWinner / kKeysForAWinner;
 // Bounds take two bytes a bucket in every slice.
 constexpr std::size_t kMostBuckets = 1 << 16;
@@ -19,6 +19,15 @@ bool is_ranked(const abi::TallyView& tally) { return tally.header.ranking != abi
 }  // namespace
 
 bool Rosters::empty() const { return std::ranges::none_of(rosters_, &std::optional<Roster>::has_value); }
+
+std::uint64_t Rosters::size_bytes() const {
+  constexpr std::uint64_t kKeyBytes = 64;  // With its edition, and its places in two tables.
+  std::uint64_t total = 0;
+  for (const std::optional<Roster>& roster : rosters_) {
+    if (roster) total += roster->keys.size() * kKeyBytes + roster->keys.key_bytes();
+  }
+  return total;
+}
 
 std::size_t Rosters::wanted_keys(const abi::TallyHeader& header) const {
   return std::max(kKeysForAWinner * header.keep, buckets_ / kBucketsForAKey);

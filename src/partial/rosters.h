@@ -21,7 +21,7 @@ class Rosters {
     Seating seating;
   };
 
-  // A top of 20 gets about `buckets` buckets, and a quarter as many keys. Slices of different eras do not add up.
+  // A top of 20 gets about `buckets` buckets, and an eighth as many keys. Slices of different eras do not add up.
   Rosters(std::uint32_t era, std::uint32_t buckets) : era_(era), buckets_(buckets) {}
 
   std::uint32_t era() const { return era_; }
@@ -43,6 +43,7 @@ class Rosters {
   enum class Lesson : std::uint8_t { winners, leaders };
   // The next edition, with the winners or all the leaders of these whole tallies. Nothing if it has them all.
   std::optional<Rosters> taught(std::span<const abi::TallyView> whole, Lesson lesson) const;
+  std::uint64_t size_bytes() const;
   std::uint64_t learnt_keys() const { return learnt_keys_; }
 
  private:

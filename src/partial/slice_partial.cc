@@ -165,7 +165,18 @@ Result<std::optional<SlicePartial>> SlicePartial::minus(const SlicePartial& remo
     write_with_sums_negated(out, gone);
   }
   const SlicePartial negated = TH_TRY(read(std::move(bytes), kTallied));
-  return TH_TRY(sum(std::array{this, &negated}, rosters, budget));
+  SlicePartial rest = TH_TRY(sum(std::array{this, &negated}, rosters, budget));
+  bool shorter = false;
+  const auto remaining = [&](const abi::TallyView& tally) {
+    const bool bounded = bounds_of(static_cast<std::size_t>(&tally - rest.views().data())) != nullptr;
+    TallyRows rows = bounded ? rows_with_values(tally) : all_rows(tally);
+    shorter = shorter || rows.size() < tally.size();
+    return rows;
+  };
+  if (Bytes listed = abridged() ? rewrite(rest.views(), remaining) : Bytes(); shorter) {
+    rest.tallies_ = TH_TRY(Tallies::read(std::move(listed)));
+  }
+  return rest;
 }
 
 Result<SlicePartial> SlicePartial::abridged_by(const Rosters& rosters, const abi::Budget& budget) const {

@@ -57,9 +57,23 @@ bool can_subtract(const abi::TallyView& base, bool abridged, const abi::TallyVie
       remains =
           std::max(remains, judge(base.columns[column], listed.rows[i], removed.columns[column], listed.numbers[i]));
     }
-    if (remains != Remains::some) return false;
+    if (remains == Remains::unknown_value || (remains == Remains::perhaps_none && !abridged)) return false;
   }
   return true;
+}
+
+TallyRows rows_with_values(const abi::TallyView& tally) {
+  const auto has_value = [&](const abi::ColumnView& column, std::uint32_t row) {
+    if (column.header.sparse) return column.ends.extent(row).first < column.ends.extent(row).second;
+    const abi::Merge merge = column.header.merge;
+    const abi::Wide nothing = merge == abi::Merge::min ? abi::kNoMinimum : abi::kNoMaximum;
+    return column.values.wide(row) != (merge == abi::Merge::sum ? abi::Wide{} : nothing);
+  };
+  TallyRows rows = all_rows(tally);
+  std::erase_if(rows, [&](std::uint32_t row) {
+    return std::ranges::none_of(tally.columns, [&](const abi::ColumnView& column) { return has_value(column, row); });
+  });
+  return rows;
 }
 
 void write_with_sums_negated(TallyWriter& out, const abi::TallyView& tally) {

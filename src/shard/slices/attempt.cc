@@ -30,6 +30,12 @@ Scope scope_of(Shelf& shelf, const SliceOrder& order) {
   return shelf.timelines.reach(table, members, order.family->columns(), now);
 }
 
+Result<Slice> sum_and_remember(WindowSum& sums, const Scope& scope, Range window) {
+  Result<Slice> sum = sums.sum(scope, window);
+  if (sum && sums.rosters() == nullptr) sums.remember(scope, window, *sum);
+  return sum;
+}
+
 // A receipt has each partition's rows, so each is added up on its own.
 Result<Slice> sum_apart(WindowSum& sums, const Scope& scope, const SliceOrder& order,
                         std::span<CoveredDetail> details) {
@@ -75,7 +81,7 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
           expected_rows]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
     WindowSum sums(*shelf, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
-    const Result<Slice> whole = sums.sum(scope, window);
+    const Result<Slice> whole = sum_and_remember(sums, scope, window);
     family->note_failure(expected_rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
     // The coordinator then orders the partitions again, and that order does not abridge.
     if (!whole) return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
@@ -117,9 +123,10 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {
-    return job.wants_receipt ? sum_apart(sums, scope, order, details) : sums.sum(scope, order.window);
+    return job.wants_receipt ? sum_apart(sums, scope, order, details) : sum_and_remember(sums, scope, order.window);
   };
-  Result<Slice> sum = add_up();
+  const auto recalled = job.wants_receipt ? std::nullopt : sums.recall(scope, order.window).value_or(std::nullopt);
+  Result<Slice> sum = recalled ? *recalled : add_up();
   if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
   // Bounds that would not prove this host's own top will not prove that of all hosts.
   if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
@@ -132,7 +139,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (!sum) return stall_of(sums, scope);
   if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
   if (rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
-  if (sums.rosters() == nullptr) learn_from(*shelf, family, order.window, *sum);
+  if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, *sum);
 
   Abridgement abridgement = sum->partial.abridgement(sum->rows);
   if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows);
@@ -147,7 +154,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
         return shard.version == member.version.get() ||
                shard.version->find(family.table())->position == member.table->position;
       })};
-  if (order.check && rows > shelf->sizes.leaf && !job.wants_receipt) {
+  if (order.check && rows > shelf->sizes.leaf && !job.wants_receipt && !recalled) {
     outcome.contradiction =
         cross_check(sums, scope, order.window, *sum, shelf->sizes, job.budget, *order.check).value_or(std::nullopt);
   }

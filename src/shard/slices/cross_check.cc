@@ -22,8 +22,11 @@ Result<std::optional<std::string>> cross_check(WindowSum& sums, const Scope& sco
   if (older.rows + newer.rows != whole.rows) return "its count of rows";
   const SlicePartial both =
       TH_TRY(SlicePartial::sum(std::array{&older.partial, &newer.partial}, sums.rosters(), budget));
-  if (!both.lists_like(whole.partial)) return std::nullopt;
-  const auto member = TH_TRY(find_difference(std::array{both.bytes()}, std::array{whole.partial.bytes()}));
+  // Keys that were left without a value may be listed or not, so only winners above those are compared.
+  const bool clear = both.has_clear_winners(abi::Ranking::spanning) && both.has_clear_winners(abi::Ranking::local);
+  if (!clear || !both.lists_like(whole.partial)) return std::nullopt;
+  const auto member =
+      TH_TRY(find_difference(std::array{both.bytes()}, std::array{whole.partial.bytes()}, Compared::winners));
   return member ? std::optional(fmt::format("its member '{}'", *member)) : std::nullopt;
 }
 

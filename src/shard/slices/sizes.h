@@ -38,8 +38,8 @@ struct Sizes {
   }
   // The most in a page: enough to pay for those visits, and at most 65,536, which take 2 ms to sort.
   double page(std::size_t partitions) const { return std::min(2 * paged(partitions), leaf / 4); }
-  // 1,024. See Rosters.
-  std::uint32_t buckets = std::max(static_cast<std::uint32_t>(edge), 1U);
+  // 2,048. See Rosters. With half as many, a top of accounts under Zipf 0.8 failed to prove itself over weeks.
+  std::uint32_t buckets = std::max(static_cast<std::uint32_t>(2 * edge), 1U);
 };
 
 }  // namespace th::slices

@@ -22,8 +22,8 @@ SliceStore::Found SliceStore::find(const Key& key) {
 }
 
 void SliceStore::put(const Key& key, Found kept, double cost_rows) {
-  const std::uint64_t size_bytes =
-      kEntryBytes + (kept.slice ? kept.slice->partial.size_bytes() : kept.page->size_bytes());
+  const std::uint64_t size_bytes = (kept.rosters ? kept.rosters->size_bytes() : 0) + kEntryBytes +
+                                   (kept.slice ? kept.slice->partial.size_bytes() : kept.page->size_bytes());
   const std::lock_guard lock(mutex_);
   const auto [place, is_new] = places_.try_emplace(key, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back(key) : entries_[place->second];

@@ -39,6 +39,7 @@ class SliceStore {
   struct Found {
     std::shared_ptr<const Slice> slice;  // At most one of these is set.
     std::shared_ptr<const Page> page;
+    std::shared_ptr<const Rosters> rosters;  // Of the slice, if they are not its family's.
     std::uint64_t position = 0;
   };
 

@@ -77,10 +77,10 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
     }
   }
   for (const int count : reused) EXPECT_GT(count, 500);
-  for (const char* probe :
-       {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
-        "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted", "slices.order_waited",
-        "slices.changes_forgotten", "slices.history_replaced", "slices.cross_checked"}) {
+  for (const char* probe : {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract",
+                            "slices.made_whole", "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted",
+                            "slices.order_waited", "slices.changes_forgotten", "slices.history_replaced",
+                            "slices.cross_checked", "slices.fixed_window_recalled"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }

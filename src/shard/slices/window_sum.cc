@@ -245,7 +245,7 @@ Result<bool> WindowSum::add_kept(const Scope& scope, Range range, Terms& terms) 
     if (!patch) return false;
     if (patch->removed.empty() && !patch->added.empty() && rows_in(patch->added) < sizes_.newer && patch->lasts) {
       std::ranges::move(patch->added, std::back_inserter(terms.newer));
-    } else if ((found.slice = TH_TRY(patched(scope, found.slice, *std::move(patch))))) {
+    } else if ((found.slice = TH_TRY(patched(scope, found.slice, *std::move(patch), rosters_.get())))) {
       shelf_.store.put(key, {.slice = found.slice, .position = position});
     }
   }
@@ -255,7 +255,8 @@ Result<bool> WindowSum::add_kept(const Scope& scope, Range range, Terms& terms) 
 }
 
 // Null if the removed rows cannot be subtracted. Rows are added first, since some that went may be among them.
-Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch) {
+Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch,
+                                             const Rosters* rosters) {
   const auto run = [&](Stretches& stretches) -> Result<Slice> {
     if (stretches.empty()) return Slice();
     return runner_.run(std::array{Reading{input_, scope.moment->members(), std::move(stretches)}},
@@ -265,12 +266,12 @@ Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& o
   const Slice removed = TH_TRY(run(patch.removed));
   if (added.rows == 0 && removed.rows == 0) return old;
   TH_PROBE("slices.patched");
-  Slice sum = added.rows == 0 ? *old : TH_TRY(plus(*old, added, rosters_.get()));
+  Slice sum = added.rows == 0 ? *old : TH_TRY(plus(*old, added, rosters));
   if (removed.rows == 0) return std::make_shared<const Slice>(std::move(sum));
 
   if (!blank_) blank_ = TH_TRY(runner_.run({}, SlicePartial::kTallied));
   const SlicePartial gone = TH_TRY(plus({}, removed, nullptr)).partial;
-  auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters_.get(), setup_.budget));
+  auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters, setup_.budget));
   TH_ENSURE(sum.rows >= removed.rows, "a slice has the rows that were removed from it");
   if (!rest) {
     TH_PROBE("slices.cannot_subtract");
@@ -306,12 +307,19 @@ Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
   const bool few = edge_rows < sizes_.leaf / 2 &&
                    (rosters_ != nullptr || edge_rows * setup_.family.selectivity() < sizes_.of_a_partition);
   absl::InlinedVector<Slice, 2> steps;
+  Result<> folded;
+  // Abridged steps are folded together while they are in the CPU's cache.
+  const auto take = [&](Slice step) {
+    if (step.rows == 0 && !(steps.empty() && terms.slices.empty())) return;
+    if (rosters_ == nullptr || steps.empty() || !folded) return steps.push_back(std::move(step));
+    Result<Slice> sum = plus(steps.back(), step, rosters_.get());
+    if (!sum) return void(folded = std::unexpected(std::move(sum).error()));
+    steps.back() = *std::move(sum);
+  };
   if (runs) {
     TH_TRY(runner_.run_in_steps(readings, few ? SlicePartial::kListed : SlicePartial::kTallied,
-                                few ? sizes_.step : INFINITY, [&](Slice step) {
-                                  if (step.rows > 0 || (steps.empty() && terms.slices.empty()))
-                                    steps.push_back(std::move(step));
-                                }));
+                                few ? sizes_.step : INFINITY, take));
+    TH_TRY(std::move(folded));
   }
 
   absl::InlinedVector<const SlicePartial*, 16> parts;

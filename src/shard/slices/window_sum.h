@@ -32,6 +32,9 @@ class WindowSum {
 
   // After an error, either stall() is set or the window cannot be had from slices.
   Result<Slice> sum(const Scope& scope, Range window);
+  // See fixed_windows.cc. `whole` is a sum() without rosters.
+  Result<std::optional<Slice>> recall(const Scope& scope, Range window);
+  void remember(const Scope& scope, Range window, const Slice& whole);
   // Only makes the slices that sum() needs.
   Result<> prepare(const Scope& scope, Range window);
 
@@ -56,7 +59,7 @@ class WindowSum {
   Result<> add_slices(const Scope& scope, Range slices, Level level, Terms& terms);
   Result<> add_slice(const Scope& scope, Range range, Level level, Terms& terms);
   Result<bool> add_kept(const Scope& scope, Range range, Terms& terms);
-  Result<Shared> patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch);
+  Result<Shared> patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch, const Rosters* rosters);
   Shared keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows);
   Result<Slice> add_up(const Scope& scope, Terms terms, Range banded = {});
   Result<Slice> plus(const Slice& base, const Slice& further, const Rosters* rosters) const;
