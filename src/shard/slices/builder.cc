@@ -47,6 +47,7 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
     Chore& chore = (overlapping != end ? overlapping : chores_.try_emplace(end, next, wish, timeline))->second;
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
+    chore.wish.wanted_until = std::max(chore.wish.wanted_until, wish.wanted_until);
     chore.waiters.push_back(waiter);
   }
   start_turns();
@@ -62,8 +63,10 @@ bool Builder::is_building(const Family& family, Range window) const {
 void Builder::start_turns() {
   Env& env = shelf_->env;
   while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
-    const auto urgency = [](const auto& each) {
-      return std::tuple(!each.second.running, each.second.wish.pace, each.second.reached, each.first.timeline);
+    const auto urgency = [now = env.loop.now()](const auto& each) {
+      const Chore& chore = each.second;
+      return std::tuple(!chore.running, chore.wish.pace, chore.wish.wanted_until > now, chore.reached,
+                        each.first.timeline);
     };
     auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
     if (chore.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending())) return;

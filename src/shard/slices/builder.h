@@ -26,6 +26,7 @@ class Builder {
     Range window;
     bool abridges = false;
     Pace pace = Pace::urgent;
+    Instant wanted_until = Instant::max();  // After that it gives way to what somebody still waits for.
   };
 
   Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler);
