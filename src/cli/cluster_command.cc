@@ -141,6 +141,8 @@ void add_up(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   command.add_option("--zones", request.zones, "Spread the nodes over this many zones")->check(CLI::Range(1, 1000));
   command.add_option("--cores", request.cores, "Size each node's threads for this many cores")
       ->check(CLI::Range(1, 1024));
+  command.add_option("--memory-mib", request.memory_mib, "Keep each node within this much memory [an equal share]")
+      ->check(CLI::PositiveNumber);
   command.add_flag_function(
       "--tls,!--no-tls", [&request](std::int64_t votes) { request.tls = votes > 0; },
       "Use TLS, with certificates made in DIR/tls; it is remembered");

@@ -19,7 +19,7 @@
 namespace th {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, partitions, replicas, base_port, zones, cores, gateways,
-                                                limits)
+                                                limits, memory_mib)
 
 namespace {
 
@@ -119,6 +119,7 @@ Result<> LocalCluster::revise(const LocalRequest& request) {
   settings_.replicas = request.replicas.value_or(settings_.replicas);
   settings_.base_port = request.base_port.value_or(settings_.base_port);
   settings_.zones = request.zones.value_or(settings_.zones);
+  settings_.memory_mib = request.memory_mib.value_or(settings_.memory_mib);
   settings_.cores = request.cores.value_or(settings_.cores);
   for (const std::string& limit : request.limits) {
     std::erase_if(settings_.limits, [&](const std::string& old) { return limit_name(old) == limit_name(limit); });
@@ -196,7 +197,8 @@ std::vector<std::string> LocalCluster::node_arguments(const ClusterFile::Node& n
   add("--secret-file", secret_file());
   if (!file_.ca.empty()) add("--tls-dir", dir_ / kTlsFolder);
   add("--cores", std::to_string(settings_.cores != 0 ? settings_.cores : share));
-  add("--memory", fmt::format("{}MiB", available_memory_bytes() / file_.nodes.size() / 1_MiB));
+  const std::uint64_t share_mib = available_memory_bytes() / file_.nodes.size() / 1_MiB;
+  add("--memory", fmt::format("{}MiB", settings_.memory_mib != 0 ? settings_.memory_mib : share_mib));
   // When every address has changed, the catalog's record of them is no help.
   const std::size_t seeds = readdressed_ && formed() ? file_.nodes.size() : std::min(kSeeds, file_.nodes.size());
   std::string addresses;

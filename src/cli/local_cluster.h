@@ -13,15 +13,16 @@ struct LocalSettings {
   std::uint32_t partitions = 120;
   std::uint32_t replicas = 3;
   std::uint32_t base_port = 7101;
-  std::uint32_t zones = 0;  // Nodes take turns among this many.
-  std::uint32_t cores = 0;  // For each node; zero shares out the machine's.
+  std::uint32_t zones = 0;       // Nodes take turns among this many.
+  std::uint32_t cores = 0;       // For each node; zero shares out the machine's.
+  std::uint32_t memory_mib = 0;  // Likewise.
   std::vector<std::uint32_t> gateways;
   std::vector<std::string> limits;  // "name=value"
 };
 
 // What is absent stays as it was, or takes its default in a new cluster.
 struct LocalRequest {
-  std::optional<std::uint32_t> nodes, gateways, partitions, replicas, base_port, zones, cores;
+  std::optional<std::uint32_t> nodes, gateways, partitions, replicas, base_port, zones, cores, memory_mib;
   std::optional<bool> tls;
   std::vector<std::string> limits;
 };

@@ -26,7 +26,7 @@ struct NodeConfig {
   std::string zone;
   NodeRole role = NodeRole::data;
   unsigned cores = 0;              // Zero for all that the process may use.
-  std::uint64_t memory_bytes = 0;  // Likewise. It only chooses the defaults of `limits`.
+  std::uint64_t memory_bytes = 0;  // Likewise. It also chooses the defaults of `limits`.
   log::Level log_level = log::Level::info;
   Limits limits;
 };

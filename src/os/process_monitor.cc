@@ -1,11 +1,9 @@
 #include "os/process_monitor.h"
 
-#include <unistd.h>
-
 #include <ctime>
-#include <fstream>
 
 #include "base/log.h"
+#include "os/memory_watch.h"
 #include "os/process.h"
 
 namespace th {
@@ -49,12 +47,9 @@ void ProcessMonitor::schedule() {
 void ProcessMonitor::sample() {
   follow(cpu_, CLOCK_PROCESS_CPUTIME_ID);
   follow(loop_cpu_, CLOCK_THREAD_CPUTIME_ID);
-  std::uint64_t mapped_pages = 0;
-  std::uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  const std::uint64_t resident_bytes = resident_pages * getpagesize();
-  resident_.Set(static_cast<double>(resident_bytes));
-  if (resident_bytes > kHugePagesFromBytes) allow_huge_pages(true);
+  const std::uint64_t resident = resident_bytes();
+  resident_.Set(static_cast<double>(resident));
+  if (resident > kHugePagesFromBytes) allow_huge_pages(true);
 }
 
 }  // namespace th

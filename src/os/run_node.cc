@@ -9,6 +9,7 @@
 #include "os/control_group.h"
 #include "os/http_server.h"
 #include "os/logging.h"
+#include "os/memory_watch.h"
 #include "os/peer_network.h"
 #include "os/process.h"
 #include "os/process_compiler.h"
@@ -112,7 +113,8 @@ class Runtime {
     loop_.drop_tasks();
   }
 
-  Result<> run(const NodeOptions& options) {
+  Result<> run(const NodeOptions& options, std::uint64_t memory_bytes) {
+    const MemoryWatch memory(memory_bytes, metrics_);
     const StopSignal signal(loop_, [this] { stop(); });
     node_ = TH_TRY(Node::open(env_, options));
     // Only now: during recovery, a refusal sends peers and clients elsewhere at once, where a queue would hold them.
@@ -154,13 +156,15 @@ Result<> run_node(NodeConfig config) {
   TH_TRY(check_config(config));
   config.data_dir = std::filesystem::absolute(config.data_dir);
   if (config.cores == 0) config.cores = available_cores();
+  if (config.memory_bytes == 0) config.memory_bytes = available_memory_bytes();
+  MemoryWatch::set_bound(config.memory_bytes);
   EventLoop loop;
   Resources resources = TH_TRY(acquire(loop, config));
   const NodeOptions options = node_options(config, resources);
 
   start_logging(config.id, config.log_level);
   fit_connections(config.limits);
-  const Result<> outcome = Runtime(loop, config, resources, options).run(options);
+  const Result<> outcome = Runtime(loop, config, resources, options).run(options, config.memory_bytes);
   if (outcome) log::info("stopped");
   finish_logging();
   return outcome;

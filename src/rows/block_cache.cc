@@ -41,7 +41,12 @@ Charge::~Charge() {
 BlockCache::BlockCache(std::uint64_t capacity_bytes, Metrics& metrics)
     : capacity_bytes_(capacity_bytes),
       loads_(metrics.counter("row_cache_loads_total", "Pages, columns and indexes decoded into the row cache.")),
-      used_gauge_(metrics.gauge("row_cache_bytes", "Memory held by the row cache.")) {}
+      used_gauge_(metrics.gauge("row_cache_bytes", "Memory held by the row cache.")),
+      account_([this] { return used_bytes(); },
+               [this, capacity_bytes](std::uint64_t size_bytes) {
+                 capacity_bytes_ = std::min(size_bytes, capacity_bytes);
+                 make_room();
+               }) {}
 
 std::uint64_t BlockCache::settled_bytes() const {
   const std::uint64_t used = used_bytes_;
@@ -100,7 +105,12 @@ BlockCache::Queue& BlockCache::choose_queue(bool last_resort) {
 void BlockCache::charge(std::uint64_t size_bytes) {
   loads_.Increment();
   used_gauge_.Increment(static_cast<double>(size_bytes));
-  if ((used_bytes_ += size_bytes) <= capacity_bytes_) return;
+  used_bytes_ += size_bytes;
+  make_room();
+}
+
+void BlockCache::make_room() {
+  if (used_bytes_ <= capacity_bytes_) return;
   std::unique_lock lock(mutex_);
   // Enough for every entry to lose its mark and then go. Pinned ones would keep it going for ever.
   std::size_t steps = 2 * (on_trial_.entries.size() + settled_.entries.size() + maps_.entries.size());

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/memory_account.h"
 #include "base/metrics.h"
 #include "rows/part.h"
 
@@ -65,10 +66,11 @@ class BlockCache {
   std::uint64_t settled_bytes() const;
   // Which gives up its head next. With `last_resort`, the settled entries have had their turns.
   Queue& choose_queue(bool last_resort);
+  void make_room();
   // Returns false if it is in use, and stays.
   static bool try_evict(const Entry& entry);
 
-  const std::uint64_t capacity_bytes_;
+  std::atomic<std::uint64_t> capacity_bytes_;  // Less than was set, while the node is short of memory.
   std::atomic<std::uint64_t> used_bytes_ = 0;
   prometheus::Counter& loads_;
   prometheus::Gauge& used_gauge_;
@@ -78,6 +80,7 @@ class BlockCache {
   Queue maps_;
   std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
   std::size_t reviews_due_ = 0;
+  MemoryAccount::Cache account_;
 };
 
 }  // namespace th::rows

@@ -1,11 +1,14 @@
 #pragma once
 
+#include "base/memory_account.h"
 #include "rows/numbering.h"
 #include "rows/row_selector.h"
 
 namespace th::rows {
 
-// Selected rows, listed one by one, for scans that cannot copy whole runs. It keeps their blocks pinned.
+// Selected rows, listed one by one, for scans that cannot copy whole runs. It keeps the blocks of the first
+// rows pinned, and copies the others, so that a long list does not take the row cache from other calls. Its memory
+// is leased.
 class RowList {
  public:
   struct Entry {
@@ -14,7 +17,7 @@ class RowList {
   };
 
   void clear();
-  void add(const RowSelector& selector, const Piece& piece);
+  Result<> add(const RowSelector& selector, const Piece& piece);
 
   // The rows not yet taken.
   std::span<const Entry> rest() const { return std::span(entries_).subspan(taken_); }
@@ -23,18 +26,25 @@ class RowList {
   const ColumnView& view(Entry entry, std::size_t column) const { return views_[entry.first_view + column]; }
 
   // Brings together the rows with one value of the column `key`, and sorts each group by the columns `then_by`.
-  void group(std::size_t key, std::span<const std::size_t> then_by);
+  Result<> group(std::size_t key, std::span<const std::size_t> then_by);
 
  private:
-  std::uint32_t number_groups(std::size_t key);
+  void copy_last_source(std::size_t columns);
+  ColumnView copy_of(const ColumnView& view, std::span<const std::uint32_t> rows);
+  Result<> lease(std::size_t rows, std::size_t groups);
+  Result<std::uint32_t> number_groups(std::size_t key);
   void scatter(std::optional<std::size_t> leading);
   bool before(Entry left, Entry right, std::span<const std::size_t> columns) const;
 
+  MemoryAccount::Lease lease_;
   std::vector<Entry> entries_;
   std::size_t taken_ = 0;
   std::vector<ColumnView> views_;
   std::vector<std::shared_ptr<const void>> pins_;
+  std::vector<Buffer> copies_;
+  std::uint64_t copied_bytes_ = 0;
   std::uint64_t last_source_ = 0;
+  std::size_t last_source_begin_ = 0;  // In entries_.
 
   // Scratch space of group().
   Numbering<std::int64_t> integer_keys_;

@@ -100,7 +100,7 @@ Result<> TableScan::copy_runs() {
     const Piece piece = TH_TRY(selector_.next(writer_.room()));
     if (piece.selected == 0) break;
     if (!writer_.takes_runs(selector_.columns())) {
-      list_.add(selector_, piece);
+      TH_TRY(list_.add(selector_, piece));
       return list_rows(enough_rows);
     }
     writer_.append(selector_.columns(), piece);
@@ -112,7 +112,7 @@ Result<> TableScan::list_rows(std::uint64_t rows) {
   while (list_.rest().size() < rows) {
     const Piece piece = TH_TRY(selector_.next(kMaskRows));
     if (piece.selected == 0) break;
-    list_.add(selector_, piece);
+    TH_TRY(list_.add(selector_, piece));
   }
   return {};
 }
@@ -122,8 +122,7 @@ Result<> TableScan::list_groups() {
   if (list_.rest().size() > most_grouped_rows_) {
     return fail(Code::budget, "rows", "a grouped input takes at most {} rows of one partition", most_grouped_rows_);
   }
-  list_.group(columns_.group_key, columns_.group_order);
-  return {};
+  return list_.group(columns_.group_key, columns_.group_order);
 }
 
 }  // namespace th::rows

@@ -37,7 +37,7 @@ TH_IN_HANDLER std::uint64_t pages_below(std::size_t page) {
 }
 
 std::unexpected<Error> no_memory() {
-  return fail(Code::unavailable, "no_memory", "the node has no memory for an instance: {}",
+  return fail(Code::unavailable, kNoMemory, "the node has no memory for an instance: {}",
               std::system_category().message(errno));
 }
 
@@ -98,6 +98,7 @@ Result<> Instance::grow_to(std::size_t size_bytes) {
   TH_CHECK(size_bytes >= guard_.size_bytes);
   const std::size_t wanted_bytes = size_bytes - guard_.size_bytes;
   if (wanted_bytes > open_bytes_) {
+    TH_TRY(lease_.grow_to(wanted_bytes));
     if (mprotect(start_ + open_bytes_, wanted_bytes - open_bytes_, PROT_READ | PROT_WRITE) != 0) return no_memory();
     open_bytes_ = wanted_bytes;
     resident_bytes_ = std::max(resident_bytes_, wanted_bytes);
@@ -205,6 +206,7 @@ void Instance::close_unused(std::size_t used_bytes) {
   if (resident_bytes_ - open_bytes_ > kKeptClosedBytes &&
       madvise(start_ + open_bytes_, resident_bytes_ - open_bytes_, MADV_DONTNEED) == 0) {
     resident_bytes_ = open_bytes_;
+    lease_.shrink_to(resident_bytes_);
   }
   needlessly_wiped_bytes_ = 0;
   largest_use_bytes_ = 0;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/result.h"
+#include "base/memory_account.h"
 #include "sandbox/in_handler.h"
 #include "sandbox/native_abi.h"
 
@@ -58,6 +58,8 @@ class Instance {
   std::uint32_t stack_pointer() const;
   // An upper bound of the linear memory that is backed by pages.
   std::size_t resident_bytes() const { return resident_bytes_; }
+  // Covers resident_bytes() while the instance is in use. An idle one counts as a cache.
+  MemoryAccount::Lease& lease() { return lease_; }
   ThControl& control() const { return *reinterpret_cast<ThControl*>(memory_ - TH_CONTROL_BELOW_MEMORY); }
   // The native stack, with its guard, runs from here up to control().
   std::uintptr_t stack_floor() const;
@@ -88,6 +90,7 @@ class Instance {
   void close_unused(std::size_t used_bytes);
   void use_huge_pages();
 
+  MemoryAccount::Lease lease_;
   std::byte* reservation_;
   std::byte* memory_;
   NullGuard guard_;

@@ -9,10 +9,10 @@
 namespace th {
 
 // The idle instances of one function. Each function has its own pool, so that a small one never pays for wiping
-// what a large one grew. All pools of a process share one bound on idle memory. Safe from any thread.
+// what a large one grew. All pools of a process are one cache in its MemoryAccount. Safe from any thread.
 class InstancePool {
  public:
-  InstancePool() = default;
+  InstancePool();
   InstancePool(const InstancePool&) = delete;
   InstancePool& operator=(const InstancePool&) = delete;
   ~InstancePool();
@@ -33,6 +33,9 @@ class InstancePool {
     bool stale = false;
   };
 
+  class All;
+
+  static All& all();
   std::unique_ptr<Instance> take_idle();
 
   std::mutex mutex_;

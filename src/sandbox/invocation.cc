@@ -37,7 +37,7 @@ std::string_view describe(ThTrap trap) {
 }
 
 std::unexpected<Error> broken() {
-  return fail(Code::unavailable, "no_memory", "the node cannot open a page of an instance's memory");
+  return fail(Code::unavailable, kNoMemory, "the node cannot open a page of an instance's memory");
 }
 
 }  // namespace
@@ -121,6 +121,7 @@ Result<> Invocation::append_output(std::string_view bytes) {
   if (output_.size() + bytes.size() > budget_.partial_bytes) {
     return fail(Code::budget, "partial_bytes", "the function's output exceeds {} bytes", budget_.partial_bytes);
   }
+  TH_TRY(output_lease_.grow_to(output_.size() + bytes.size()));
   output_ += bytes;
   return {};
 }

@@ -44,6 +44,7 @@ class Invocation {
   Instance& instance_;
   const abi::Budget& budget_;
   Watch watch_;
+  MemoryAccount::Lease output_lease_;
   Bytes output_;
   const abi::Stage* stage_ = nullptr;
   RowSource* rows_ = nullptr;

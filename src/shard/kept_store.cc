@@ -23,13 +23,19 @@ Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Insta
 }
 
 Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
-  if (kept_bytes_ + holding.size_bytes > env_.limits.kept_tally_bytes) {
+  // The last eighth is for the tallies of cheap calls.
+  const std::uint64_t most = env_.limits.kept_tally_bytes;
+  const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes && !kept_.empty();
+  if (kept_bytes_ + holding.size_bytes > most - (dear ? most / 8 : 0)) {
     return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
   }
+  MemoryAccount::Lease lease;
+  TH_TRY(lease.adopt(holding.size_bytes));
   kept_bytes_ += holding.size_bytes;
   const KeptId id = last_id_ = last_id_.next();
   const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
-  kept_.emplace(id, Kept{std::move(holding), env_.loop.start_timer(lifetime, [this, id] { release(id); })});
+  kept_.emplace(
+      id, Kept{std::move(holding), env_.loop.start_timer(lifetime, [this, id] { release(id); }), std::move(lease)});
   return id;
 }
 
@@ -38,7 +44,7 @@ bool KeptStore::crowded() const { return kept_bytes_ > env_.limits.kept_tally_by
 void KeptStore::release(KeptId id) {
   const auto entry = kept_.extract(id);
   if (!entry) return;
-  auto& [holding, expiry] = entry.mapped();
+  auto& [holding, expiry, lease] = entry.mapped();
   kept_bytes_ -= holding.size_bytes;
   env_.loop.cancel_timer(expiry);
   if (holding.on_release) holding.on_release();

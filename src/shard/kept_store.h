@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/memory_account.h"
 #include "partial/partial.h"
 #include "shard/protocol.h"
 
@@ -31,6 +32,7 @@ class KeptStore {
   struct Kept {
     Holding holding;
     Loop::TimerId expiry;
+    MemoryAccount::Lease lease;
   };
 
   void answer_locally(KeptId id, Bytes question, Done<Bytes> done);

@@ -12,6 +12,20 @@ constexpr std::uint64_t kEntryBytes = 320;
 
 }  // namespace
 
+SliceStore::SliceStore(std::uint64_t budget_bytes)
+    : budget_bytes_(budget_bytes),
+      account_([this] { return size_bytes(); },
+               [this, budget_bytes](std::uint64_t most) { confine(std::min(most, budget_bytes)); }) {}
+
+// A step at a time, so that calls find their slices meanwhile.
+void SliceStore::confine(std::uint64_t budget_bytes) {
+  for (;;) {
+    const std::lock_guard lock(mutex_);
+    if (entries_.empty() || size_bytes_ + other_bytes_ <= budget_bytes) return void(budget_bytes_ = budget_bytes);
+    step();
+  }
+}
+
 SliceStore::Found SliceStore::find(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto place = places_.find(key);

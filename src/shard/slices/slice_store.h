@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/memory_account.h"
 #include "partial/slice_partial.h"
 #include "shard/slices/page.h"
 
@@ -43,7 +44,7 @@ class SliceStore {
     std::uint64_t position = 0;
   };
 
-  explicit SliceStore(std::uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  explicit SliceStore(std::uint64_t budget_bytes);
 
   Found find(const Key& key);
   // Unless it has one of a later position. Making it again would cost about as much as scanning `cost_rows`; zero keeps
@@ -65,17 +66,19 @@ class SliceStore {
     std::uint8_t lives = 1;
   };
 
+  void confine(std::uint64_t budget_bytes);
   void step();
   void drop(std::size_t at);
 
-  const std::uint64_t budget_bytes_;
   mutable std::mutex mutex_;
+  std::uint64_t budget_bytes_;  // Less than was set, while the node is short of memory.
   std::deque<Entry> entries_;
   absl::flat_hash_map<Key, std::size_t> places_;
   std::size_t hand_ = 0;
   double steps_due_ = 0;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t other_bytes_ = 0;
+  MemoryAccount::Cache account_;
 };
 
 }  // namespace th::slices
