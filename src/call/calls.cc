@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "call/bound_plan.h"
@@ -162,11 +163,13 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   Pending& pending = pending_.at(number);
   if (reply) router_.note_answer(pending.asked);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
+    if (pending.assembly) return add_piece(number, pending, std::move(outcome->result));
     if (pending.flow && !outcome->result && outcome->result.error().reason == "overloaded") {
       admission_.note_refusal(*pending.flow);
       early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
     }
     if (outcome->route.empty()) outcome->route = pending.route;
+    if (outcome->result && outcome->result->pieces) return begin_assembly(number, pending, std::move(*outcome));
     return finish(number, std::move(*outcome));
   }
   const GroupId group = pending.message.group;
@@ -174,6 +177,37 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   const bool new_guess = router_.way(group) != std::exchange(pending.asked, {});
   if (!new_guess) return router_.doubt(group);
   if (pending.tries == 1) forward(number, pending);
+}
+
+void Calls::begin_assembly(Number number, Pending& pending, CallOutcome outcome) {
+  pending.assembly = std::make_unique<Assembly>(std::move(outcome));
+  StoredResult& result = *pending.assembly->outcome.result;
+  if (Result<> room = pending.assembly->lease.adopt(result.pieces->size_bytes); !room) {
+    return add_piece(number, pending, std::unexpected(std::move(room).error()));
+  }
+  result.response.body.reserve(result.pieces->size_bytes);
+  ask_for_piece(number, pending, 0);
+}
+
+void Calls::ask_for_piece(Number number, Pending& pending, std::uint32_t piece) {
+  pending.message.wish = ReadPiece{pending.assembly->outcome.result->id, piece};
+  pending.tries = 0;
+  forward(number, pending);
+}
+
+void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piece) {
+  Result<StoredResult>& whole = pending.assembly->outcome.result;
+  const std::uint32_t count = whole->pieces->count;
+  if (piece) {
+    whole->response.body += piece->response.body;
+    const std::uint32_t next = std::get<ReadPiece>(pending.message.wish).number + 1;
+    if (next < count) return ask_for_piece(number, pending, next);
+    if (whole->response.body.size() != whole->pieces->size_bytes)
+      whole = broken_assertion("the pieces of an answer make the whole");
+  } else {
+    whole = std::move(piece);
+  }
+  finish(number, std::move(pending.assembly->outcome));
 }
 
 // Tries again for calls that were turned away, and for those whose coordinator is silent and has a successor or a

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/memory_account.h"
 #include "call/admission.h"
 #include "call/early_retries.h"
 #include "call/protocol.h"
@@ -30,6 +31,11 @@ class Calls {
   using Number = Admission::Number;
   enum class State : std::uint8_t { held, waiting, forwarded };
 
+  // An outcome whose body is being read in pieces.
+  struct Assembly {
+    CallOutcome outcome;
+    MemoryAccount::Lease lease;
+  };
   struct Pending {
     ToCoordinator message;
     Instant deadline;
@@ -43,6 +49,7 @@ class Calls {
     Instant asked_at;
     Bus::Ticket ticket = 0;
     unsigned tries = 0;
+    std::unique_ptr<Assembly> assembly;
   };
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
@@ -53,6 +60,9 @@ class Calls {
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
   void on_reply(Number number, Result<ToCoordinator::Reply> reply);
+  void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
+  void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
+  void ask_for_piece(Number number, Pending& pending, std::uint32_t piece);
   void watch();
   void give_up(Number number);
   void finish(Number number, CallOutcome outcome);

@@ -20,7 +20,9 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")),
       refusals_(Admission::refusals(env, "running_calls")) {
   detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
-    if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, std::move(respond));
+    if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, {}, std::move(respond));
+    if (const auto* piece = std::get_if<ReadPiece>(&message.wish))
+      return read(piece->id, piece->number, std::move(respond));
     accept({message.group, env_.loop.now() + Duration(message.time_left_us),
             std::get<StartCall>(std::move(message.wish)), std::move(respond)});
   });
@@ -121,8 +123,10 @@ void Coordinator::refuse_rival(const CallId& running, Arrival arrival) {
   look_up(arrival.group, std::move(find), std::move(arrival.respond));
 }
 
-void Coordinator::read(const CallId& id, Respond respond) {
-  auto find = [id](const ResultStore& results) { return CallOutcome{.id = id, .result = results.read(id)}; };
+void Coordinator::read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond) {
+  auto find = [id, piece](const ResultStore& results) {
+    return CallOutcome{.id = id, .result = results.read(id, piece)};
+  };
   look_up(id.group, std::move(find), std::move(respond));
 }
 

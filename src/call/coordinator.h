@@ -51,7 +51,7 @@ class Coordinator {
   void join(Running& running, Arrival arrival);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void refuse_rival(const CallId& running, Arrival arrival);
-  void read(const CallId& id, Respond respond);
+  void read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond);
   // Answers from the group's store, after a fence.
   void look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> find, Respond respond);
   Result<> check_room();

@@ -6,6 +6,13 @@
 #include "catalog/restore.h"
 
 namespace th {
+namespace {
+
+std::unexpected<Error> not_stored(const Error& cause) {
+  return fail(Code::unavailable, cause.reason, "the result could not be stored: {}", cause.detail);
+}
+
+}  // namespace
 
 Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
     : parts_(parts), env_(parts.env), setup_(std::move(setup)), done_(std::move(done)), lap_start_(env_.loop.now()) {
@@ -61,28 +68,44 @@ void Execution::match(std::shared_ptr<const Program> program) {
 
 // The look-up needs no fence: if it misses a result, the functions run again and publication finds it.
 void Execution::run_handler() {
-  struct Handled {
-    PublishOutcome stored;
-    Result<Next> next;
-  };
   doing_ = "running the handler";
-  auto work = [this, results = store()] {
+  auto work = [this, results = store()](const Allowance& allowed) {
     Handled handled;
-    if (allowance().time_left == Duration{}) {
+    if (allowed.time_left == Duration{}) {
       handled.next = fail(Code::deadline, "slow_coordinator", "the deadline passed before the handler could run");
       return handled;
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowance()));
+      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
     }
     return handled;
   };
-  run_guest(Scheduler::Place::back, std::move(work), [this](Handled handled) {
+  run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::back), std::move(work), [this](Handled handled) {
     outcome_.timing.handle_us = lap();
     if (settle_from_store(std::move(handled.stored))) return;
     owns_key_ = true;
     follow(std::move(handled.next));
+  });
+}
+
+void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> work, Fn<void(Handled)> then) {
+  const bool dear = place == Scheduler::Place::dear;
+  auto ran =
+      guarded([this, place, dear, then = std::move(then)](auto same_work, Handled handled, Duration took) mutable {
+        if (!dear && !handled.next && deserves_more(handled.next.error())) {
+          parts_.guests.note_stopped(scope_.flow, place);
+          return run_guest(Scheduler::Place::dear, std::move(same_work), std::move(then));
+        }
+        outcome_.timing.work_us += static_cast<std::uint32_t>(took.count());
+        then(std::move(handled));
+      });
+  parts_.guests.submit(scope_.flow, {}, place, [this, dear, work = std::move(work), ran = std::move(ran)]() mutable {
+    Loop& loop = env_.loop;
+    const Instant start = loop.now();
+    Handled handled = work(dear ? allowance() : allowance().cut_to(Scheduler::kLongTask));
+    loop.post([work = std::move(work), handled = std::move(handled), took = loop.now() - start,
+               ran = std::move(ran)]() mutable { ran(std::move(work), std::move(handled), took); });
   });
 }
 
@@ -98,7 +121,7 @@ Result<Execution::Next> Execution::bind(Result<abi::Decision> decided) const {
 
 void Execution::follow(Result<Next> next) {
   if (!next) return refuse(std::move(next).error());
-  if (auto* response = std::get_if<abi::Response>(&*next)) return publish(std::move(*response));
+  if (auto* response = std::get_if<abi::Response>(&*next)) return answer(std::move(*response));
   if (++plans_ > env_.limits.plans_per_call) {
     return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", env_.limits.plans_per_call)});
   }
@@ -159,20 +182,45 @@ void Execution::reduce(Bytes partial) {
   }
   timing.work_us += worked_us + merge_us;
   doing_ = "running the reducer";
-  auto work = [this, stage = plan_.stage, input = abi::Reduction{std::move(plan_.state), std::move(partial)}] {
-    return bind(scope_.program->reduce(stage, input, allowance()));
+  auto work = [this, stage = plan_.stage,
+               input = abi::Reduction{std::move(plan_.state), std::move(partial)}](const Allowance& allowed) {
+    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed))};
   };
-  run_guest(Scheduler::Place::front, std::move(work), [this](Result<Next> next) {
+  run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::front), std::move(work), [this](Handled reduced) {
     outcome_.timing.reduce_us += lap();
-    follow(std::move(next));
+    follow(std::move(reduced.next));
   });
   gather_.reset();
   scatter_.reset();
 }
 
-void Execution::publish(abi::Response response) {
+void Execution::answer(abi::Response response) {
   doing_ = "storing the result, which may yet be published";
+  if (response.body.size() <= env_.limits.transfer_chunk_bytes) return publish(std::move(response), {});
+  TH_PROBE("answer_in_pieces");
+  if (Result<> room = body_lease_.adopt(response.body.size()); !room) return refuse(std::move(room).error());
+  store_piece(std::move(response), {});
+}
+
+void Execution::store_piece(abi::Response response, Pieces stored) {
+  if (stored.size_bytes == response.body.size()) {
+    // Unmapping a large body takes milliseconds.
+    env_.executor.post(Pool::request, [body = std::exchange(response.body, {})] {});
+    return publish(std::move(response), stored);
+  }
+  Bytes bytes = response.body.substr(stored.size_bytes, env_.limits.transfer_chunk_bytes);
+  const Pieces next{stored.count + 1, stored.size_bytes + bytes.size()};
+  std::vector<Proposal> proposals;
+  proposals.push_back({setup_.id.group, encode(ResultCommand(StorePiece{setup_.id, stored.count, std::move(bytes)}))});
+  auto then = guarded([this, next, response = std::move(response)](std::vector<Result<Bytes>> outcomes) mutable {
+    outcomes[0] ? store_piece(std::move(response), next) : finish(not_stored(outcomes[0].error()));
+  });
+  parts_.cluster.proposer().submit(std::move(proposals), allowance().time_left, std::move(then));
+}
+
+void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
   StoredResult result{setup_.id, setup_.call.request.principal, scope_.version->artifact, std::move(response)};
+  result.pieces = pieces;
   if (scope_.wants_receipt) {
     std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
     result.receipt = std::move(receipt_);
@@ -195,8 +243,7 @@ void Execution::hand_over(Publish publication) {
   Bytes entry = encode(ResultCommand(publication));
   auto then = guarded([this, result = std::move(publication.result)](std::vector<Result<Bytes>> outcomes) mutable {
     if (outcomes[0]) return on_published(*outcomes[0], std::move(result));
-    finish(fail(Code::unavailable, outcomes[0].error().reason, "the result could not be stored: {}",
-                outcomes[0].error().detail));
+    finish(not_stored(outcomes[0].error()));
   });
   parts_.cluster.proposer().submit({{setup_.id.group, std::move(entry)}}, allowance().time_left, std::move(then));
 }

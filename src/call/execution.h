@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/memory_account.h"
 #include "call/forecasts.h"
 #include "call/gather.h"
 #include "call/protocol.h"
@@ -53,6 +54,10 @@ class Execution : public std::enable_shared_from_this<Execution> {
  private:
   // What a handler or reducer led to.
   using Next = std::variant<abi::Response, BoundPlan>;
+  struct Handled {
+    PublishOutcome stored;  // What a look-up before the handler found.
+    Result<Next> next;
+  };
 
   void resolve(bool catalog_is_fresh);
   void match(std::shared_ptr<const Program> program);
@@ -64,7 +69,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void gather();
   void on_plan_failed(Error error);
   void reduce(Bytes partial);
-  void publish(abi::Response response);
+  void answer(abi::Response response);
+  void store_piece(abi::Response response, Pieces stored);
+  void publish(abi::Response response, std::optional<Pieces> pieces);
   void hand_over(Publish publication);
   void on_published(const Bytes& outcome, StoredResult proposed);
   // Ends the call if the result store had something to say.
@@ -83,22 +90,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
     };
   }
 
-  // Like offload(), within the route's share of the workers.
-  template <class Work, class Then>
-  void run_guest(Scheduler::Place place, Work work, Then then) {
-    auto timed = guarded([this, then = std::move(then)](auto made, Duration took) mutable {
-      outcome_.timing.work_us += static_cast<std::uint32_t>(took.count());
-      then(std::move(made));
-    });
-    auto task = [&loop = env_.loop, work = std::move(work), then = std::move(timed)]() mutable {
-      const Instant start = loop.now();
-      auto made = work();
-      loop.post([made = std::move(made), took = loop.now() - start, then = std::move(then)]() mutable {
-        then(std::move(made), took);
-      });
-    };
-    parts_.guests.submit(scope_.flow, {}, place, std::move(task));
-  }
+  // Like offload(), within the route's share of the workers. Work that proves dear runs a second time.
+  void run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> work, Fn<void(Handled)> then);
 
   CallParts& parts_;
   Env& env_;
@@ -116,6 +109,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
   std::vector<PartitionReceipt> receipt_;
+  MemoryAccount::Lease body_lease_;
 };
 
 }  // namespace th

@@ -14,6 +14,12 @@ struct StartCall {
   std::optional<CallKey> key;
 };
 
+// Asks for a stored result with one of its Pieces as the body.
+struct ReadPiece {
+  CallId id;
+  std::uint32_t number = 0;
+};
+
 struct ToCoordinator {
   static constexpr MessageKind kKind{400, Lane::calls};
   // The outcome, or from a node that does not lead the group, who might.
@@ -21,7 +27,7 @@ struct ToCoordinator {
 
   GroupId group;
   std::int64_t time_left_us = 0;
-  std::variant<StartCall, CallId> wish;  // An id asks for its stored result.
+  std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
 };
 
 }  // namespace th

@@ -13,6 +13,7 @@ enum class Pool : std::uint8_t {
   storage,  // Flushes, compactions, snapshots, artifacts: may block for seconds.
   request,  // Handlers, reducers, merges on the coordinator, parsing.
   scan,     // Per-partition functions, at low priority.
+  spare,    // Dear guests and copies of stored results, in the time that other calls leave.
 };
 
 // Threads beside the loop. Tasks of a pool start in order and, but for Pool::log, may overlap. Safe from any thread.

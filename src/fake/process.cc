@@ -8,6 +8,7 @@ namespace {
 // Linux's weights for the niceness that os/threads.cc gives these pools.
 constexpr double kRequestWeight = 215;
 constexpr double kScanWeight = 110;
+constexpr double kSpareWeight = 36;
 
 }  // namespace
 
@@ -71,6 +72,7 @@ Loop::TimerId Process::start_timer(Duration delay, Task task) {
 void Process::post(Pool pool, Task task) {
   if (ended_) return;
   const Pace& pace = host_.pace;
+  if (cpu_ && pool == Pool::spare) return cpu_->start_thread(kSpareWeight, std::move(task));
   if (cpu_ && (pool == Pool::request || pool == Pool::scan)) {
     return cpu_->start_thread(pool == Pool::scan ? kScanWeight : kRequestWeight, std::move(task));
   }

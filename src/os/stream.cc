@@ -9,6 +9,8 @@ namespace {
 
 // One busy connection must not keep the loop from the others.
 constexpr int kReadsInTurn = 4;
+constexpr std::size_t kSentInTurnBytes = 4_MiB;  // About 2 ms in the kernel.
+constexpr std::size_t kEncryptedAtOnceBytes = 256_KiB;
 
 Error broken(int number) { return {Code::unavailable, "broken", std::generic_category().message(number)}; }
 Error closed() { return {Code::unavailable, "closed", "the other side closed the connection"}; }
@@ -103,8 +105,26 @@ void Stream::end(const Error& cause) {
 
 void Stream::write(Bytes bytes) {
   if (!tls_) return queue(std::move(bytes));
+  if (unencrypted_.empty() && bytes.size() <= kEncryptedAtOnceBytes) return encrypt(bytes);
+  unsent_bytes_ += bytes.size();
+  if (!bytes.empty()) unencrypted_.push_back(std::move(bytes));
+  encrypt_next_part();
+}
+
+void Stream::encrypt(std::string_view bytes) {
   if (!tls_->encrypt(bytes)) shutdown(socket(), SHUT_RDWR);
   queue(tls_->take_output());
+}
+
+void Stream::encrypt_next_part() {
+  while (output_.empty() && !unencrypted_.empty()) {
+    const auto part = std::string_view(unencrypted_.front()).substr(front_encrypted_bytes_, kEncryptedAtOnceBytes);
+    encrypt(part);
+    unsent_bytes_ -= part.size();
+    if ((front_encrypted_bytes_ += part.size()) < unencrypted_.front().size()) continue;
+    unencrypted_.pop_front();
+    front_encrypted_bytes_ = 0;
+  }
 }
 
 void Stream::queue(Bytes bytes) {
@@ -114,7 +134,10 @@ void Stream::queue(Bytes bytes) {
 
 void Stream::flush() {
   if (tls_) queue(tls_->take_output());
-  while (!output_.empty() && send_some()) {
+  const std::uint64_t before = unsent_bytes_;
+  for (bool room = true; room && !output_.empty() && before < unsent_bytes_ + kSentInTurnBytes;) {
+    room = send_some();
+    encrypt_next_part();
   }
   update_interest();
 }
@@ -134,7 +157,8 @@ bool Stream::send_some() {
   if (sent < 0) {
     shutdown(socket(), SHUT_RDWR);  // So that reading reports it.
     output_.clear();
-    front_sent_bytes_ = unsent_bytes_ = 0;
+    unencrypted_.clear();
+    front_encrypted_bytes_ = front_sent_bytes_ = unsent_bytes_ = 0;
     return false;
   }
   unsent_bytes_ -= sent;

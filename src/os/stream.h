@@ -55,6 +55,8 @@ class Stream final : Poller::Watcher {
   void on_ready(bool readable, bool writable) override;
   bool receive();
   void take(std::string_view received);
+  void encrypt(std::string_view bytes);
+  void encrypt_next_part();
   void queue(Bytes bytes);
   bool send_some();
   void end(const Error& cause);
@@ -76,6 +78,8 @@ class Stream final : Poller::Watcher {
 
   Bytes input_;
   std::size_t expected_bytes_ = 0;
+  std::list<Bytes> unencrypted_;  // Behind output_, which is not empty while this is not.
+  std::size_t front_encrypted_bytes_ = 0;
   std::list<Bytes> output_;
   std::size_t front_sent_bytes_ = 0;
   std::uint64_t unsent_bytes_ = 0;

@@ -121,6 +121,8 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::storage, "storage", 2, 5);
   add(Pool::request, "request", 2, 7);
   add(Pool::scan, "scan", 2, 10);
+  // The two schedulers take the width and one more each, and two are for copies of results.
+  add(Pool::spare, "spare", cores + 4, 15);
 }
 
 unsigned ThreadPools::width(Pool pool) const {
@@ -132,6 +134,7 @@ unsigned ThreadPools::width(Pool pool) const {
       return std::clamp(cores_ / 2, 1U, 8U);
     case Pool::request:
     case Pool::scan:
+    case Pool::spare:
       return cores_;
   }
   return 1;

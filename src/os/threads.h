@@ -59,8 +59,8 @@ class WorkerPool {
   std::vector<std::thread> threads_;
 };
 
-// The real Executor. Each pool but the log's has two threads more than its width, so that a guest that spins until
-// its budget ends, or a long compaction, does not hold up a node with one core.
+// The real Executor. Each pool but the log's has at least two threads more than its width, so that a guest that spins
+// until its budget ends, or a long compaction, does not hold up a node with one core.
 class ThreadPools final : public Executor {
  public:
   ThreadPools(EventLoop& loop, unsigned cores);
@@ -71,7 +71,7 @@ class ThreadPools final : public Executor {
 
  private:
   unsigned cores_;
-  std::array<std::unique_ptr<WorkerPool>, 5> pools_;
+  std::array<std::unique_ptr<WorkerPool>, 6> pools_;
 };
 
 // The loops that serve sockets. A small node has none of its own: hopping threads would cost more than it saves.

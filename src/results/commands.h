@@ -34,12 +34,20 @@ struct PartitionReceipt {
   std::uint32_t round = 0;  // Which of the call's plans.
 };
 
+// A body above Limits::transfer_chunk_bytes is stored and read a piece at a time, so that no loop, log or connection
+// has more than that in the way of other calls.
+struct Pieces {
+  std::uint32_t count = 0;
+  std::uint64_t size_bytes = 0;  // Of all together.
+};
+
 struct StoredResult {
   CallId id;
   PrincipalId principal;
   Digest artifact{};
   abi::Response response;
   std::optional<std::vector<PartitionReceipt>> receipt;
+  std::optional<Pieces> pieces;  // Then the response has no body of its own.
 };
 
 // An idempotency key in its scope, and the request that used it.
@@ -61,6 +69,13 @@ struct Publish {
 // does one from below the floor, with the reason kSuperseded.
 using PublishOutcome = Result<std::optional<StoredResult>>;
 
+// Each is committed before the Publish that counts it, and expires with its call, published or not.
+struct StorePiece {
+  CallId id;
+  std::uint32_t number = 0;
+  Bytes bytes;
+};
+
 // Ages every result by time that a leader measured on its monotonic clock, and expires those past their retention.
 struct AgeResults {
   std::int64_t elapsed_us = 0;
@@ -77,6 +92,6 @@ struct RaiseFloor {
 // The call may have used a replaced service, and must start again at the group's leader.
 inline constexpr const char* kSuperseded = "superseded";
 
-using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor>;
+using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor, StorePiece>;
 
 }  // namespace th

@@ -7,7 +7,7 @@
 // What a result group keeps in the key-value store. docs/formats/results.md describes it.
 namespace th::results {
 
-inline constexpr std::uint32_t kFormat = 1;
+inline constexpr std::uint32_t kFormat = 2;
 
 // Under an idempotency key. Once the result has expired, it is the tombstone.
 struct KeyRecord {
@@ -56,7 +56,8 @@ class Keys {
     }
     return key;
   }
-  Bytes results_end(CallOrder last) const { return result(last) + '\0'; }
+  Bytes piece(CallOrder call, std::uint32_t number) const { return result(call) + 'b' + encode(number); }
+  Bytes results_end(CallOrder last) const { return result(last) + '~'; }
 
   // Whether it is the key of a result or of a KeyRecord.
   bool is_record(std::string_view key) const {

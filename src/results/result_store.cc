@@ -57,13 +57,18 @@ class ResultStore::Batch {
   Result<Bytes> add(const Command& command) {
     if (command.index <= store_.progress_.index) return skip(command);
     if (command.bytes.empty()) return Bytes();
-    const ResultCommand decoded = TH_TRY(decode_entry<ResultCommand>(command.bytes));
+    ResultCommand decoded = TH_TRY(decode_entry<ResultCommand>(command.bytes));
     progress.index = command.index;
     progress.command_sum = checksum(command.bytes);
     if (const auto* const publication = std::get_if<Publish>(&decoded)) return encode(TH_TRY(publish(*publication)));
     if (const auto* const step = std::get_if<RestoreStep>(&decoded)) {
       return apply_step<results::RestoredRecords>(*step, progress.restored_steps,
                                                   std::bind_front(&Batch::restore, this));
+    }
+    if (auto* const piece = std::get_if<StorePiece>(&decoded)) {
+      const CallOrder call = order_of(piece->id);
+      if (call > retention.results.passed) put(store_.keys_.piece(call, piece->number), std::move(piece->bytes));
+      return Bytes();
     }
     if (const auto* const floor = std::get_if<RaiseFloor>(&decoded)) {
       progress.catalog_floor = std::max(progress.catalog_floor, floor->catalog_version);
@@ -216,7 +221,9 @@ Result<ResultStore::View> ResultStore::confirm(const View& before) const {
 
 PublishOutcome ResultStore::find(const CallKey& key) const { return for_caller(reported(look_up(key))); }
 
-Result<StoredResult> ResultStore::read(const CallId& id) const { return for_caller(reported(look_up(order_of(id)))); }
+Result<StoredResult> ResultStore::read(const CallId& id, std::optional<std::uint32_t> piece) const {
+  return for_caller(reported(look_up(order_of(id), piece)));
+}
 
 Result<PublishOutcome> ResultStore::look_up(const CallKey& key) const {
   const View before = view();
@@ -228,15 +235,21 @@ Result<PublishOutcome> ResultStore::look_up(const CallKey& key) const {
   return answer_for(group_, key, *record, now.expired, std::move(stored));
 }
 
-Result<Result<StoredResult>> ResultStore::look_up(CallOrder call) const {
+Result<Result<StoredResult>> ResultStore::look_up(CallOrder call, std::optional<std::uint32_t> piece) const {
   const View before = view();
   auto stored = TH_TRY(get_record<StoredResult>(env_.key_values, keys_.result(call)));
+  std::optional<Bytes> body;
+  if (piece) body = TH_TRY(env_.key_values.get(keys_.piece(call, *piece)));
   const View now = TH_TRY(confirm(before));
   if (call > now.forgotten && call <= now.expired) {
     return Result<StoredResult>(fail(Code::expired, "result_expired", "results of calls this old have expired"));
   }
   if (!stored || call <= now.forgotten) {
     return Result<StoredResult>(fail(Code::not_found, "no_result", "no result is stored under this call id"));
+  }
+  if (piece && stored->pieces && *piece < stored->pieces->count) {
+    if (!body) return lost(group_, "has a result without one of its pieces");
+    stored->response.body = *std::move(body);
   }
   return Result<StoredResult>(*std::move(stored));
 }

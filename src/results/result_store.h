@@ -24,7 +24,8 @@ class ResultStore final : public StateMachine {
   // this replica is Code::unavailable.
   PublishOutcome find(const CallKey& key) const;
   // Code::not_found or Code::expired if it is not there.
-  Result<StoredResult> read(const CallId& id) const;
+  // With the number of one of its Pieces, the response has that piece as its body.
+  Result<StoredResult> read(const CallId& id, std::optional<std::uint32_t> piece = {}) const;
 
   // Whether AgeResults has anything left to do. Safe from any thread.
   bool needs_ageing() const;
@@ -65,7 +66,7 @@ class ResultStore final : public StateMachine {
   Result<> check_present(bool written) const;
   Result<View> confirm(const View& before) const;
   Result<PublishOutcome> look_up(const CallKey& key) const;
-  Result<Result<StoredResult>> look_up(CallOrder call) const;
+  Result<Result<StoredResult>> look_up(CallOrder call, std::optional<std::uint32_t> piece) const;
 
   View view() const;
   void show(View view);

@@ -139,6 +139,23 @@ TEST_F(Results, WhatHasExpiredLeavesTheDisk) {
   EXPECT_EQ(a.pairs(), 3);
 }
 
+TEST_F(Results, N1PiecesAreReadThroughTheirResultAndExpireWithOrWithoutOne) {
+  const auto piece = [](std::uint64_t serial, std::uint32_t number) {
+    return encode(ResultCommand(StorePiece{id(serial), number, fmt::format("{}/{}", serial, number)}));
+  };
+  Publish head{.result = {.id = id(2), .pieces = Pieces{300}}};
+  for (std::uint32_t number = 0; number < 300; ++number) a.run({piece(1, number), piece(2, number)});
+  EXPECT_EQ(a.store->read(id(2), 0).error().reason, "no_result");
+  a.run({encode(ResultCommand(head)), age(0s)});
+  for (std::uint32_t number = 0; number < 300; ++number)
+    EXPECT_EQ(a.store->read(id(2), number)->response.body, fmt::format("2/{}", number));
+  a.run({age(kKept)});
+  a.run({piece(2, 0)});
+  EXPECT_EQ(a.store->read(id(2), 0).error().reason, "result_expired");
+  EXPECT_EQ(a.pairs(), 3);
+  EXPECT_EQ(a.reports->damage, 0);
+}
+
 TEST_F(Results, ReplayOverAStoreThatIsAheadAgesNothingTwice) {
   a.run({publish(key("k"), 1, "first"), age(0s)});
   const Checkpoint checkpoint = a.checkpoint();

@@ -56,6 +56,10 @@ class Registry {
 
 }  // namespace
 
+bool deserves_more(const Error& error) {
+  return (error.code == Code::budget && error.reason == "cpu") || error.reason == kNoMemory;
+}
+
 struct Program::Parts {
   struct StagePools {
     InstancePool partition;

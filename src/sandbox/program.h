@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 
@@ -23,7 +24,17 @@ class RowSource {
 struct Allowance {
   abi::Budget budget;  // With no zeros. cpu_ms includes the RowSource's time; it and rows restart each partition.
   Duration time_left;  // After this the invocation ends with Code::deadline, once it has had 20 ms of CPU.
+
+  // With no more CPU than this.
+  Allowance cut_to(Duration cpu) const {
+    Allowance cut = *this;
+    cut.budget.cpu_ms = std::min<std::uint64_t>(budget.cpu_ms, cpu / 1ms);
+    return cut;
+  }
 };
+
+// Whether an invocation that failed under a cut allowance might succeed with the whole one, or at a better time.
+bool deserves_more(const Error& error);
 
 // A compiled artifact, loaded into this process. Safe from any thread; each call blocks and gets a fresh instance.
 // A cap gives Code::budget. A trap gives Code::failed with reason "function_trapped" and names the function.

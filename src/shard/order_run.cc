@@ -5,6 +5,8 @@
 #include "base/check.h"
 #include "base/ensure.h"
 #include "base/limits.h"
+#include "base/memory_account.h"
+#include "shard/audit_window.h"
 #include "shard/feed.h"
 
 namespace th {
@@ -14,6 +16,24 @@ namespace {
 constexpr std::uint64_t kMostJoinedRows = 16384;
 constexpr Duration kQuickPartition = 100us;
 constexpr std::uint64_t kRowsLikeAVisit = 500;  // Finding a partition's rows takes as long as reading this many.
+
+// These take about Scheduler::kLongTask, at 5 ns a row, or 75 ns if the rows are grouped first.
+constexpr std::uint64_t kDearRows = 4'000'000;
+constexpr std::uint64_t kDearGroupedRows = 262144;
+// Longer than for handlers, as a second start loses the other partitions too, and the scan may have read from disk.
+constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
+
+// Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
+bool looks_dear(const OrderRun::Setup& setup) {
+  if (setup.order.targets.keys) return false;
+  return std::ranges::any_of(setup.job.inputs, [&](const ScanSpec& input) {
+    const std::uint64_t most_rows = input.grouped ? kDearGroupedRows : kDearRows;
+    return std::ranges::any_of(setup.shards, [&](const OrderRun::Shard& shard) {
+      const rows::TableVersion* const table = shard.version->find(input.table);
+      return table != nullptr && table->live_rows() > most_rows && rows_in_window(input, {&shard, 1}) > most_rows;
+    });
+  });
+}
 
 }  // namespace
 
@@ -29,8 +49,9 @@ class OrderRun::Slice final : RowSource {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
+      const Allowance whole{setup_.job.budget, setup_.deadline - now_};
       auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
-                                                   {setup_.job.budget, setup_.deadline - now_});
+                                                   setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
@@ -50,7 +71,7 @@ class OrderRun::Slice final : RowSource {
     shard_ = next;
     open_ = true;
     if (!asked_for_help_ && now_ - began_ > setup_.worth_a_worker && run_.shards_left() > taken_ / 2 &&
-        run_.scheduler_.idle_workers() > 0) {
+        run_.spare_workers() > 0) {
       asked_for_help_ = true;
       run_.add_worker(Scheduler::Place::front, setup_.worth_a_worker);
     }
@@ -161,21 +182,26 @@ OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcom
       details_(setup_.shards.size()) {}
 
 void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
+  setup.dear = setup.dear || looks_dear(setup);
   const auto run = std::make_shared<OrderRun>(env, scheduler, std::move(setup), std::move(done));
   const Duration expected = run->setup_.expected;
   std::size_t workers = std::min<std::size_t>(expected / run->setup_.worth_a_worker, run->setup_.shards.size());
-  if (workers > 1) workers = std::min<std::size_t>(workers, scheduler.idle_workers());
+  if (workers > 1) workers = std::min<std::size_t>(workers, run->spare_workers());
   workers = std::max<std::size_t>(workers, 1);
   run->slices_ = static_cast<unsigned>(workers);
+  const Scheduler::Place place = run->setup_.dear ? Scheduler::Place::dear : Scheduler::Place::back;
   for (std::size_t i = 0; i < workers; ++i) {
-    scheduler.submit(run->setup_.job.flow, expected / workers, Scheduler::Place::back, [run] { run->run_slice(); });
+    scheduler.submit(run->setup_.job.flow, expected / workers, place, [run] { run->run_slice(); });
   }
 }
 
 void OrderRun::add_worker(Scheduler::Place place, Duration expected) {
   ++slices_;
+  if (setup_.dear) place = Scheduler::Place::dear;
   scheduler_.submit(setup_.job.flow, expected, place, [run = shared_from_this()] { run->run_slice(); });
 }
+
+unsigned OrderRun::spare_workers() const { return setup_.memory_pause == 0us ? scheduler_.idle_workers() : 0; }
 
 std::size_t OrderRun::shards_left() const {
   return setup_.shards.size() - std::min(setup_.shards.size(), next_shard_.load());
@@ -198,7 +224,7 @@ void OrderRun::run_slice() {
   }
   // Work that outlasts a slice is worth every idle worker.
   if (const std::size_t left = shards_left(); left > 0) {
-    for (std::size_t more = std::min<std::size_t>(left, 1 + scheduler_.idle_workers()); more > 0; --more) {
+    for (std::size_t more = std::min<std::size_t>(left, 1 + spare_workers()); more > 0; --more) {
       add_worker(Scheduler::Place::front, env_.limits.scan_slice);
     }
   }
@@ -214,7 +240,28 @@ Result<Disclosure> OrderRun::conclude() {
   return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
 }
 
+bool OrderRun::start_again() {
+  if (!error_ || !deserves_more(*error_)) return false;
+  if (error_->reason == kNoMemory) {
+    setup_.memory_pause = std::max(2 * setup_.memory_pause, Scheduler::kLongTask);
+    if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
+  } else if (setup_.dear) {
+    return false;
+  }
+  setup_.dear = true;
+  Env& env = env_;
+  Task again = [&env, &scheduler = scheduler_, setup = std::move(setup_), done = std::move(done_)]() mutable {
+    const Duration pause = setup.memory_pause;
+    env.loop.start_timer(pause, [&env, &scheduler, setup = std::move(setup), done = std::move(done)]() mutable {
+      start(env, scheduler, std::move(setup), std::move(done));
+    });
+  };
+  env.loop.post(std::move(again));
+  return true;
+}
+
 void OrderRun::finish() {
+  if (start_again()) return;
   const Instant start = env_.loop.now();
   Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start), cold_};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });

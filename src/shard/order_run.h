@@ -14,6 +14,9 @@ namespace th {
 
 // One order on its way through the workers. They take its partitions one by one, so a huge partition holds up one
 // worker and not the rest. A cheap order uses a single worker, which saves instances and merges.
+//
+// An order with a partition that takes long runs in Scheduler::Place::dear, and starts again there if that shows only
+// on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
   using Shard = Feed::Shard;
@@ -29,6 +32,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration worth_a_worker;  // Less work than this does not pay for another worker's instance and merge.
     bool guessed = false;     // `expected` rests on no measurement.
     bool plain = false;       // Each partition gets a fresh instance and all its rows, whatever the stage allows.
+    bool dear = false;
+    Duration memory_pause{};  // Before this run, if the last one found no memory.
   };
 
   struct Outcome {
@@ -54,12 +59,14 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   void add_worker(Scheduler::Place place, Duration expected);
   void run_slice();
   void finish();
+  bool start_again();
+  unsigned spare_workers() const;
   Result<Disclosure> conclude();
   std::size_t shards_left() const;
 
   Env& env_;
   Scheduler& scheduler_;
-  const Setup setup_;
+  Setup setup_;
   Fn<void(Outcome)> done_;
 
   std::atomic<std::size_t> next_shard_ = 0;

@@ -5,15 +5,34 @@
 namespace th {
 namespace {
 
-constexpr unsigned kSpareWorkers = 2;          // As many as os/threads.cc adds to a pool.
-constexpr Duration kLongTask = 20ms;           // A tenth of what calls may wait in all.
+constexpr unsigned kSpareWorkers = 2;  // As many as os/threads.cc adds to a pool.
+// After this many stopped tasks in a row, only one in as many still tries its place. Second starts then cost an eighth.
+constexpr unsigned kUsuallyLong = 8;
 constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
 
 }  // namespace
 
-Scheduler::Scheduler(Env& env, Pool pool) : env_(env), pool_(pool), width_(env.executor.width(pool)) {}
+Scheduler::Scheduler(Env& env, Pool pool)
+    : Scheduler(env, pool, env.executor.width(pool),
+                std::unique_ptr<Scheduler>(new Scheduler(env, Pool::spare, env.executor.width(pool), nullptr))) {}
+
+Scheduler::Scheduler(Env& env, Pool pool, unsigned width, std::unique_ptr<Scheduler> dear)
+    : env_(env), pool_(pool), width_(width), dear_(std::move(dear)) {}
+
+Scheduler::Place Scheduler::likely_place(FlowId id, Place place) {
+  const std::lock_guard lock(mutex_);
+  const auto found = queues_.find({id, place});
+  if (found == queues_.end() || found->second.stopped < kUsuallyLong) return place;
+  return ++found->second.diverted % kUsuallyLong == 0 ? place : Place::dear;
+}
+
+void Scheduler::note_stopped(FlowId id, Place place) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = queues_.find({id, place}); found != queues_.end()) ++found->second.stopped;
+}
 
 void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
+  if (place == Place::dear && dear_) return dear_->submit(id, expected, place, std::move(task));
   {
     const std::lock_guard lock(mutex_);
     const std::pair key(id, place);
@@ -40,6 +59,8 @@ void Scheduler::check_waiting() {
 }
 
 bool Scheduler::has_room(const Queue& queue, Instant now) const {
+  // One more for a flow that has none, so that it does not wait for the loops of another.
+  if (!dear_) return running_.size() < width_ + (queue.running == 0 ? 1 : 0);
   unsigned running_long = 0;
   unsigned own_short = 0;
   for (const Running& one : running_) {
@@ -94,6 +115,7 @@ void Scheduler::work() {
     // A principal with three busy queues pays three times for each, and so gets what one with a single queue does.
     queue->served += took * busy_queues_of(queue->principal) - queued.expected;
     queue->long_in_a_row = took > kLongTask ? queue->long_in_a_row + 1 : 0;
+    if (took <= kLongTask) queue->stopped = 0;
     --queue->running;
     running_.erase(running);
   }
@@ -109,12 +131,13 @@ void Scheduler::count_busy(Instant now) {
 Duration Scheduler::busy() {
   const std::lock_guard lock(mutex_);
   count_busy(env_.loop.now());
-  return busy_;
+  return busy_ + (dear_ ? dear_->busy() : 0us);
 }
 
 unsigned Scheduler::idle_workers() const {
+  const unsigned free = dear_ ? dear_->idle_workers() : width_;
   const std::lock_guard lock(mutex_);
-  return width_ - static_cast<unsigned>(std::min<std::size_t>(width_, running_.size() + queued_));
+  return free - static_cast<unsigned>(std::min<std::size_t>(free, running_.size() + queued_));
 }
 
 }  // namespace th

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <memory>
 #include <mutex>
 
 #include "shard/protocol.h"
@@ -17,11 +18,21 @@ namespace th {
 // As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
 // that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
 // others by its share of the cores and no more.
+//
+// Dear tasks are shared in the same way by a second scheduler, on threads of a lower priority. So they take neither the
+// thread nor much of the core from a cheap call, even of their own route.
 class Scheduler {
  public:
   Scheduler(Env& env, Pool pool);
 
-  enum class Place : std::uint8_t { back, front };  // `front` is for more of a call that has started.
+  // `front` is for more of a call that has started, and `dear` for a task that may keep its thread for seconds.
+  enum class Place : std::uint8_t { back, front, dear };
+  // A tenth of what calls may wait in all. Outside Place::dear, a guest is stopped after about this much CPU and
+  // starts again there.
+  static constexpr Duration kLongTask = 20ms;
+  // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
+  Place likely_place(FlowId id, Place place);
+  void note_stopped(FlowId id, Place place);
   // `expected` is charged until the task has ended, and need only be rough.
   void submit(FlowId id, Duration expected, Place place, Task task);
   // Wakes a spare worker if a running task has turned out to be long.
@@ -43,6 +54,8 @@ class Scheduler {
     Duration served{};
     unsigned running = 0;
     unsigned long_in_a_row = 0;  // Of its last tasks.
+    unsigned stopped = 0;        // Since its last short task.
+    unsigned diverted = 0;
 
     bool has_long_tasks() const { return long_in_a_row > 1; }
     bool idle() const { return tasks.empty() && running == 0; }
@@ -51,6 +64,8 @@ class Scheduler {
     const Queue* queue;
     Instant since;
   };
+
+  Scheduler(Env& env, Pool pool, unsigned width, std::unique_ptr<Scheduler> dear);
 
   void count_busy(Instant now);
   bool hire(Instant now);
@@ -62,6 +77,7 @@ class Scheduler {
   Env& env_;
   const Pool pool_;
   const unsigned width_;
+  const std::unique_ptr<Scheduler> dear_;  // Null in that second scheduler.
   mutable std::mutex mutex_;
   std::map<std::pair<FlowId, Place>, Queue> queues_;
   std::list<Running> running_;

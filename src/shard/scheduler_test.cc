@@ -65,6 +65,31 @@ TEST_F(SchedulerTest, AFlowOfEndlessTasksLeavesAThreadToOthers) {
   EXPECT_EQ(ended_, "b");
 }
 
+TEST_F(SchedulerTest, N4DearAndEndlessTasksOfManyFlowsLeaveAThreadToCheapOnesOfTheSame) {
+  for (std::uint32_t route = 0; route < 10; ++route) {
+    for (int count = 0; count < 3; ++count) submit(flow_of(kAnn, "risk", route), dear, 'D', 10s);
+  }
+  world_.run_for(100ms);
+  submit(flow_, back, 'a');
+  world_.run_for(20ms);
+  EXPECT_EQ(ended_, "a");
+}
+
+TEST_F(SchedulerTest, AFlowWhoseTasksAreAllLongMostlySkipsItsTrial) {
+  const auto diverted = [this] {
+    return std::ranges::count_if(std::views::iota(0, 80),
+                                 [this](int) { return scheduler_.likely_place(flow_, back) == dear; });
+  };
+  for (int count = 0; count < 8; ++count) submit(flow_, back, 'D', 30ms);
+  world_.run_for(1s);
+  EXPECT_EQ(diverted(), 0) << "they may only have waited for the core";
+  for (int count = 0; count < 8; ++count) scheduler_.note_stopped(flow_, back);
+  EXPECT_EQ(diverted(), 70);
+  submit(flow_, back, 'a');
+  world_.run_for(1s);
+  EXPECT_EQ(diverted(), 0);
+}
+
 TEST_F(SchedulerTest, APrincipalGainsNothingByUsingManyRoutes) {
   for (int count = 0; count < 1000; ++count) {
     for (std::uint32_t route = 0; route < 8; ++route) submit(flow_of(kAnn, "risk", route), back, 'a');

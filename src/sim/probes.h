@@ -7,6 +7,7 @@ namespace th::sim {
 
 // The rare paths that the fixed seeds of the test suite must reach.
 inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
+    "answer_in_pieces",
     "call.410",
     "call.key_misused",
     "call.receipt_checked",
