@@ -52,12 +52,7 @@ bool Reporter::ready() {
   const Member self = context_.replicas.self();
   if (!joiner_.joined() || steward_.leaving() || catalog.find(self.node)->state == NodeState::removed) return false;
   if (caught_up_) return true;
-  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
-    if (!contains(catalog.placement[group.value], self.node) || catalog.moving.contains(group)) continue;
-    const std::optional<GroupStatus> status = context_.replicas.status(group);
-    if (!status || !status->caught_up || !contains(status->members.voters, self)) return false;
-  }
-  caught_up_ = steward_.warm() && stocked_;
+  caught_up_ = steward_.holds_its_groups() && steward_.warm() && stocked_;
   return caught_up_;
 }
 

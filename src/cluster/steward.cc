@@ -20,6 +20,17 @@ constexpr Duration kLongestSample = 250ms;
 
 void add_sample(Duration& average, Duration sample) { average += (std::min(sample, kLongestSample) - average) / 8; }
 
+template <class Test>
+bool all_placed_here(const Context& context, Test holds) {
+  const Catalog& catalog = *context.catalog;
+  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
+    if (!contains(catalog.placement[group.value], context.env.self) || catalog.moving.contains(group)) continue;
+    const std::optional<GroupStatus> status = context.replicas.status(group);
+    if (!status || !holds(*status)) return false;
+  }
+  return true;
+}
+
 void publish(const Catalog& catalog, Metrics& metrics) {
   metrics.gauge("catalog_version", "The version of this node's copy of the catalog.")
       .Set(static_cast<double>(catalog.version));
@@ -85,7 +96,23 @@ const Bulletin* Steward::bulletin() const {
 
 bool Steward::slow() const { return bulletin() != nullptr && contains(bulletin()->slow, context_.env.self); }
 
+bool Steward::holds_its_groups() const {
+  return all_placed_here(context_, [this](const GroupStatus& status) {
+    return status.caught_up && contains(status.members.voters, context_.replicas.self());
+  });
+}
+
+void Steward::follow_rebuild() {
+  const Member self = context_.replicas.self();
+  if (disk_ == Disk::empty && context_.catalog->names(self)) {
+    const auto votes = [&](const GroupStatus& status) { return contains(status.members.voters, self); };
+    disk_ = all_placed_here(context_, votes) ? Disk::whole : Disk::rebuilding;
+  }
+  if (disk_ == Disk::rebuilding && holds_its_groups()) disk_ = Disk::whole;
+}
+
 void Steward::tick() {
+  follow_rebuild();
   update_willing();
   heat_keeper_.rewarm();
   reclaimer_.tick(willing_);
@@ -117,7 +144,7 @@ void Steward::set_warm(bool warm) {
 }
 
 void Steward::update_willing() {
-  const bool willing = warm_ && !leaving_ && !slow();
+  const bool willing = warm_ && !leaving_ && !slow() && disk_ != Disk::rebuilding;
   if (std::exchange(willing_, willing) == willing) return;
   if (slow()) log::warn("this node lags behind the others, and hands over its leaderships");
   context_.replicas.set_willing_to_lead(willing);

@@ -20,6 +20,8 @@ class Steward {
   bool slow() const;
   // Whether the services are loaded, and the rows that calls read before a restart.
   bool warm() { return warm_ && !heat_keeper_.rewarm(); }
+  // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
+  bool holds_its_groups() const;
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
@@ -29,6 +31,7 @@ class Steward {
   bool prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead);
   void tick();
   void probe_log();
+  void follow_rebuild();
   void update_willing();
   void update_lost();
   void check_strays();
@@ -46,6 +49,9 @@ class Steward {
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
   std::vector<Member> lost_;
 
+  // A node that starts on an empty disk leads nothing while it is copying the groups that it had before.
+  enum class Disk : std::uint8_t { empty, rebuilding, whole };
+  Disk disk_ = context_.replicas.groups().empty() ? Disk::empty : Disk::whole;
   bool warm_ = true;
   bool leaving_ = false;
   bool willing_ = true;

@@ -57,11 +57,18 @@ bool Checkpoints::behind() const {
          2 * env_.limits.log_keep_bytes + 4 * env_.limits.log_segment_bytes + env_.limits.unapplied_bytes;
 }
 
+// A partition's files are there already, where a result group must write out all that it has.
+bool Checkpoints::is_dump(const Wish& wish) {
+  return !wish.takers.empty() && kind_of(wish.replica->id) == GroupKind::results;
+}
+
 void Checkpoints::end_turn() {
   if (wishes_.empty() || env_.loop.now() < resume_at_) return;
   for (auto wish = wishes_.begin(); wish != wishes_.end() && running_ < kMostRunning;) {
     const Replica& replica = *wish->replica;
-    if (replica.health == Health::ready && (replica.applying || replica.busy)) {
+    const bool restoring = replica.health == Health::restoring && replica.busy && wish->takers.empty();
+    if (restoring ||
+        (replica.health == Health::ready && (replica.applying || replica.busy || (dumping_ && is_dump(*wish))))) {
       ++wish;
       continue;
     }
@@ -77,7 +84,8 @@ void Checkpoints::start(Wish wish) {
     for (auto& taker : wish.takers) taker(fail(Code::unavailable, "no_copy", "group {} is not ready here", replica.id));
     return;
   }
-  ++running_;
+  const Pool pool = is_dump(wish) ? Pool::spare : Pool::storage;
+  is_dump(wish) ? void(dumping_ = true) : void(++running_);
   replica.busy = true;
   const bool transfer = !wish.takers.empty();
   const raft::Log& log = replica.raft.log();
@@ -87,12 +95,12 @@ void Checkpoints::start(Wish wish) {
                                                       : StateMachine::Purpose::restart)]() mutable {
     return write_out(disk, group, job, std::move(base), transfer);
   };
-  offload(env_, Pool::storage, std::move(work),
+  offload(env_, pool, std::move(work),
           [this, wish = std::move(wish)](Result<Offer> made) mutable { finish(std::move(wish), std::move(made)); });
 }
 
 void Checkpoints::finish(Wish wish, Result<Offer> made) {
-  --running_;
+  is_dump(wish) ? void(dumping_ = false) : void(--running_);
   groups_.wake();
   Replica& replica = *wish.replica;
   for (auto& taker : wish.takers) taker(made);
@@ -102,6 +110,7 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
     replica.base = std::move(made->base);
     replica.local_faults = 0;
     store_.save_base(replica, false);
+    if (is_dump(wish)) request(replica);  // That frees the files once their takers close them.
     return store_.after_sync([this, replica = std::move(wish.replica), dropped = std::move(dropped)]() mutable {
       delete_files(replica, std::move(dropped));
     });

@@ -38,6 +38,7 @@ class Checkpoints {
   };
 
   std::deque<Wish>::iterator wish_for(Replica& replica);
+  static bool is_dump(const Wish& wish);
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);
   void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
@@ -51,6 +52,7 @@ class Checkpoints {
   Machines& machines_;
   std::deque<Wish> wishes_;
   unsigned running_ = 0;
+  bool dumping_ = false;  // Not counted in running_, as it may take long.
   std::set<GroupId> carrying_;
   std::uint64_t reviewed_weight_ = 0;
   Instant next_review_;

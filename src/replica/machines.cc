@@ -88,8 +88,9 @@ void Machines::restore(Replica& replica) {
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   store_.after_sync([this, replica = replica.shared_from_this()] {
+    const bool loads_dump = kind_of(replica->id) == GroupKind::results && !replica->base.checkpoint.files.empty();
     offload(
-        env_, Pool::storage,
+        env_, loads_dump ? Pool::spare : Pool::storage,
         [&disk = env_.disk, id = replica->id, machine = replica->machine, checkpoint = replica->base.checkpoint] {
           return restore_machine(disk, id, *machine, checkpoint);
         },

@@ -9,6 +9,8 @@ namespace th::replica {
 namespace {
 
 constexpr unsigned kMostFetches = 4;
+// One is written by its source while another is loaded here. Each takes a 24th of the results again, on both disks.
+constexpr unsigned kMostResultCopies = 2;
 constexpr Duration kOpenTimeout = 5s;  // Doubled for each timeout: a large checkpoint takes long to write.
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kPauseWithoutRoom = 5s;
@@ -103,12 +105,24 @@ void SnapshotFetcher::tick() {
       entry = needs_.erase(entry);
       continue;
     }
-    const bool paused = kind_of(group) == GroupKind::results && env_.loop.now() < results_resume_at_;
+    const bool paused = kind_of(group) == GroupKind::results && !may_fetch_results();
     if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
     }
     ++entry;
   }
+}
+
+bool SnapshotFetcher::may_fetch_results() const {
+  unsigned copies = 0;
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
+    const auto need = needs_.find(result_group(ordinal));
+    const Replica* const replica = groups_.find(result_group(ordinal));
+    const bool loading = replica != nullptr && replica->health == Health::restoring && replica->busy &&
+                         !replica->base.checkpoint.files.empty();
+    copies += loading || (need != needs_.end() && need->second.fetching) ? 1 : 0;
+  }
+  return copies < kMostResultCopies && env_.loop.now() >= results_resume_at_;
 }
 
 // The leader first, then each of the others in turn.
@@ -128,10 +142,13 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
   fetch->started = env_.loop.now();
   const LogIndex newer = needs_snapshot(replica) ? replica.raft.snapshot_needed() : replica.raft.commit().next();
   const OpenSnapshot request{replica.id, std::max(newer, replica.base.position.index)};
-  const Duration timeout = kOpenTimeout * (1U << std::min(need.timeouts[source], 8U));
-  bus_.ask(source, request, timeout, [this, fetch](Result<OpenSnapshot::Reply> reply) {
+  const bool dump = kind_of(replica.id) == GroupKind::results;
+  const Duration timeout =
+      kOpenTimeout * (1U << std::min(need.timeouts[source], 8U)) + (dump ? 2 * last_dump_took_ : 0us);
+  bus_.ask(source, request, timeout, [this, fetch, dump](Result<OpenSnapshot::Reply> reply) {
     if (!reply && reply.error().reason == "timeout") ++needs_[fetch->replica->id].timeouts[fetch->source];
     if (!reply) return finish(fetch, std::unexpected(reply.error()));
+    if (dump) last_dump_took_ = env_.loop.now() - fetch->started;
     fetch->snapshot = *std::move(reply);
     auto work = [&env = env_, group = fetch->replica->id, &checkpoint = fetch->snapshot.checkpoint] {
       return prepare_staging(env, group, checkpoint);

@@ -39,6 +39,7 @@ class SnapshotFetcher {
   using FetchPtr = std::shared_ptr<Fetch>;
 
   bool wants_snapshot(const Replica& replica) const;
+  bool may_fetch_results() const;
   NodeId choose_source(const Replica& replica, unsigned tries);
   void start(Replica& replica, NodeId source);
   // Runs `work` on Pool::storage and then `next`, unless it fails.
@@ -57,6 +58,7 @@ class SnapshotFetcher {
   unsigned fetching_ = 0;
   Room room_ = Room::ample;
   Instant results_resume_at_;
+  Duration last_dump_took_{};
   prometheus::Counter& installed_;
 };
 
