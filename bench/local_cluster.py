@@ -175,10 +175,10 @@ class Cluster:
         with self.request("/v1/cluster") as response:
             return json.load(response)
 
-    def total(self, metric: str) -> float:
-        """The sum of a metric's series over all nodes."""
+    def total(self, metric: str, nodes: Sequence[int] = ()) -> float:
+        """The sum of a metric's series over these nodes, or all."""
         lines = []
-        for node in self.node_ids():
+        for node in nodes or self.node_ids():
             with self.request("/metrics", node=node) as response:
                 lines += response.read().decode().splitlines()
         name = f"tallyhost_{metric}"
