@@ -64,7 +64,9 @@ def execute(*command: object, cores: Sequence[int] = (), folder: Path | None = N
 
 
 def build_driver() -> Path:
-    """Always this checkout's driver, so that two builds are measured in the same way."""
+    """This checkout's driver, so that two builds are measured in the same way, unless one is named."""
+    if ready := os.environ.get("TALLYBENCH"):
+        return Path(ready)
     folder = BENCH.parent / "build"
     if not (folder / "build.ninja").exists():
         folder /= "tallybench"
