@@ -48,7 +48,9 @@ Class E alone at 800 calls/s, with writes and replaces, on one core. No answer w
 |---|---|---|
 | `share`, blocks alone, the whole cache its own | 75 | not timed |
 | `share`, first use, no files yet | 65 to 100 | none missed from the second second on, at a p99 of 736 ms in it |
+| The same with no warm-up, at a load of 64 | 110 | 30 to 58% missed for 4 s |
 | `share`, restarted with its files out of the page cache | 95 | none missed; p99 76 ms in the first |
+| The same at a load of 64, which also doubled the loop's time | 120 to 170 | none missed; p99 49 ms in the first |
 | The same while 5.6 GB were being copied on that disk | 90 | 64 missed in the second second |
 | `hot share`, first use | 50 | 17% missed for 6 s, while 90 M rows were copied |
 | `hot share`, restarted | 55 | none missed; p99 42 ms in the first |

@@ -45,7 +45,7 @@ class Planner {
     const bool wasteful = rows * 4 < std::uint64_t{entry.file->rows()} * 3;
     if (!doomed && !lacks_columns && !wasteful) return std::nullopt;
     KeyPlan plan = joined({}, entry);
-    plan.urgent = doomed || rows == 0 || (lacks_columns && is_demanded(plan.segments));
+    plan.urgent = rows == 0 || (lacks_columns && is_demanded(plan.segments));
     return plan;
   }
 
@@ -99,8 +99,9 @@ std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cov
   std::optional<KeyPlan> best = planner.cover_loose(cover.loose);
   for (const KeyCover::Entry& entry : cover.entries) {
     if (best && best->urgent) break;
-    auto plan = planner.remake(entry, contains(doomed, entry.file));
-    if (plan && (!best || plan->urgent)) best = std::move(plan);
+    const bool is_doomed = contains(doomed, entry.file);
+    auto plan = planner.remake(entry, is_doomed);
+    if (plan && (!best || plan->urgent || is_doomed)) best = std::move(plan);
   }
   constexpr double kSmall = 0.5;
   if (!best) best = planner.join_small(cover.entries, 0, kSmall / kFanIn);
