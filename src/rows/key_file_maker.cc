@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "base/limits.h"
+#include "base/memory_account.h"
 #include "rows/key_index.h"
 #include "rows/numbering.h"
 
@@ -14,6 +15,9 @@ namespace {
 // most are what a window's edge may decode in vain.
 constexpr std::uint32_t kLeastPagesInABlock = 16;
 constexpr std::uint32_t kMostPagesInABlock = 256;
+
+// A row's move, and its value in the column in hand.
+constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);
 
 // Where the rows of one block go. They are listed in the order of their places, so that a column is read at random
 // only within one block, which fits in the CPU's cache, and is written in one ascending sweep.
@@ -174,6 +178,16 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
     positions.insert(std::ranges::lower_bound(positions, shape->partition), shape->partition);
   KeyFile::Head head{.positions = std::move(positions)};
   for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));
+
+  // The pages are guessed at their columns' share of the blocks, with the row numbers as one more column.
+  std::uint64_t work_bytes = 0;
+  for (const auto& block : blocks) {
+    const BlockSummary& summary = block->summary();
+    work_bytes += summary.rows * kScratchBytesForARow +
+                  (summary.size_bytes + summary.text_bytes) * (head.positions.size() + 1) / shape->columns();
+  }
+  MemoryAccount::Lease lease;
+  TH_TRY(lease.grow_to(work_bytes));
 
   Maker maker(*shape, blocks, std::min(home->env.limits.block_rows, kMaxBlockRows));
   TH_TRY(maker.place_rows());

@@ -46,7 +46,7 @@ void KeyShelf::admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std:
   }
   clock_.push_back({std::move(file), page});
   for (std::size_t steps = 2 * clock_.size(); steps > 0 && !clock_.empty(); --steps) {
-    if (page_bytes_ <= env_.limits.row_cache_bytes / 2) return;
+    if (page_bytes_ <= cache_->capacity_bytes() / 2) return;
     Held held = std::move(clock_.front());
     clock_.pop_front();
     const auto holder = held.file.lock();
