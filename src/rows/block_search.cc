@@ -1,12 +1,16 @@
 #include "rows/block_search.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include "base/check.h"
 #include "rows/block_cache.h"
 #include "rows/kernels.h"
 
 namespace th::rows {
 namespace {
+
+// A vector loop passes over a page this many times while a binary search is made for each row.
+constexpr std::size_t kMostPasses = 128;
 
 // A partition's keys mostly turn up in every page, so they tell pages apart only if the primary key has nothing else.
 bool tells_apart(const Shape& shape, std::uint32_t position) {
@@ -14,6 +18,11 @@ bool tells_apart(const Shape& shape, std::uint32_t position) {
 }
 
 }  // namespace
+
+BlockSearch::BlockSearch(const Block& block)
+    : block_(block),
+      reader_(block),
+      lead_(*std::ranges::find_if(block.shape().primary_key, std::bind_front(tells_apart, std::cref(block.shape())))) {}
 
 Result<std::shared_ptr<const std::vector<Range>>> BlockSearch::ranks_of(std::uint32_t position) {
   const PartId id{PartKind::key_ranks, position};
@@ -32,10 +41,21 @@ Result<std::shared_ptr<const std::vector<Range>>> BlockSearch::ranks_of(std::uin
   return block_.keep(id, std::move(ranks), size_bytes);
 }
 
-Result<> BlockSearch::add_pages(std::span<const Key> keys, std::vector<Run>& runs) {
+void BlockSearch::plan_rows(Key key, Run rows) {
+  const auto token = static_cast<std::uint32_t>(tokens_.size());
+  tokens_.push_back(token_of(key[lead_]));
+  probes_.push_back({rows, {token, token + 1}});
+}
+
+Result<std::uint32_t> BlockSearch::plan_pages(std::span<const Key> keys) {
   const Shape& shape = block_.shape();
-  const std::uint32_t rows = block_.summary().rows;
-  std::vector<bool> ruled_out((rows - 1) / reader_.page_rows() + 1);
+  const auto first = static_cast<std::uint32_t>(tokens_.size());
+  for (const Key key : keys) tokens_.push_back(token_of(key[lead_]));
+  std::sort(tokens_.begin() + first, tokens_.end());
+
+  const std::uint32_t pages = (block_.summary().rows - 1) / reader_.page_rows() + 1;
+  std::vector<Run> tokens(pages, {first, static_cast<std::uint32_t>(tokens_.size())});
+  std::vector<bool> allows_first(pages, true);
   std::vector<std::int64_t> sought;
   for (const std::uint32_t position : shape.primary_key) {
     if (!tells_apart(shape, position)) continue;
@@ -43,64 +63,87 @@ Result<> BlockSearch::add_pages(std::span<const Key> keys, std::vector<Run>& run
     sought.clear();
     for (const Key key : keys) sought.push_back(rank_of(key[position]));
     std::ranges::sort(sought);
-    for (std::size_t page = 0; page < ranks->size(); ++page) {
-      const auto least = std::ranges::lower_bound(sought, (*ranks)[page].min);
-      if (least == sought.end() || *least > (*ranks)[page].max) ruled_out[page] = true;
+    const auto place = [&](auto found) { return first + static_cast<std::uint32_t>(found - sought.begin()); };
+    const bool ranks_are_tokens = position == lead_ && shape.type(position) != ColumnType::string;
+    for (std::uint32_t page = 0; page < pages; ++page) {
+      const Range range = (*ranks)[page];
+      const Run inside{place(std::ranges::lower_bound(sought, range.min)),
+                       place(std::ranges::upper_bound(sought, range.max))};
+      if (inside.size() == 0 || ranks_are_tokens) tokens[page] = inside;
+      if (!range.contains(rank_of(keys.front()[position]))) allows_first[page] = false;
     }
   }
-  for (std::uint32_t page = 0; page < ruled_out.size(); ++page) {
-    if (!ruled_out[page]) runs.push_back(Run{page * reader_.page_rows(), rows}.first(reader_.page_rows()));
+  for (std::uint32_t page = 0; page < pages; ++page) {
+    const Run rows = Run{page * reader_.page_rows(), block_.summary().rows}.first(reader_.page_rows());
+    if (tokens[page].size() > 0) probes_.push_back({rows, tokens[page]});
   }
-  return {};
+  return static_cast<std::uint32_t>(std::ranges::count(allows_first, true)) * reader_.page_rows();
 }
 
+bool BlockSearch::keeps_pages() const { return block_.cache().used_bytes() < block_.cache().capacity_bytes() / 8; }
+
 Result<const ColumnView*> BlockSearch::page_at(std::uint32_t position, std::uint32_t index) {
-  if (open_.size() <= position) open_.resize(position + 1);
+  open_.resize(block_.summary().columns);
   OpenPage& open = open_[position];
   if (!open.page || open.index != index) {
     open = {index};
-    const BlockCache& cache = block_.cache();
-    TH_TRY(reader_.load_pages(position, index, {&open.page, 1}, cache.used_bytes() < cache.capacity_bytes() / 8));
+    TH_TRY(reader_.load_pages(position, index, {&open.page, 1}, keeps_pages()));
   }
   return &open.page->view();
 }
 
 Result<Value> BlockSearch::cell(std::uint32_t row, std::uint32_t position, ColumnType type) {
   if (position >= block_.summary().columns) return Value();
-  return TH_TRY(page_at(position, row / reader_.page_rows()))->value_at(row % reader_.page_rows(), type);
+  const std::uint32_t index = row / reader_.page_rows();
+  open_.resize(block_.summary().columns);
+  OpenPage& open = open_[position];
+  if (open.index != index) {
+    open = {index, block_.find<OwnedColumn>({PartKind::page, position, index}, Use::in_passing)};
+    if (!open.page && !keeps_pages()) {
+      open.lone_row.emplace(TH_TRY(reader_.read_rows(position, {&row, 1})),
+                            block_.shape().dictionaries[position].get());
+      return open.lone_row->view().value_at(0, type);
+    }
+  }
+  return TH_TRY(page_at(position, index))->value_at(row % reader_.page_rows(), type);
 }
 
-Result<> BlockSearch::find(std::span<const Key> keys, std::vector<Run> runs,
-                           absl::FunctionRef<void(std::uint32_t, Key)> visit) {
-  const Shape& shape = block_.shape();
-  const std::uint32_t lead = *std::ranges::find_if(shape.primary_key, std::bind_front(tells_apart, std::cref(shape)));
-  const ColumnType type = shape.type(lead);
-  absl::flat_hash_set<std::int64_t> tokens;
-  Range span;
-  for (const Key key : keys) span.include(*tokens.insert(token_of(key[lead])).first);
-
+Result<> BlockSearch::match(const Probe& probe, std::vector<std::uint32_t>& rows) {
   const std::uint32_t page_rows = reader_.page_rows();
-  absl::InlinedVector<std::uint64_t, 64> mask(mask_words(page_rows));
-  std::vector<std::uint32_t> alike;
-  std::ranges::sort(runs, {}, &Run::begin);
-  for (std::uint32_t next = 0; const Run run : runs) {
-    for (next = std::max(next, run.begin); next < run.end;) {
-      const Run part = Run{next % page_rows, page_rows}.first(run.end - next);
-      const ColumnView& column = *TH_TRY(page_at(lead, next / page_rows));
-      fill_mask(part.size(), mask.data());
-      if (type != ColumnType::string) keep_inside(column.values, part, span, mask.data());
-      for_each_set(part.size(), mask.data(), [&](std::uint32_t at) {
-        const std::uint32_t row = part.begin + at;
-        if (tokens.contains(type == ColumnType::string ? token_of(column.text_at(row)) : column.values[row]))
-          alike.push_back(next + at);
-      });
-      next += part.size();
-      absl::InlinedVector<Value, 8> key(alike.empty() ? 0 : shape.primary_key.back() + 1);
-      for (const std::uint32_t row : std::exchange(alike, {})) {
-        for (const std::uint32_t position : shape.primary_key)
-          key[position] = TH_TRY(cell(row, position, shape.type(position)));
-        visit(row, key);
-      }
+  const Run run{probe.rows.begin % page_rows, probe.rows.begin % page_rows + probe.rows.size()};
+  TH_CHECK(run.end <= page_rows);
+  const ColumnView& column = *TH_TRY(page_at(lead_, probe.rows.begin / page_rows));
+  const auto tokens = std::span(tokens_).subspan(probe.tokens.begin, probe.tokens.size());
+  const bool text = block_.shape().type(lead_) == ColumnType::string;
+  if (text || tokens.size() > kMostPasses) {
+    for (std::uint32_t row = run.begin; row < run.end; ++row) {
+      if (std::ranges::binary_search(tokens, text ? token_of(column.text_at(row)) : column.values[row]))
+        rows.push_back(probe.rows.begin + (row - run.begin));
+    }
+    return {};
+  }
+  absl::InlinedVector<std::uint64_t, 64> mask(mask_words(run.size()));
+  for (std::size_t at = 0; at < tokens.size(); ++at) {
+    if (at > 0 && tokens[at] == tokens[at - 1]) continue;
+    fill_mask(run.size(), mask.data());
+    keep_inside(column.values, run, {tokens[at], tokens[at]}, mask.data());
+    for_each_set(run.size(), mask.data(), [&](std::uint32_t row) { rows.push_back(probe.rows.begin + row); });
+  }
+  return {};
+}
+
+Result<> BlockSearch::find(absl::FunctionRef<void(std::uint32_t, Key)> visit) {
+  const Shape& shape = block_.shape();
+  std::ranges::sort(probes_, {}, [](const Probe& probe) { return probe.rows.begin; });
+  std::vector<std::uint32_t> rows;
+  absl::InlinedVector<Value, 8> key(shape.primary_key.back() + 1);
+  for (const Probe& probe : std::exchange(probes_, {})) {
+    rows.clear();
+    TH_TRY(match(probe, rows));
+    for (const std::uint32_t row : rows) {
+      for (const std::uint32_t position : shape.primary_key)
+        key[position] = TH_TRY(cell(row, position, shape.type(position)));
+      visit(row, key);
     }
   }
   return {};

@@ -111,22 +111,17 @@ class Finder {
     std::ranges::sort(leads, {}, &Locators::Lead::segment);
     for (auto lead = leads.begin(); lead != leads.end();) {
       const std::uint32_t at = lead->segment;
-      std::vector<BlockSearch::Key> keys;
-      std::vector<Run> runs;
-      for (; lead != leads.end() && lead->segment == at; ++lead) {
-        keys.push_back(batch_.row(sought_[lead->key]));
-        runs.push_back(lead->rows);
-      }
       BlockSearch block(*version_.layout->segments[at].block);
-      TH_TRY(search_runs(at, block, keys, std::move(runs)));
+      for (; lead != leads.end() && lead->segment == at; ++lead)
+        block.plan_rows(batch_.row(sought_[lead->key]), lead->rows);
+      TH_TRY(search_planned(at, block));
     }
     if (!leads.empty()) drop_found();
     return {};
   }
 
-  Result<> search_runs(std::uint32_t segment, BlockSearch& block, std::span<const BlockSearch::Key> keys,
-                       std::vector<Run> runs) {
-    return block.find(keys, std::move(runs), [&](std::uint32_t stored, BlockSearch::Key key) {
+  Result<> search_planned(std::uint32_t segment, BlockSearch& block) {
+    return block.find([&](std::uint32_t stored, BlockSearch::Key key) {
       if (is_dead(version_.layout->segments[segment].dead, stored)) return;
       if (const auto row = first_with(key)) matches_[*row].stored = Place{segment, stored};
     });
@@ -190,11 +185,8 @@ class Finder {
     }
     std::vector<BlockSearch::Key> keys;
     for (const std::uint32_t row : candidates_) keys.push_back(batch_.row(row));
-    std::vector<Run> runs;
-    TH_TRY(block.add_pages(std::span(keys).first(1), runs));
-    const bool dear = full && runs.size() * block.reader().page_rows() > segment.rows / 2;
-    if (keys.size() > 1) TH_TRY(block.add_pages(keys, runs));
-    TH_TRY(search_runs(at, block, keys, std::move(runs)));
+    const bool dear = TH_TRY(block.plan_pages(keys)) > segment.rows / 2 && full;
+    TH_TRY(search_planned(at, block));
     drop_found();
     return dear;
   }
