@@ -9,6 +9,8 @@
 namespace th::rows {
 namespace {
 
+// An eighth of the usual cache. A larger one is no reason to hold more of a wide file that is sent again.
+constexpr std::uint64_t kMostKeptBytes = 128_MiB;
 // A vector loop passes over a page this many times while a binary search is made for each row.
 constexpr std::size_t kMostPasses = 128;
 
@@ -80,7 +82,10 @@ Result<std::uint32_t> BlockSearch::plan_pages(std::span<const Key> keys) {
   return static_cast<std::uint32_t>(std::ranges::count(allows_first, true)) * reader_.page_rows();
 }
 
-bool BlockSearch::keeps_pages() const { return block_.cache().used_bytes() < block_.cache().capacity_bytes() / 8; }
+bool BlockSearch::keeps_pages() const {
+  const BlockCache& cache = block_.cache();
+  return cache.used_bytes() < std::min(cache.capacity_bytes() / 8, kMostKeptBytes);
+}
 
 Result<const ColumnView*> BlockSearch::page_at(std::uint32_t position, std::uint32_t index) {
   open_.resize(block_.summary().columns);
