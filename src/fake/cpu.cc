@@ -26,6 +26,10 @@ void Cpu::start_thread(double weight, Task task) {
   thread.context.uc_link = &thread.caller;
   makecontext(&thread.context, enter, 0);
   weights_ += weight;
+  run_soon();
+}
+
+void Cpu::run_soon() {
   scheduler_.cancel(next_);
   next_ = scheduler_.add(scheduler_.now(), [this] { run_due(); }, &owner_, tag_);
 }
@@ -48,6 +52,12 @@ void Cpu::spend(Duration time) {
   swapcontext(&current->context, &current->caller);
 }
 
+void Cpu::set_share(double share) {
+  advance();
+  share_ = share;
+  run_soon();
+}
+
 void Cpu::occupy_loop(Duration until) {
   advance();
   loop_until_ = until;
@@ -60,7 +70,7 @@ void Cpu::drain() {
 }
 
 double Cpu::speed_of(const Thread& thread, double cores) const {
-  return std::ssize(threads_) <= std::lround(cores) ? 1 : std::min(1.0, cores * thread.weight / weights_);
+  return share_ * (std::ssize(threads_) <= std::lround(cores) ? 1 : std::min(1.0, cores * thread.weight / weights_));
 }
 
 void Cpu::serve(double cores, Duration span) {

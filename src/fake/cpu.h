@@ -22,6 +22,8 @@ class Cpu {
   void start_thread(double weight, Task task);
   // Does nothing outside a thread.
   static void spend(Duration time);
+  // As when another program shares the cores: from now on threads get this part of their time.
+  void set_share(double share);
   // The loop has a core until then.
   void occupy_loop(Duration until);
   // Lets each thread run to its end at once.
@@ -42,6 +44,7 @@ class Cpu {
   void advance();
   void serve(double cores, Duration span);
   double speed_of(const Thread& thread, double cores) const;
+  void run_soon();
   void run_due();
 
   static inline Thread* current = nullptr;
@@ -53,6 +56,7 @@ class Cpu {
   std::vector<std::unique_ptr<Thread>> threads_;
   std::vector<std::unique_ptr<Thread>> ended_;  // Kept for their stacks.
   double weights_ = 0;
+  double share_ = 1;
   Duration advanced_to_{};
   Duration loop_until_{};
   Scheduler::EventId next_ = 0;

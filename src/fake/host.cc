@@ -56,6 +56,8 @@ void Host::stall(Pool pool, bool stalled) {
   if (!stalled) wake();
 }
 
+void Host::set_cpu_share(double share) { running_->cpu().set_share(share); }
+
 void Host::freeze_clock(bool frozen) {
   const Duration reading = clock();
   frozen_at_ = frozen ? std::optional(reading) : std::nullopt;

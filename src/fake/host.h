@@ -86,6 +86,9 @@ class Host {
   void stall(Pool pool, bool stalled = true);
   bool stalled(Pool pool) const { return stalled_pools_[static_cast<std::size_t>(pool)]; }
 
+  // See Cpu::set_share(). The process must have cores.
+  void set_cpu_share(double share);
+
   void step_wall_clock(Duration step) { wall_origin_ += step; }
   // While frozen, both clocks stand and no timer fires, but messages and tasks are handled.
   void freeze_clock(bool frozen = true);

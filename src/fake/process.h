@@ -46,6 +46,7 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   void after(Duration delay, Task task);
 
   // For the host.
+  Cpu& cpu() { return cpu_.value(); }
   void keep(std::shared_ptr<void> object) { kept_.push_back(std::move(object)); }
   // Looks again at the events that a pause, a frozen clock or a stalled pool held back.
   void wake();

@@ -140,6 +140,10 @@ class Trial {
     const NodeId host = bed_.leader(group_of(PartitionId(0)));
     const NodeId gateway(1);
     if (load_.fault == LoadFault::host_killed) bed_.host(host).crash();
+    for (Duration at = 1s; load_.fault == LoadFault::host_erratic && begin_ + at < end_; at += 2s) {
+      world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
+      world_.after(at + 1s, [this, host] { bed_.host(host).set_cpu_share(1); });
+    }
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
     if (load_.fault != LoadFault::host_paused && load_.fault != LoadFault::gateway_paused) return;
@@ -260,6 +264,7 @@ std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
     cases.push_back({fmt::format("{}x", times), {peak, {{times * goodput, 10s}}}});
     cases.push_back({fmt::format("{}x-retries", times), {peak, {{times * goodput, 10s}}, /*retries=*/true}});
   }
+  cases.push_back({"3x-erratic", {.calm = peak, .phases = {{3 * goodput, 10s}}, .fault = LoadFault::host_erratic}});
   for (const auto& [name, rate] : {std::pair("spikes", peak), std::pair("high-spikes", high_peak)}) {
     cases.push_back({name, {rate, {{3 * rate, 500ms}, {rate, 4500ms}, {3 * rate, 500ms}, {rate, 4500ms}}}});
   }

@@ -23,6 +23,7 @@ enum class LoadFault : std::uint8_t {
   none,
   host_killed,
   host_paused,
+  host_erratic,      // Its scans get a third of their time in every other second.
   gateway_paused,
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.
