@@ -73,16 +73,16 @@ bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) 
   const Duration age = now - flow.line_since;
   if (age < kYoungLine) return true;
   const Duration running = flow.window.time_when_full();
-  const Duration spare = deadline - now - kSlowCallFactor * running;
+  const Duration spare = deadline - now - kSlowCallFactor * std::max(running, flow.window.likely_time());
   const Duration cut = std::max(age - (deadline - now), 0us) / kCuttingSlowness;
   return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, running / 2));
 }
 
-void Admission::leave(Key key, Number number, std::optional<Duration> work) {
+void Admission::leave(Key key, Number number, Window::Ending ending) {
   Flow& flow = flows_.at(key);
   if (const auto pass = passes_.extract(number)) {
     flow.window.set_overloaded(env_.loop.now() < flow.refusing_until);
-    flow.window.end(pass.mapped(), env_.loop.now(), work);
+    flow.window.end(pass.mapped(), env_.loop.now(), ending);
     return move_line(flow);
   }
   TH_CHECK(flow.line.erase(number) == 1);
@@ -94,7 +94,7 @@ void Admission::move_line(Flow& flow) {
     const auto [number, deadline] = *flow.line.begin();
     flow.line.erase(number);
     --waiting_;
-    const bool has_time = deadline - env_.loop.now() > flow.window.least_time();
+    const bool has_time = deadline - env_.loop.now() > flow.window.likely_time();
     has_time ? start(flow, number) : refuse(flow);
     decided_(number, has_time ? Verdict::start : Verdict::refuse);
   }

@@ -38,8 +38,8 @@ class Admission {
   static prometheus::Counter& refusals(Env& env, const char* cause);
 
   Verdict arrive(Key key, Number number, Duration time_left);
-  // For every call that was not refused, whether it started or still waits. See Window::end() for `work`.
-  void leave(Key key, Number number, std::optional<Duration> work);
+  // For every call that was not refused, whether it started or still waits.
+  void leave(Key key, Number number, Window::Ending ending);
   // Refuses the waiting calls that have become hopeless. To be called every few milliseconds while any wait.
   void review();
 

@@ -74,7 +74,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     stall(work);
     world_.after(free_at_ - world_.elapsed() + round_trip_, [this, call, number, work] {
       tallies_[call.principal].on_time += world_.elapsed() - call.due <= kDeadline ? 1 : 0;
-      admission_.leave(call.key(), number, work);
+      admission_.leave(call.key(), number, {Window::Ending::Kind::finished, work});
     });
   }
 

@@ -17,12 +17,10 @@ constexpr Duration kReturnTrip = 5ms;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
-// Nothing unless the call's time tells how loaded the cluster is. One that ran out of time is taken to have only
-// waited.
-std::optional<Duration> work_of(const CallOutcome& outcome) {
-  if (outcome.result) return outcome.replayed ? std::nullopt : std::optional(Duration(outcome.timing.work_us));
-  const Code code = outcome.result.error().code;
-  return code == Code::deadline ? std::optional(0us) : std::nullopt;
+Window::Ending ending_of(const CallOutcome& outcome) {
+  using enum Window::Ending::Kind;
+  if (outcome.result) return {outcome.replayed ? untelling : finished, Duration(outcome.timing.work_us)};
+  return {outcome.result.error().code == Code::deadline ? timed_out : untelling};
 }
 
 CallKey key_of(const CallRequest& call) {
@@ -253,7 +251,7 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, work_of(outcome));
+  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, ending_of(outcome));
   answer(number, std::move(outcome));
 }
 

@@ -23,6 +23,16 @@ class Window {
     std::size_t among = 0;  // The calls that were running, this one included.
   };
 
+  struct Ending {
+    enum class Kind : std::uint8_t {
+      finished,
+      timed_out,
+      untelling,  // It says nothing about the load, as when its result was already stored.
+    };
+    Kind kind = Kind::untelling;
+    Duration work{};  // If it finished.
+  };
+
   explicit Window(Duration target) : target_(target) {}
 
   // A flow that has more calls than it can run aims at a shorter wait. It then gives way to any flow that shares a
@@ -33,20 +43,20 @@ class Window {
   bool has_room() const { return static_cast<double>(running_) < size_; }
   // How long a call takes while the window is full, at most.
   Duration time_when_full() const { return target_ + work_; }
-  // How long the next call is likely to take, at least.
-  Duration least_time() const { return std::min(took_, time_when_full()); }
+  // How long the next call is likely to take. Until slowness is confirmed, it may have been a failover that is over.
+  Duration likely_time() const { return confirmed_slow_ ? took_ : std::min(took_, time_when_full()); }
   // How long it takes for this many calls to end.
   Duration time_to_end(std::size_t calls) const;
 
   Pass start(Instant now) { return {now, ++running_}; }
-  // `work` is absent if the call says nothing about the load, as when its result was already stored.
-  void end(const Pass& pass, Instant now, std::optional<Duration> work);
+  void end(const Pass& pass, Instant now, Ending ending);
 
  private:
   struct Sample {
     double size = 0;  // That this call speaks for.
     Duration took;
     Duration work;
+    bool slow_again = false;
   };
 
   void end_round(Instant now);
@@ -62,6 +72,7 @@ class Window {
   Duration took_{};  // The medians of the last round.
   Duration work_{};
   std::optional<Instant> slow_since_;
+  bool confirmed_slow_ = false;
 };
 
 }  // namespace th

@@ -5,14 +5,16 @@
 namespace th {
 namespace {
 
+using Kind = Window::Ending::Kind;
+
 class WindowTest : public testing::Test {
  protected:
   // Ends each of `among` running calls after `took`, and starts another in its place.
-  void run_round(std::size_t among, Duration took, std::optional<Duration> work = 0ms) {
+  void run_round(std::size_t among, Duration took, Duration work = 0ms, Kind kind = Kind::finished) {
     while (passes_.size() < among) passes_.push_back(window_.start(now_));
     now_ += took;
     for (Window::Pass& pass : passes_) {
-      window_.end(pass, now_, work);
+      window_.end(pass, now_, {kind, work});
       pass = window_.start(now_);
     }
   }
@@ -37,6 +39,12 @@ TEST_F(WindowTest, OneSlowRoundLeavesItAndASecondShrinksIt) {
   EXPECT_NEAR(size(), 45, 1);
 }
 
+TEST_F(WindowTest, CallsThatRunOutOfLittleTimeShrinkIt) {
+  for (int round = 0; round < 2; ++round) run_round(100, 200ms);
+  for (int round = 0; round < 3; ++round) run_round(100, 150ms, 0ms, Kind::timed_out);
+  EXPECT_NEAR(size(), 55, 1);
+}
+
 TEST_F(WindowTest, ACallsOwnWorkIsNoWait) {
   for (int round = 0; round < 5; ++round) run_round(100, 700ms, 650ms);
   EXPECT_GT(size(), 100);
@@ -44,7 +52,7 @@ TEST_F(WindowTest, ACallsOwnWorkIsNoWait) {
 
 TEST_F(WindowTest, CallsThatSayNothingOfTheLoadOnlyMakeRoom) {
   const double before = size();
-  for (int round = 0; round < 5; ++round) run_round(10, 1ms, std::nullopt);
+  for (int round = 0; round < 5; ++round) run_round(10, 1ms, 0ms, Kind::untelling);
   EXPECT_EQ(size(), before);
   EXPECT_EQ(window_.running(), 10U);
 }
