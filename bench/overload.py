@@ -18,7 +18,7 @@ from local_cluster import add_cluster_options, build_driver, ledger_cluster, res
 from peak_scenarios import Report, describe
 from scenario_runner import PEAK_CAP, PEAK_SHARE
 
-GATEWAYS, GATEWAY_CORES = 3, 4
+GATEWAYS = 3
 CALM_S = 4
 SPIKES = 4
 CASES = ["1.5x", "1.5x-retries", "3x", "3x-retries", "10x", "10x-retries", "spikes"]
@@ -32,13 +32,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--runs", type=int, default=1, help="of each case")
     parser.add_argument("--seconds", type=int, default=10, help="of each overload")
+    parser.add_argument("--gateway-cores", type=int, default=4)
     parser.add_argument("--url", help="the gateways of a loaded cluster, separated by commas")
     parser.add_argument("--driver", type=Path, help="the tallybench to use (default: this checkout's)")
     add_cluster_options(parser)
     parser.set_defaults(ledger="--hours 12")
     args, driver_options = parser.parse_known_args()
     args.driver_options = driver_options
-    args.cores = args.cores or args.nodes + GATEWAYS * GATEWAY_CORES
+    args.cores = args.cores or args.nodes + GATEWAYS * args.gateway_cores
     resolve_cluster_options(args)
     args.peak = min(PEAK_CAP, round(PEAK_SHARE * args.goodput))
     return args
@@ -53,15 +54,15 @@ def pin(pid: int, cores: Sequence[int]) -> None:
 @contextlib.contextmanager
 def local_gateways(args: argparse.Namespace, driver: Path, folder: Path) -> Iterator[list[object]]:
     """Gives the driver's options for the gateways of a pinned local cluster."""
-    if len(args.server_cores) < args.nodes + GATEWAYS * GATEWAY_CORES:
-        raise SystemExit(f"this needs {args.nodes + GATEWAYS * GATEWAY_CORES} cores, and some for the driver")
-    args.up += ["--gateways", GATEWAYS, "--cores", 1, "--set", "relay_from_hosts=9"]
+    if len(args.server_cores) < args.nodes + GATEWAYS * args.gateway_cores:
+        raise SystemExit(f"this needs {args.nodes + GATEWAYS * args.gateway_cores} cores, and some for the driver")
+    args.up += ["--gateways", GATEWAYS, "--cores", 1, "--set", "relay_from_hosts=3"]
     with ledger_cluster(args, driver, folder, args.ledger) as cluster:
         file = json.loads((folder / "cluster.json").read_text())
         hosts, gateways = file["nodes"][: args.nodes], file["nodes"][args.nodes :]
         cores = iter(args.server_cores)
         for node in hosts + gateways:
-            pin(node["pid"], [next(cores) for _ in range(GATEWAY_CORES if node in gateways else 1)])
+            pin(node["pid"], [next(cores) for _ in range(args.gateway_cores if node in gateways else 1)])
         cluster.warm_up(args.peak // 4)
         cluster.warm_up(args.peak)
         os.environ["TALLYHOST_TOKEN"] = file["token"]

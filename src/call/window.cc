@@ -21,7 +21,7 @@ void Window::end(const Pass& pass, Instant now, Ending ending) {
   const auto among = static_cast<double>(pass.among);
   // Flows that share a queue see the same wait. The root favours the small ones, so that their windows even out.
   const double fitting = among * ((aim_ + own) * 1.0 / took) + std::sqrt(among) / 2;
-  const bool slow_again = took - own > aim_ && slow_since_ && pass.at >= *slow_since_;
+  const bool slow_again = took - own >= bearable_ && slow_since_ && pass.at >= *slow_since_;
   // A slow call among few says little about a large window, which it can only halve.
   round_.push_back({std::max(fitting, slow_again ? size_ / 2 - among : size_), took, own, slow_again});
   if (2 * round_.size() >= pass.among) end_round(now);
@@ -38,7 +38,7 @@ void Window::end_round(Instant now) {
   took_ = median(&Sample::took);
   work_ = median(&Sample::work);
   confirmed_slow_ = median(&Sample::slow_again);
-  if (took_ - work_ <= aim_) {
+  if (took_ - work_ < bearable_) {
     slow_since_.reset();
   } else if (!slow_since_) {
     slow_since_ = now;

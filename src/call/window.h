@@ -35,9 +35,12 @@ class Window {
 
   explicit Window(Duration target) : target_(target) {}
 
-  // A flow that has more calls than it can run aims at a shorter wait. It then gives way to any flow that shares a
-  // queue with it and has not.
-  void set_overloaded(bool overloaded) { aim_ = overloaded ? target_ * 4 / 5 : target_; }
+  // Of the flows that share a queue, those that have more calls than they can run are to give way. So they aim at a
+  // shorter wait, and the others bear a longer one before they shrink.
+  void set_overloaded(bool overloaded) {
+    aim_ = overloaded ? target_ * 4 / 5 : target_;
+    bearable_ = overloaded ? aim_ : 2 * target_;
+  }
 
   std::size_t running() const { return running_; }
   bool has_room() const { return static_cast<double>(running_) < size_; }
@@ -66,6 +69,7 @@ class Window {
 
   const Duration target_;
   Duration aim_ = target_;
+  Duration bearable_ = 2 * target_;
   double size_ = kFirstSize;
   std::size_t running_ = 0;
   std::vector<Sample> round_;
