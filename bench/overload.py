@@ -16,11 +16,13 @@ from pathlib import Path
 
 from local_cluster import add_cluster_options, build_driver, ledger_cluster, resolve_cluster_options
 from peak_scenarios import Report, describe
+from runner import WARM_UP_RATE
 from scenario_runner import PEAK_CAP, PEAK_SHARE
 
 GATEWAYS = 3
 CALM_S = 4
 SPIKES = 4
+GOODPUT_SEARCH = ["--probe", 3, "--hold", 10, "--precision", 0.1, "--unchecked-probes"]
 CASES = ["1.5x", "1.5x-retries", "3x", "3x-retries", "10x", "10x-retries", "spikes"]
 
 Drive = Callable[[Sequence[object]], Report]
@@ -28,7 +30,7 @@ Drive = Callable[[Sequence[object]], Report]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/overload", description=__doc__, allow_abbrev=False)
-    parser.add_argument("--goodput", type=int, required=True, help="calls a second that the cluster holds")
+    parser.add_argument("--goodput", type=int, help="calls a second that the cluster holds (default: a quick search)")
     parser.add_argument("--only", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--runs", type=int, default=1, help="of each case")
     parser.add_argument("--seconds", type=int, default=10, help="of each overload")
@@ -41,7 +43,6 @@ def parse_arguments() -> argparse.Namespace:
     args.driver_options = driver_options
     args.cores = args.cores or args.nodes + GATEWAYS * args.gateway_cores
     resolve_cluster_options(args)
-    args.peak = min(PEAK_CAP, round(PEAK_SHARE * args.goodput))
     return args
 
 
@@ -63,8 +64,8 @@ def local_gateways(args: argparse.Namespace, driver: Path, folder: Path) -> Iter
         cores = iter(args.server_cores)
         for node in hosts + gateways:
             pin(node["pid"], [next(cores) for _ in range(args.gateway_cores if node in gateways else 1)])
-        cluster.warm_up(args.peak // 4)
-        cluster.warm_up(args.peak)
+        for _ in range(2):
+            cluster.warm_up(WARM_UP_RATE)
         os.environ["TALLYHOST_TOKEN"] = file["token"]
         os.sched_setaffinity(0, args.driver_cores)
         yield ["--url", ",".join(node["url"] for node in gateways), "--state", folder / "tallybench.json"]
@@ -73,7 +74,7 @@ def local_gateways(args: argparse.Namespace, driver: Path, folder: Path) -> Iter
 def overload(args: argparse.Namespace, drive: Drive, case: str) -> str:
     rate = round(float(case.split("x")[0]) * args.goodput)
     retries = ["--retry-refusals"] if case.endswith("retries") else []
-    report = drive(["--rate", f"{args.peak}:{CALM_S}s,{rate}:{args.seconds}s,{args.peak}:{CALM_S}s", *retries])
+    report = drive(["run", "--rate", f"{args.peak}:{CALM_S}s,{rate}:{args.seconds}s,{args.peak}:{CALM_S}s", *retries])
     end_s = CALM_S + args.seconds
     storm = report["timeline"][CALM_S:end_s]
     on_time = [second["on_time"] / args.goodput for second in storm]
@@ -90,7 +91,7 @@ def overload(args: argparse.Namespace, drive: Drive, case: str) -> str:
 
 
 def spikes(args: argparse.Namespace, drive: Drive) -> str:
-    return describe([drive(["--rate", ",".join([f"{args.peak}:4.5s,{3 * args.peak}:0.5s"] * SPIKES)])])
+    return describe([drive(["run", "--rate", ",".join([f"{args.peak}:4.5s,{3 * args.peak}:0.5s"] * SPIKES)])])
 
 
 def main() -> None:
@@ -107,12 +108,15 @@ def main() -> None:
 
         def drive(options: Sequence[object]) -> Report:
             file = Path(scratch, "report.json")
-            threads = max(len(os.sched_getaffinity(0)) - 1, 1)
-            command = [driver, "run", *target, *options, "--threads", threads, "--json", file, *args.driver_options]
+            threads = len(os.sched_getaffinity(0))
+            command = [driver, *options, *target, "--threads", threads, "--json", file, *args.driver_options]
             subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
             report: Report = json.loads(file.read_text())
             return report
 
+        args.goodput = args.goodput or round(drive(["goodput", *GOODPUT_SEARCH])["goodput"])
+        args.peak = min(PEAK_CAP, round(PEAK_SHARE * args.goodput))
+        print(f"goodput {args.goodput} calls/s, peak {args.peak}", flush=True)
         for _ in range(args.runs):
             for case in args.only:
                 print(f"{case}:", spikes(args, drive) if case == "spikes" else overload(args, drive, case), flush=True)
