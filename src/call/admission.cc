@@ -42,6 +42,7 @@ Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
   if (flows_.size() >= kRememberedFlows) {
     std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
   }
+  // A short deadline must leave as much time for the call itself as for its waits.
   return flows_.emplace(key, Flow{Window(std::min(env_.limits.call_wait_target, time_left / 2))}).first->second;
 }
 

@@ -24,6 +24,7 @@ void Window::end(const Pass& pass, Instant now, Ending ending) {
   const bool slow_again = took - own >= bearable_ && slow_since_ && pass.at >= *slow_since_;
   // A slow call among few says little about a large window, which it can only halve.
   round_.push_back({std::max(fitting, slow_again ? size_ / 2 - among : size_), took, own, slow_again});
+  // Half of the running calls make a round, so that a burst grows the window before all of its first calls have ended.
   if (2 * round_.size() >= pass.among) end_round(now);
 }
 

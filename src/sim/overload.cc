@@ -21,6 +21,7 @@ constexpr Duration kDeadline = 800ms;
 constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a node is paused.
 constexpr Duration kCalm = 3s;
 constexpr Duration kFaultLasts = 2s;
+constexpr Duration kStallLasts = 1400ms;  // Just short of Limits::peer_silence, which replaces the connection.
 constexpr Duration kWriteGap = 20ms;
 constexpr std::size_t kRowsPerWrite = 8;
 
@@ -146,10 +147,23 @@ class Trial {
     }
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
+    if (load_.fault == LoadFault::relay_connection_stalled) stall_connection(gateway, host);
+    if (load_.fault == LoadFault::gateway_connection_stalled) stall_connection(gateway, gateway.next());
     if (load_.fault != LoadFault::host_paused && load_.fault != LoadFault::gateway_paused) return;
     fake::Host& paused = bed_.host(load_.fault == LoadFault::host_paused ? host : gateway);
     paused.pause();
     world_.after(kFaultLasts, [&paused] { paused.resume(); });
+  }
+
+  void stall_connection(NodeId one, NodeId other) {
+    bed_.net().intercept([one, other](const fake::Packet& packet) {
+      const bool stalled = packet.lane == Lane::calls && std::minmax(packet.from, packet.to) == std::minmax(one, other);
+      return stalled ? fake::Verdict::hold : fake::Verdict::deliver;
+    });
+    world_.after(kStallLasts, [&net = bed_.net()] {
+      net.intercept(nullptr);
+      net.release();
+    });
   }
 
   // A Poisson process.
@@ -272,7 +286,9 @@ std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
   for (const auto& [name, fault] :
        {std::pair("host-killed", LoadFault::host_killed), std::pair("host-paused", LoadFault::host_paused),
         std::pair("gateway-paused", LoadFault::gateway_paused), std::pair("relay-link", LoadFault::relay_link_cut),
-        std::pair("gateway-link", LoadFault::gateway_link_cut)}) {
+        std::pair("gateway-link", LoadFault::gateway_link_cut),
+        std::pair("relay-stall", LoadFault::relay_connection_stalled),
+        std::pair("gateway-stall", LoadFault::gateway_connection_stalled)}) {
     cases.push_back({name, {.calm = peak, .phases = {{peak, 6s}}, .fault = fault}});
   }
   for (const auto& [name, neighbour] :

@@ -23,10 +23,13 @@ enum class LoadFault : std::uint8_t {
   none,
   host_killed,
   host_paused,
-  host_erratic,      // Its scans get a third of their time in every other second.
+  host_erratic,  // Its scans get a third of their time in every other second.
   gateway_paused,
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.
+  // One connection stands for over a second, as TCP does after a few losses in a row. The pair's other lanes go on.
+  relay_connection_stalled,
+  gateway_connection_stalled,
 };
 
 // Other calls on the route of the measured ones. They are not counted.

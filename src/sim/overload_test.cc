@@ -39,7 +39,8 @@ TEST_P(Overload, TenTimesTheGoodputWithRetriesKeepsIt) {
 }
 
 TEST_P(Overload, SpikesFaultsAndADearCallCostNoCall) {
-  for (const char* name : {"spikes", "burst", "host-paused", "relay-link", "gateway-link", "dear"}) {
+  for (const char* name :
+       {"spikes", "burst", "host-paused", "relay-link", "gateway-link", "relay-stall", "gateway-stall", "dear"}) {
     const LoadOutcome outcome = run(GetParam(), name);
     EXPECT_EQ(outcome.missed(), 0U) << name << ": " << describe(outcome, kGoodputs.at(GetParam()));
   }
