@@ -47,10 +47,8 @@ With disks of 192 to 320 MiB and a reserve of 64 MiB, a check of the free space 
 The least free space in those runs is now 32 MiB.
 
 **The way out.** Expiry is a range deletion, which frees nothing until a compaction, and a full cluster has no writes to cause one.
-So on a short disk a checkpoint deletes the files that lie inside the range, and compacts the rest if what is alive fits. At first it
+So on a short disk a checkpoint deletes the files that lie inside the range, and rewrites the rest (see below). At first it
 saw only half of the dead bytes and never ran: shortened index keys hide a range's last block in each file, and a large result is a whole block.
-
-That compaction once ran out of room although the estimate said that it would fit; the cause was not found. It is now tried again every 30 s.
 
 A follower without room gets no entries, so it never hears of the expiry. Stopping the whole group for one full node would avoid that, but one
 small disk would then end all calls. Instead it asks for a copy, and takes one that is much smaller than what it holds.
@@ -62,9 +60,31 @@ a large entry that was already in the leader's log. Now the first does not count
 Reopening RocksDB after a failed flush was rejected, since it drops the unflushed writes of all 24 groups. So was waiting for room inside its writes,
 since a waiting compaction keeps the very space that it waits for.
 
-Still open: with unequal disks, the smallest node stayed full after the expiry in two of four runs, while the others recovered. Once, RocksDB
-kept refusing compactions after one had failed, for which it is now resumed first. Once, the node's disk filled to the last byte after its restart, for a
-cause that is not known. There is also no ballast file, so a disk that something else fills to the last byte needs a few MiB freed by hand.
+### A disk that is smaller than its peers'
+
+With disks of 192, 320 and 320 MiB and four clusters at once, the test still failed in 6 of 32 runs. The size of each folder, sampled every
+150 ms, showed why. The first suspects, a catch-up and a copy that is loaded again, were not what filled the disk after a restart.
+
+| Seen on the small node | Cause | Now |
+|---|---|---|
+| After the restart, the idle log grew by 4.5 MiB a second to the last byte | Groups that get no entries cannot apply their newest ones, so they carry them to the end of the log. Together these outweighed the shortened log, so each round made the next one due. One group's were too large to carry, so nothing was ever freed | Entries are carried only if the log behind them weighs twice as much as all that would be carried. A short disk carries only from its oldest segment, and only what fits |
+| The free space fell from 57 to 9 MiB in 200 ms | A follower that had all committed entries took any amount until its leader heard that it was full. And the gauge counted arrivals as the growth of the logs, so a trimmed log hid them | The follower refuses by itself, and arrivals go on a counter that only grows. It gives way only if nothing has committed for 500 ms |
+| The compaction that frees room wrote 36 MiB in 100 ms and ran out, while copies were being installed | What it writes is not bounded by what is alive: RocksDB keeps erased keys for any older scan, and both a dump and the installing of a copy scan. A test of the store fails in this way, but the samples do not prove that this run did | A filter drops erased keys, whatever scans are open, and only one file is rewritten at a time |
+| RocksDB then refused every compaction, with 42 MiB free | It waits for room for the whole input of the failed one. `Resume()`, the first fix, does nothing for an error that still allows writes | A listener tells it to forget a compaction that ran out of room |
+
+Reading the code for the same kind found four more:
+
+- The compaction needed room for everything that was alive, since level 0 is compacted as a whole. Now one file must fit.
+- A follower that a majority needed was sent its backlog of rows without any check. It now stops at an eighth of the reserve.
+- Up to four copies were each judged against the same free space, and a restart loaded a copy again unchecked. They now go through the gauge,
+  and a group frees the room of its old results before it loads new ones.
+- Whether a copy frees room was guessed from a twenty-fourth of the store. The group now compares it with what it really holds.
+
+Rejected: a smaller share of the reserve or a shorter interval between measurements only makes these races rarer. The filter could trust the erased ranges
+without a look-up for each key, but a copy may write into such a range again.
+
+Still open: there is no ballast file, so a disk that something else fills to the last byte needs a few MiB freed by hand. Checkpoints and merges of
+partitions do not ask the gauge. A full follower takes a copy only if it is at most half of what it replaces, and fits twice.
 
 ## New addresses
 

@@ -1,12 +1,15 @@
 #include "os/rocks_store.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 
+#include <map>
 #include <mutex>
 #include <numeric>
 
@@ -35,6 +38,15 @@ class NodeLogger final : public rocksdb::Logger {
   [[gnu::format(printf, 2, 0)]] void Logv(const char* format, va_list arguments) override {
     std::array<char, 512> line{};
     if (std::vsnprintf(line.data(), line.size(), format, arguments) > 0) log::warn("the result store: {}", line.data());
+  }
+};
+
+// A compaction that ran out of room has changed nothing. RocksDB would remember it, until there is room for all of its
+// input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
+class CompactionsMayFail final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) *error = rocksdb::Status();
   }
 };
 
@@ -77,6 +89,8 @@ rocksdb::Options database_options(const Limits& limits) {
   options.level_compaction_dynamic_level_bytes = true;
   // A stalled write stalls every call of the group, and checkpoints make many small files. Leave room for both.
   options.write_buffer_size = write_buffer_bytes(limits);
+  // So that a file can be rewritten in the half of the reserve that results leave.
+  options.target_file_size_base = std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 4, 4_MiB, 64_MiB);
   options.max_write_buffer_number = 8;
   options.level0_file_num_compaction_trigger = 8;
   options.level0_slowdown_writes_trigger = 48;
@@ -88,6 +102,7 @@ rocksdb::Options database_options(const Limits& limits) {
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
+  options.listeners.push_back(std::make_shared<CompactionsMayFail>());
   options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
@@ -131,6 +146,19 @@ rocksdb::Status scan_range(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   return all->status();
 }
 
+// Deletes the files inside an erased range. This needs no room, but leaves those that hold anything else, and level 0.
+rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::Slice to) {
+  const std::uint64_t before_bytes = file_bytes(database);
+  rocksdb::Status status =
+      rocksdb::DeleteFilesInRange(&database, database.DefaultColumnFamily(), &from, &to, /*include_end=*/false);
+  if (!status.ok() || file_bytes(database) == before_bytes) return status;
+  // A deleted file may have held the erasure of keys in one that stays.
+  rocksdb::WriteBatch again;
+  status = again.DeleteRange(from, to);
+  if (status.ok()) status = write_batch(database, again);
+  return status.ok() ? database.Flush({}) : status;
+}
+
 bool is_damage(const rocksdb::Status& status) { return status.IsCorruption() || status.IsPathNotFound(); }
 
 Result<> to_result(const rocksdb::Status& status) {
@@ -141,8 +169,53 @@ Result<> to_result(const rocksdb::Status& status) {
 
 }  // namespace
 
+// The ranges given to reclaim() whose room is not yet free.
+//
+// A compaction drops an erased key only if the erasure is in one of its files, and no scan is older than it. So it is
+// not known beforehand how much it will write. This filter drops such keys from any file that is rewritten alone.
+class RocksStore::DeadRanges final : public rocksdb::CompactionFilterFactory {
+ public:
+  const char* Name() const override { return "DeadRanges"; }
+  std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
+      const rocksdb::CompactionFilter::Context& context) override {
+    return context.is_manual_compaction ? std::make_unique<Erased>(*this) : nullptr;
+  }
+
+  // Whether any of them has a key from `first` through `last`.
+  bool overlap(std::string_view first, std::string_view last) const {
+    return std::ranges::any_of(ends, [&](const auto& range) { return range.first <= last && first < range.second; });
+  }
+
+  std::map<Bytes, Bytes> ends;  // By their beginnings.
+  rocksdb::DB* database = nullptr;
+
+ private:
+  class Erased final : public rocksdb::CompactionFilter {
+   public:
+    explicit Erased(const DeadRanges& ranges) : ranges_(ranges) {}
+
+    const char* Name() const override { return "Erased"; }
+    // A range may have been written again since, so the database has the last word. An erasure that a crash could
+    // undo does not count.
+    Decision FilterV2(int /*level*/, const rocksdb::Slice& key, ValueType /*type*/, const rocksdb::Slice& /*value*/,
+                      std::string* /*new_value*/, std::string* skip_until) const override {
+      if (!ranges_.overlap(key.ToStringView(), key.ToStringView())) return Decision::kKeep;
+      rocksdb::ReadOptions options;
+      options.read_tier = rocksdb::kPersistedTier;
+      options.fill_cache = false;
+      Bytes value;
+      if (!ranges_.database->Get(options, key, &value).IsNotFound()) return Decision::kKeep;
+      *skip_until = key.ToString() + '\0';
+      return Decision::kRemoveAndSkipUntil;
+    }
+
+   private:
+    const DeadRanges& ranges_;
+  };
+};
+
 RocksStore::RocksStore(std::filesystem::path folder, const Limits& limits)
-    : folder_(std::move(folder)), limits_(limits) {}
+    : folder_(std::move(folder)), limits_(limits), dead_(std::make_shared<DeadRanges>()) {}
 
 RocksStore::~RocksStore() = default;
 
@@ -174,7 +247,9 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   TH_TRY(PosixFiles(folder_.parent_path()).make_folder(folder_.filename()));
 
   rocksdb::DB* opened = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(database_options(limits_), folder_, &opened);
+  rocksdb::Options options = database_options(limits_);
+  options.compaction_filter_factory = dead_;
+  const rocksdb::Status status = rocksdb::DB::Open(options, folder_, &opened);
   database_.reset(opened);
   ++opened_count_;
   compactions_paused_ = true;
@@ -239,6 +314,7 @@ KeyValueStore::Size RocksStore::size() {
   const std::shared_lock reading(mutex_);
   if (!database_) return {};
   Size size{file_bytes(*database_), property(*database_, rocksdb::DB::Properties::kCurSizeAllMemTables)};
+  size.coming_bytes += rewriting_bytes_;
   if (!pace_compactions(*database_)) {
     size.coming_bytes += std::min(size.stored_bytes, kLargestCompactionBytes);  // One may start at any moment.
     return size;
@@ -270,37 +346,51 @@ bool RocksStore::pace_compactions(rocksdb::DB& database) {
 Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
   if (free_bytes() / 2 >= limits_.disk_reserve_bytes) return {};
   const std::lock_guard lock(reclaim_mutex_);
-  dead_ranges_[Bytes(from)] = to;
+  dead_->ends[Bytes(from)] = to;
   const Result<> reclaimed = with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
-    const rocksdb::Slice begin(from);
-    const rocksdb::Slice end(to);
-    // This needs no room, but leaves the files that hold anything else, and all of level 0.
-    const rocksdb::Status dropped =
-        rocksdb::DeleteFilesInRange(&database, database.DefaultColumnFamily(), &begin, &end, /*include_end=*/false);
-    return dropped.ok() ? compact_dead(database) : dropped;
+    const rocksdb::Status dropped = drop_files(database, from, to);
+    return dropped.ok() ? rewrite_dead(database) : dropped;
   });
   if (reclaimed || reclaimed.error().code == Code::corrupt) return reclaimed;
   log::warn("expired results stay on the disk for now: {}", reclaimed.error().detail);
   return {};
 }
 
-// Rewrites the files of the dead ranges, if what is still alive in them fits and enough is gained.
-rocksdb::Status RocksStore::compact_dead(rocksdb::DB& database) {
+// Rewrites the files of the dead ranges if enough is gained, the smallest first, so that each makes room for the next.
+rocksdb::Status RocksStore::rewrite_dead(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::erase_if(files, [&](const auto& file) { return !dead_->overlap(file.smallestkey, file.largestkey); });
+  std::ranges::sort(files, {}, &rocksdb::LiveFileMetaData::size);
+  std::uint64_t all_bytes = 0;
+  for (const auto& file : files) all_bytes += file.size;
+
   std::vector<rocksdb::Range> ranges;
-  for (const auto& [from, to] : dead_ranges_) ranges.emplace_back(from, to);
+  for (const auto& [from, to] : dead_->ends) ranges.emplace_back(from, to);
   std::vector<std::uint64_t> sizes(ranges.size());
   rocksdb::Status status = database.GetApproximateSizes(ranges.data(), static_cast<int>(ranges.size()), sizes.data());
-  const std::uint64_t all_bytes = file_bytes(database);
   const std::uint64_t dead_bytes = std::min(std::reduce(sizes.begin(), sizes.end()), all_bytes);
-  const std::uint64_t output_bytes = std::min(all_bytes - dead_bytes, kLargestCompactionBytes);
-  const std::uint64_t margin_bytes = std::min(output_bytes, limits_.disk_reserve_bytes / 8);
-  if (dead_bytes <= output_bytes / 4 || free_bytes() < output_bytes + margin_bytes) return status;
-  // While it remembers a full disk, RocksDB refuses a compaction whose input would not fit, however little of it is
-  // alive.
-  if (status.ok()) status = database.Resume();
-  for (std::size_t at = 0; at < ranges.size() && status.ok(); ++at) {
-    if (sizes[at] > 0) status = database.CompactRange({}, &ranges[at].start, &ranges[at].limit);
+  // Inside the reserve, the share of one of the 24 result groups is worth it.
+  if (dead_bytes <= all_bytes / (free_bytes() < limits_.disk_reserve_bytes ? 32 : 5)) return status;
+
+  dead_->database = &database;
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kLZ4Compression;
+  bool all_done = true;
+  for (auto file = files.begin(); file != files.end() && status.ok(); ++file) {
+    const std::uint64_t output_bytes = std::min(file->size, all_bytes - dead_bytes);
+    const std::uint64_t margin_bytes = std::min(output_bytes, limits_.disk_reserve_bytes / 8);
+    if (free_bytes() < output_bytes + margin_bytes) return status;
+    rewriting_bytes_ = output_bytes;
+    status = database.CompactFiles(options, {file->name}, file->level);
+    rewriting_bytes_ = 0;
+    // Another compaction has the file, or has replaced it.
+    if (status.IsAborted() || status.IsInvalidArgument()) {
+      all_done = false;
+      status = rocksdb::Status();
+    }
   }
+  if (status.ok() && all_done) dead_->ends.clear();
   return status;
 }
 

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <shared_mutex>
@@ -23,7 +22,7 @@ namespace th {
 // Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
 //
 // A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the
-// disk.
+// disk. reclaim() then rewrites one file at a time, and so needs no more room than what is alive in one file.
 class RocksStore final : public KeyValueStore {
  public:
   RocksStore(std::filesystem::path folder, const Limits& limits);
@@ -39,6 +38,7 @@ class RocksStore final : public KeyValueStore {
   Size size() override;
 
  private:
+  class DeadRanges;
   enum class IfAbsent : std::uint8_t { skip, create };
 
   template <class Action>
@@ -48,7 +48,7 @@ class RocksStore final : public KeyValueStore {
   std::uint64_t free_bytes() const;
   // Returns whether they are paused.
   bool pace_compactions(rocksdb::DB& database);
-  rocksdb::Status compact_dead(rocksdb::DB& database);
+  rocksdb::Status rewrite_dead(rocksdb::DB& database);
 
   const std::filesystem::path folder_;
   const Limits& limits_;
@@ -61,7 +61,8 @@ class RocksStore final : public KeyValueStore {
   bool compactions_paused_ = false;
   std::atomic<std::uint64_t> unpaced_bytes_ = 0;  // Written since pace_compactions().
   std::mutex reclaim_mutex_;
-  std::map<Bytes, Bytes> dead_ranges_;  // From and to, as given to reclaim().
+  const std::shared_ptr<DeadRanges> dead_;          // Guarded by `reclaim_mutex_`.
+  std::atomic<std::uint64_t> rewriting_bytes_ = 0;  // The most that the running rewrite may write.
 };
 
 }  // namespace th

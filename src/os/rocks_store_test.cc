@@ -6,9 +6,11 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "os/test_support.h"
 
 namespace th {
@@ -195,6 +197,83 @@ TEST_F(RocksOnSmallDisk, C2_ErasedRangesGiveTheirRoomBack) {
   ASSERT_TRUE(store->reclaim(name_of(0), name_of(950)));
   EXPECT_TRUE(test::eventually([&] { return fs::space(folder.path()).available > 20_MiB; }));
   EXPECT_EQ(keys().size(), 51);
+}
+
+// The first keys are in every file, and so are some that stay. All that is alive would not fit a second time.
+TEST_F(RocksOnSmallDisk, C2_RoomComesBackWithLessFreeThanIsAlive) {
+  limits.disk_reserve_bytes = 24_MiB;
+  for (int step = 0; step < 1000; ++step) {
+    const int key = step * 37 % 1000;
+    ASSERT_TRUE(store->write({{name_of(key), noise(key)}}));
+    if (step == 0) leave_only(23_MiB);
+  }
+  ASSERT_TRUE(store->erase_range(name_of(0), name_of(500)) && store->flush());
+  ASSERT_LT(fs::space(folder.path()).available, 5_MiB);
+  ASSERT_TRUE(store->reclaim(name_of(0), name_of(500)));
+  EXPECT_GT(fs::space(folder.path()).available, 12_MiB);
+  reopen();
+  EXPECT_EQ(keys().size(), 500);
+  for (int key = 500; key < 1000; ++key) ASSERT_EQ(store->get(name_of(key)).value(), noise(key));
+}
+
+TEST_F(RocksOnSmallDisk, C2_AnOlderScanDoesNotMakeErasedKeysBeWrittenAgain) {
+  for (int key = 0; key < 900; ++key) ASSERT_TRUE(store->write({{name_of(key), noise(key)}, {"a", "kept"}}));
+  int seen = 0;
+  ASSERT_TRUE(store->scan("a", "z", [&](auto /*key*/, auto /*value*/) {
+    if (seen++ > 0) return true;
+    std::jthread([&] {
+      EXPECT_TRUE(store->erase_range(name_of(0), name_of(890)) && store->flush());
+      EXPECT_TRUE(store->reclaim(name_of(0), name_of(890)));
+    }).join();
+    return true;
+  }));
+  EXPECT_EQ(seen, 901);
+  EXPECT_TRUE(test::eventually([&] { return fs::space(folder.path()).available > 20_MiB; }));
+}
+
+TEST_F(RocksOnSmallDisk, C2_RoomComesBackAfterACompactionRanOutOfIt) {
+  limits.disk_reserve_bytes = 4_MiB;
+  const auto write = [&](int count) {
+    for (int key = 0; key < count; ++key) ASSERT_TRUE(store->write({{name_of(key), noise(key)}}));
+  };
+  for (int file = 0; file < 7; ++file) {
+    write(45);
+    ASSERT_TRUE(store->flush());
+  }
+  // The eighth file starts a compaction, before the store has looked at the disk again.
+  ASSERT_TRUE(store->write({{"b", Bytes(1_MiB, 'x')}}));
+  std::atomic<bool> failed = false;
+  log::set_sink(log::Level::warn, [&](auto...) { failed = true; });
+  leave_only(500_KiB);
+  write(1);
+  const bool has_failed = test::eventually([&] { return failed.load(); });
+  log::set_sink(log::Level::error, [](auto...) {});
+  ASSERT_TRUE(has_failed);
+  EXPECT_TRUE(test::eventually([&] {
+    return store->erase_range("k", "l") && store->flush() && store->reclaim("k", "l") &&
+           fs::space(folder.path()).available > 5_MiB;
+  }));
+  EXPECT_THAT(keys(), ElementsAre("b"));
+}
+
+TEST_F(RocksOnSmallDisk, ReclaimingKeepsWhatAModelKeeps) {
+  std::mt19937 random(1);  // NOLINT(cert-msc*)
+  std::map<Bytes, Bytes> model;
+  for (int step = 0; step < 3000; ++step) {
+    const int key = static_cast<int>(random() % 300);
+    ASSERT_TRUE(store->write({{name_of(key), model[name_of(key)] = noise(step)}}));
+    if (random() % 40 != 0) continue;
+    const Bytes from = name_of(key);
+    const Bytes to = name_of(key + 1 + static_cast<int>(random() % 60));
+    model.erase(model.lower_bound(from), model.lower_bound(to));
+    ASSERT_TRUE(store->erase_range(from, to) && store->flush() && store->reclaim(from, to));
+    if (random() % 8 == 0) reopen();
+    ASSERT_EQ(keys().size(), model.size());
+    for (const auto& [name, value] : model) ASSERT_EQ(store->get(name).value(), value);
+    if (fs::space(folder.path()).available > 6_MiB) continue;
+    model.clear();
+    ASSERT_TRUE(store->erase_range("a", "z") && store->flush() && store->reclaim("a", "z"));
+  }
 }
 
 class RocksMissing : public Rocks, public testing::WithParamInterface<const char*> {};

@@ -17,6 +17,16 @@ std::uint64_t allowance(std::uint64_t keep_bytes, Member self, GroupId group) {
   return half + checksum(encode(group), self.incarnation.value) % (half + 1);
 }
 
+// The weight of the entries after its checkpoint.
+std::uint64_t tail_of(const Replica& replica) {
+  const raft::Log& log = replica.raft.log();
+  return log.weight(replica.base.position.index, log.last_index());
+}
+
+bool can_checkpoint(const Replica& replica) {
+  return replica.health == Health::ready && replica.applied > replica.base.position.index;
+}
+
 Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()>& job, Base base, bool open_files) {
   base.checkpoint = TH_TRY(job());
   base.checkpoint.index = base.position.index;
@@ -142,7 +152,7 @@ void Checkpoints::delete_files(const std::shared_ptr<Replica>& replica, std::vec
       std::move(release));
 }
 
-void Checkpoints::tick(Room room) {
+void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
   if (!wishes_.empty()) groups_.wake();
   const Limits& limits = env_.limits;
   const std::uint64_t keep_bytes =
@@ -156,25 +166,51 @@ void Checkpoints::tick(Room room) {
   if (store_.node_segment() <= damaged || store_.weight_from(store_.node_segment()) > keep_bytes / 2) {
     store_.save_node();
   }
+  std::vector<Replica*> stuck;
   for (const auto& [id, replica] : groups_.all()) {
     const std::uint64_t first = store_.first_needed_segment(*replica);
     if (first <= damaged || store_.weight_from(first) > allowance(keep_bytes, store_.self(), id)) {
-      release_log(*replica, keep_bytes, first <= damaged);
+      if (!release_log(*replica, keep_bytes, first <= damaged)) stuck.push_back(replica.get());
     }
   }
+  if (!stuck.empty()) carry_if_it_pays(stuck, room, spare_bytes);
   store_.trim();
   reviewed_weight_ = store_.weight();
 }
 
-void Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {
-  if (replica.busy || carrying_.contains(replica.id)) return;
-  const raft::Log& log = replica.raft.log();
-  const std::uint64_t tail = log.weight(replica.base.position.index, log.last_index());
+bool Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {
+  if (replica.busy || carrying_.contains(replica.id)) return true;
+  const std::uint64_t tail = tail_of(replica);
   const bool tiny = tail <= keep_bytes / 16 / std::max<std::size_t>(groups_.all().size(), 256);
-  if ((!tiny || damaged) && replica.health == Health::ready && replica.applied > replica.base.position.index) {
-    return request(replica);
+  if ((!tiny || damaged) && can_checkpoint(replica)) {
+    request(replica);
+  } else if (tiny || (damaged && tail <= env_.limits.log_keep_bytes / 8)) {
+    carry(replica);
+  } else {
+    return false;
   }
-  if (tail <= keep_bytes / 8) carry(replica);
+  return true;
+}
+
+// Carried entries make the log longer, and so make other groups come due. If that alone could make them carry theirs,
+// an idle node would write for ever, and fill its disk whenever one group cannot move.
+void Checkpoints::carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes) {
+  const std::uint64_t most_bytes = env_.limits.log_keep_bytes / 8;
+  std::uint64_t all_tails = 0;
+  std::uint64_t oldest = UINT64_MAX;
+  for (const auto& [id, replica] : groups_.all()) {
+    oldest = std::min(oldest, store_.first_needed_segment(*replica));
+    if (!can_checkpoint(*replica) && tail_of(*replica) <= most_bytes) all_tails += tail_of(*replica);
+  }
+  for (Replica* replica : stuck) {
+    const std::uint64_t first = store_.first_needed_segment(*replica);
+    const std::uint64_t tail = tail_of(*replica);
+    if (tail > std::min(most_bytes, spare_bytes) || store_.weight_from(first) <= 2 * all_tails) continue;
+    // A short disk gets one segment back before it pays for the next.
+    if (room != Room::ample && first != oldest) continue;
+    spare_bytes -= tail;
+    carry(*replica);
+  }
 }
 
 void Checkpoints::carry(Replica& replica) {

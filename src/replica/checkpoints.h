@@ -27,7 +27,7 @@ class Checkpoints {
   bool behind() const;
 
   // A node that is short of room keeps hardly any log, which holds a second copy of its newest rows and results.
-  void tick(Room room);
+  void tick(Room room, std::uint64_t spare_bytes);
   // Starts what it can. Call it before Machines::end_turn(), which would take the machines again.
   void end_turn();
 
@@ -42,8 +42,9 @@ class Checkpoints {
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);
   void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
-  // `damaged` avoids reading the entries back.
-  void release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
+  // `damaged` avoids reading the entries back. Returns false if the group can only carry a tail that is not tiny.
+  bool release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
+  void carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes);
   void carry(Replica& replica);
 
   Env& env_;

@@ -16,26 +16,20 @@ constexpr Duration kStuckAfter = 2s;
 constexpr Duration kOrphanedAfter = 30s;
 constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
 
-std::uint64_t size_of(const raft::Append& append) {
-  std::uint64_t size_bytes = 0;
-  for (const auto& entry : append.entries) size_bytes += entry.bytes.size();
-  return size_bytes;
-}
-
 }  // namespace
 
 Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
     : env(node_env),
       groups(env, [this] { end_turn(); }),
       store(env, groups),
-      gauge(env, groups),
+      gauge(env, groups, store),
       peers(env, node_bus, groups, store),
       fences(env, groups, peers),
       shipper(env, node_bus, groups, store, peers),
       machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
       checkpoints(env, groups, store, machines),
       snapshot_server(env, node_bus, groups, store, machines, checkpoints),
-      snapshot_fetcher(env, node_bus, groups, store, machines),
+      snapshot_fetcher(env, node_bus, groups, store, machines, gauge),
       steward(env, groups, peers),
       bus(node_bus),
       ticker(env.loop) {}
@@ -123,11 +117,7 @@ void Replicas::Parts::deliver(Peer& from, Item item) {
   // A log that cannot be written must not pile up in memory. The leader sends the entries again.
   auto* const append = std::get_if<raft::Append>(&item.body);
   if (append && store.sync_delay_exceeds(kStuckAfter) && raft.awaits_sync()) return;
-  // The leader hears too late that a catch-up has run out of room.
-  if (append && append->previous.index < append->commit && kind_of(item.group) == GroupKind::results &&
-      size_of(*append) > env.limits.light_append_bytes && room(size_of(*append)) == Room::no_catch_up) {
-    return;
-  }
+  if (append && !gauge.admit_entries(item.group, *append)) return;
   // Standing would depose the leader at once, and replace it only after this node's sync.
   if (append && append->take_over && log_is_late()) append->take_over = false;
   if (std::holds_alternative<raft::TakeOver>(item.body) && store.sync_delay_exceeds(env.limits.suspect_after)) return;
@@ -226,7 +216,7 @@ void Replicas::Parts::tick() {
     shipper.tick();
     store.tick();
     machines.tick();
-    checkpoints.tick(room());
+    checkpoints.tick(room(), gauge.spare_bytes());
     snapshot_server.tick();
     snapshot_fetcher.set_room(room());
     snapshot_fetcher.tick();

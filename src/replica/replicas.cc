@@ -68,6 +68,7 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
     TH_PROBE("replica.overloaded");
     return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
   }
+  parts.gauge.count_entries(kind, command.size());
   parts.machines.propose(*replica, std::move(command), std::move(done));
 }
 

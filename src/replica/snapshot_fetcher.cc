@@ -41,42 +41,22 @@ Result<> move_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoin
   return disk.sync_folder(folder);
 }
 
-Result<bool> fits(Env& env, GroupKind kind, std::uint64_t size_bytes) {
-  const std::uint64_t free_bytes = TH_TRY(env.disk.free_bytes());
-  if (kind == GroupKind::partition) return free_bytes >= size_bytes + env.limits.disk_reserve_bytes;
-  if (kind == GroupKind::catalog || size_bytes == 0) return true;
-  // Results lie in the files and in the store until the next checkpoint.
-  const std::uint64_t needed_bytes = 2 * size_bytes;
-  const std::uint64_t stored_bytes = env.key_values.size().stored_bytes;
-  // A copy that is much smaller than a group's share of the store frees room: what it replaces has expired.
-  // A group may also just be small, so deep in the reserve only a copy of next to nothing counts.
-  const std::uint64_t reserve = env.limits.disk_reserve_bytes;
-  const bool frees_room = needed_bytes <= stored_bytes / kResultGroups / 2 &&
-                          (free_bytes >= needed_bytes + reserve / 2 || needed_bytes <= reserve / 256);
-  return room_for_results(env.limits, free_bytes - std::min(free_bytes, needed_bytes),
-                          needed_bytes + (frees_room ? 0 : stored_bytes)) == Room::ample;
-}
-
-Result<> prepare_staging(Env& env, GroupId group, const Checkpoint& checkpoint) {
-  std::uint64_t size_bytes = 0;
+Result<> prepare_staging(FileSystem& disk, GroupId group, const Checkpoint& checkpoint) {
   for (const CheckpointFile& file : checkpoint.files) {
     if (!is_plain_name(file.name)) return fail(Code::bad_request, "file_name", "a snapshot names a file elsewhere");
-    size_bytes += file.size_bytes;
   }
-  if (!TH_TRY(fits(env, kind_of(group), size_bytes))) {
-    return fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
-  }
-  return env.disk.make_folder(staging_of(group));
+  return disk.make_folder(staging_of(group));
 }
 
 }  // namespace
 
-SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines)
+SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge)
     : env_(env),
       bus_(bus),
       groups_(groups),
       store_(store),
       machines_(machines),
+      gauge_(gauge),
       installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {}
 
 // A follower without room for results gets no entries, and so none that expire them. Only a copy can free its room.
@@ -105,7 +85,7 @@ void SnapshotFetcher::tick() {
       entry = needs_.erase(entry);
       continue;
     }
-    const bool paused = kind_of(group) == GroupKind::results && !may_fetch_results();
+    const bool paused = kind_of(group) == GroupKind::results && !(has_turn(group) && may_fetch_results());
     if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
     }
@@ -123,6 +103,11 @@ bool SnapshotFetcher::may_fetch_results() const {
     copies += loading || (need != needs_.end() && need->second.fetching) ? 1 : 0;
   }
   return copies < kMostResultCopies && env_.loop.now() >= results_resume_at_;
+}
+
+// After a copy was refused for room, the groups after it go first. Theirs may be the ones that free room.
+bool SnapshotFetcher::has_turn(GroupId group) const {
+  return group > refused_ || env_.loop.now() >= results_resume_at_ + kRetryDelay;
 }
 
 // The leader first, then each of the others in turn.
@@ -150,10 +135,12 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
     if (!reply) return finish(fetch, std::unexpected(reply.error()));
     if (dump) last_dump_took_ = env_.loop.now() - fetch->started;
     fetch->snapshot = *std::move(reply);
-    auto work = [&env = env_, group = fetch->replica->id, &checkpoint = fetch->snapshot.checkpoint] {
-      return prepare_staging(env, group, checkpoint);
+    auto work = [&disk = env_.disk, group = fetch->replica->id, machine = fetch->replica->machine, &at = *fetch] {
+      const Checkpoint& checkpoint = at.snapshot.checkpoint;
+      at.shrinks = machine && machine->keeps_more_than(2 * size_of(checkpoint));
+      return prepare_staging(disk, group, checkpoint);
     };
-    step(fetch, work, &SnapshotFetcher::next_chunk);
+    step(fetch, work, &SnapshotFetcher::admit);
   });
 }
 
@@ -164,11 +151,18 @@ void SnapshotFetcher::step(const FetchPtr& fetch, Fn<Result<>()> work, void (Sna
   });
 }
 
+void SnapshotFetcher::admit(const FetchPtr& fetch) {
+  const std::uint64_t size_bytes = size_of(fetch->snapshot.checkpoint);
+  if (gauge_.admit_copy(fetch->replica->id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
+  finish(fetch, fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes));
+}
+
 void SnapshotFetcher::next_chunk(const FetchPtr& fetch) {
   if (fetch->file == fetch->snapshot.checkpoint.files.size()) return move_in(fetch);
   const ReadSnapshot request{fetch->snapshot.handle, fetch->file, fetch->offset};
   bus_.ask(fetch->source, request, kReadTimeout, [this, fetch](Result<Bytes> chunk) {
     if (!chunk) return finish(fetch, std::unexpected(chunk.error()));
+    gauge_.count_copied(fetch->replica->id, std::exchange(fetch->chunk_bytes, chunk->size()));
     auto work = [&disk = env_.disk, staging = staging_of(fetch->replica->id), &at = *fetch,
                  chunk = *std::move(chunk)]() -> Result<> {
       TH_TRY(store_chunk(disk, staging, at.snapshot.checkpoint.files[at.file], at.offset, at.out, chunk));
@@ -219,12 +213,15 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
 
 void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
   const GroupId group = fetch->replica->id;
+  gauge_.end_copy(group);
   if (fetch->has_folder) fetch->replica->busy = false;
   if (!outcome && needs_snapshot(*fetch->replica))
     log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
   if (!outcome && outcome.error().code == Code::disk_full && kind_of(group) == GroupKind::results) {
     // Each attempt has its source write a whole copy, so they may take a tenth of the time.
-    results_resume_at_ = env_.loop.now() + std::max(kPauseWithoutRoom, 10 * (env_.loop.now() - fetch->started));
+    refused_ = group;
+    results_resume_at_ = env_.loop.now() + 10 * (env_.loop.now() - fetch->started);
+    needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;
   }
   if (fetch->snapshot.handle) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;
@@ -235,7 +232,7 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
       [this, group](const Result<>& /*left for the next start to remove*/) {
         Need& need = needs_[group];
         need.fetching = false;
-        need.try_at = env_.loop.now() + kRetryDelay * std::min(++need.tries, 10U);
+        need.try_at = std::max(need.try_at, env_.loop.now() + kRetryDelay * std::min(++need.tries, 10U));
         --fetching_;
         tick();
       });

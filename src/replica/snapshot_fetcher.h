@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "replica/machines.h"
 #include "replica/protocol.h"
+#include "replica/room.h"
 
 namespace th::replica {
 
@@ -13,7 +14,7 @@ namespace th::replica {
 // files go only after that, so a crash at any point leaves one whole checkpoint.
 class SnapshotFetcher {
  public:
-  SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines);
+  SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge);
 
   void review(Replica& replica);
   void set_room(Room room);
@@ -32,18 +33,22 @@ class SnapshotFetcher {
     OpenSnapshot::Reply snapshot;
     std::uint32_t file = 0;
     std::uint64_t offset = 0;
+    std::uint64_t chunk_bytes = 0;  // Of the last one that arrived.
     std::shared_ptr<File> out;
     Instant started;
+    bool shrinks = false;     // The copy is at most half of what it replaces.
     bool has_folder = false;  // It has set `replica->busy`.
   };
   using FetchPtr = std::shared_ptr<Fetch>;
 
   bool wants_snapshot(const Replica& replica) const;
   bool may_fetch_results() const;
+  bool has_turn(GroupId group) const;
   NodeId choose_source(const Replica& replica, unsigned tries);
   void start(Replica& replica, NodeId source);
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
+  void admit(const FetchPtr& fetch);
   void next_chunk(const FetchPtr& fetch);
   void move_in(const FetchPtr& fetch);
   void install(const FetchPtr& fetch);
@@ -54,9 +59,11 @@ class SnapshotFetcher {
   Groups& groups_;
   Store& store_;
   Machines& machines_;
+  RoomGauge& gauge_;
   std::map<GroupId, Need> needs_;
   unsigned fetching_ = 0;
   Room room_ = Room::ample;
+  GroupId refused_;
   Instant results_resume_at_;
   Duration last_dump_took_{};
   prometheus::Counter& installed_;

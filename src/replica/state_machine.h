@@ -24,6 +24,12 @@ struct Checkpoint {
   Bytes meta;  // Small: it is stored in the log.
 };
 
+inline std::uint64_t size_of(const Checkpoint& checkpoint) {
+  std::uint64_t size_bytes = 0;
+  for (const CheckpointFile& file : checkpoint.files) size_bytes += file.size_bytes;
+  return size_bytes;
+}
+
 struct Command {
   LogIndex index;
   std::string_view bytes;  // Empty for an entry of Raft's own, which only moves the applied index.
@@ -72,6 +78,10 @@ class StateMachine {
   // Caches the like of another replica's heat(), ahead of leading. It may block, runs beside anything, and takes any
   // bytes.
   virtual void warm(std::string_view /*heat*/) {}
+
+  // Whether a transfer of what it keeps outside its folder would exceed this size. It blocks, and runs beside anything.
+  // It may say no without looking if the disk has plenty of room.
+  virtual bool keeps_more_than(std::uint64_t /*size_bytes*/) const { return false; }
 
   // The replica has left this node for good. Frees what lies outside the folder.
   virtual void discard() {}

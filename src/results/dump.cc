@@ -86,6 +86,11 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
   // First, so that it is missing if the store is set aside at any point of the load.
   TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
   for (const CheckpointFile& file : files) {
+    // A copy was admitted when it arrived, but a restart loads it again, whatever has taken the room since.
+    const std::uint64_t needed_bytes = env.key_values.size().coming_bytes + file.size_bytes +
+                                       std::min(file.size_bytes, replica::last_bytes(env.limits));
+    if (TH_TRY(env.disk.free_bytes()) < needed_bytes)
+      return fail(Code::disk_full, "disk_full", "there is no room to load {}/{}", folder, file.name);
     std::vector<KeyValueStore::Change> batch;
     for (auto& [key, value] : TH_TRY(read_dump_file(env.disk, keys, folder, file))) {
       if (key == progress_key) {

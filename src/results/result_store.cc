@@ -293,7 +293,26 @@ Result<> ResultStore::clear() {
     empty = false;
     return false;
   });
-  return scanned && empty ? Result<>() : env_.key_values.erase_range(keys_.begin(), keys_.end());
+  if (scanned && empty) return {};
+  TH_TRY(env_.key_values.erase_range(keys_.begin(), keys_.end()));
+  if (!TH_TRY(disk_is_short())) return {};
+  // What replaces them may need their room.
+  TH_TRY(env_.key_values.flush());
+  return env_.key_values.reclaim(keys_.begin(), keys_.end());
+}
+
+Result<bool> ResultStore::disk_is_short() const {
+  return TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes;
+}
+
+bool ResultStore::keeps_more_than(std::uint64_t size_bytes) const {
+  if (!disk_is_short().value_or(false)) return false;
+  std::uint64_t seen_bytes = 0;
+  std::ignore = reported(env_.key_values.scan(keys_.begin(), keys_.end(), [&](auto key, auto value) {
+    seen_bytes += key.size() + value.size();
+    return seen_bytes <= size_bytes;
+  }));
+  return seen_bytes > size_bytes;
 }
 
 void ResultStore::discard() {
@@ -324,7 +343,7 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   } else if (batch.ageing && was_expired != CallOrder() &&
              retention_.clock_us - erased_at_us_ > kReclaimRetry.count()) {
     erased_at_us_ = retention_.clock_us;
-    if (TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes) TH_TRY(erase_expired());
+    if (TH_TRY(disk_is_short())) TH_TRY(erase_expired());
   }
   if (batch.ageing) TH_TRY(sweep(*batch.ageing));
   return outcomes;
@@ -334,7 +353,7 @@ Result<> ResultStore::erase_expired() {
   erased_at_us_ = retention_.clock_us;
   TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.results_end(retention_.results.passed)));
   // No new results would push the expired ones out, so a checkpoint frees their room.
-  if (TH_TRY(env_.disk.free_bytes()) / 2 < env_.limits.disk_reserve_bytes) host_->request_checkpoint();
+  if (TH_TRY(disk_is_short())) host_->request_checkpoint();
   return {};
 }
 

@@ -35,6 +35,7 @@ class ResultStore final : public StateMachine {
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
+  bool keeps_more_than(std::uint64_t size_bytes) const override;
   void discard() override;
 
  private:
@@ -59,6 +60,7 @@ class ResultStore final : public StateMachine {
 
   Result<> load(const Checkpoint& checkpoint);
   Result<> clear();
+  Result<bool> disk_is_short() const;
   Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
   Result<> erase_expired();
   Result<> sweep(const AgeResults& pace);
