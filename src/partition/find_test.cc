@@ -208,6 +208,13 @@ TEST(FindingKeys, ARandomKeyOpensFewBlocksOfALargeTable) {
   EXPECT_EQ(trial.gauge("locator_bytes"), 0);
 }
 
+TEST(FindingKeys, SmallBlocksDoNotPileUpWhileCompactionGetsNoTime) {
+  Trial trial(1, Ids::random, 1000, 1_GiB);
+  while (trial.rows() < 50'000) trial.add(700);
+  // Each has 125 rows, and a full block more than 500.
+  EXPECT_LE(trial.replica->partition().blocks().size(), 64 + trial.rows() / 500);
+}
+
 TEST(FindingKeys, AscendingKeysNeedNoLocator) {
   Trial trial(1, Ids::ascending, 16'384, 1_MiB);
   while (trial.rows() < 300'000) {

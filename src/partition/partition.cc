@@ -17,6 +17,20 @@ namespace {
 constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
 constexpr std::uint64_t kSealedTextBytes = 32_KiB;
 constexpr std::uint32_t kLocatedRowsForAMergedRow = 8;  // They take the same time to write.
+// The memory tables that fill one block. Compaction that keeps up leaves about a dozen.
+constexpr std::size_t kMostSmallBlocks = 64;
+
+std::uint32_t most_block_rows(const Limits& limits) { return std::min(limits.block_rows, rows::kMaxBlockRows); }
+
+bool is_far_behind(const rows::Layout& layout, std::uint32_t block_rows) {
+  const auto full = [&](const rows::Segment& segment) { return rows::is_full(segment, block_rows); };
+  return layout.segments.size() >= kMostSmallBlocks &&
+         std::ranges::none_of(layout.segments.rbegin(), layout.segments.rbegin() + kMostSmallBlocks, full);
+}
+
+bool worth_a_checkpoint(const rows::Merge& merge) {
+  return merge.blocks.size() > 1 || merge.blocks[0]->summary().size_bytes >= kLargeBlockBytes;
+}
 
 // A scan searches all of the memory table, so a node that has time to spare seals it long before it is full.
 bool worth_sealing(const rows::Table& table, const Limits& limits) {
@@ -95,6 +109,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
     if (!command.bytes.empty()) {
       const auto decoded = TH_TRY(decode_entry<PartitionCommand>(command.bytes));
       outcome = TH_TRY(contents_->apply(decoded));
+      contents_->for_each_table([this](rows::Table& table) { catch_up(table); });
       frees_files = frees_files || std::holds_alternative<DropTable>(decoded);
     }
     applied_ = command.index;
@@ -111,6 +126,22 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   });
   if (untidy && !untidy_.exchange(true)) upkeep_->wake();
   return outcomes;
+}
+
+// Compaction has a low priority and waits for apply(), so it falls behind a heavy load. Every key is then sought in
+// ever more small blocks, which leaves it even less time. A failure is left for it to find.
+void Partition::catch_up(rows::Table& table) {
+  const std::uint32_t block_rows = most_block_rows(upkeep_->env().limits);
+  while (is_far_behind(*table.version().layout, block_rows)) {
+    auto plan = rows::choose_merge(*table.version().layout, rows::Effort::thrifty, block_rows);
+    if (!plan) return;
+    const auto merge = rows::merge_segments(*std::move(plan), home_);
+    if (!merge) return;
+    TH_PROBE("partition_apply_merged");
+    TH_CHECK(table.install(*merge));
+    upkeep_->count_merged(merge->origins.size());
+    if (worth_a_checkpoint(*merge)) host_->request_checkpoint();
+  }
 }
 
 Fn<Result<Checkpoint>()> Partition::freeze(Purpose /*purpose*/) {
@@ -134,7 +165,7 @@ std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {
       table.seal();
       sealed = true;
     }
-    plan = rows::choose_merge(*table.version().layout, effort, std::min(limits.block_rows, rows::kMaxBlockRows));
+    plan = rows::choose_merge(*table.version().layout, effort, most_block_rows(limits));
   });
   if (sealed) publish();
   if (!plan && effort != rows::Effort::thrifty) untidy_ = false;
@@ -173,8 +204,7 @@ std::uint32_t Partition::compact(rows::Effort effort) {
     contents_->for_each_table([&](rows::Table& table) { installed = installed || table.install(*merge); });
     if (installed) publish();
   }
-  if (merge->blocks.size() > 1 || merge->blocks[0]->summary().size_bytes >= kLargeBlockBytes)
-    host_->request_checkpoint();
+  if (worth_a_checkpoint(*merge)) host_->request_checkpoint();
   return static_cast<std::uint32_t>(merge->origins.size());
 }
 

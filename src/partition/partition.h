@@ -16,8 +16,9 @@
 namespace th {
 
 namespace rows {
+class Table;
 class TableScan;
-}
+}  // namespace rows
 struct Contents;
 class Scrubber;
 class Upkeep;
@@ -116,6 +117,7 @@ class Partition final : public StateMachine {
 
  private:
   std::optional<rows::MergePlan> choose_merge(rows::Effort effort);
+  void catch_up(rows::Table& table);
   std::uint32_t make_locator(rows::Effort effort);
   void replace_contents(Contents contents);
   void publish();

@@ -106,7 +106,7 @@ void Upkeep::run_round() {
     finished = rows > 0 ? 0 : finished + 1;
     ++next_partition_;
   }
-  merged_rows_.Increment(static_cast<double>(merged));
+  count_merged(merged);
 
   if (merged >= kRoundRows && effort == rows::Effort::thrifty) {
     return on_storage_after(env_, Duration(0), weak_from_this(), &Upkeep::run_round);

@@ -26,6 +26,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
 
   // A partition has become untidy.
   void wake();
+  void count_merged(std::uint64_t rows) { merged_rows_.Increment(static_cast<double>(rows)); }
   void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }
 
  private:

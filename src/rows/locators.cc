@@ -9,8 +9,8 @@
 namespace th::rows {
 namespace {
 
-// Sorting the keys of the blocks that join takes 16 bytes a row.
-constexpr std::uint32_t kMostNewRows = 1U << 20;
+// Sorting the keys of the blocks that join takes 16 bytes a row, and may use a third of the memory for new rows.
+constexpr std::uint32_t kBudgetBytesARow = 48;
 // Writing this many takes half a second. A key that is not there then matches the 32 bits of some row once in 64 times.
 constexpr std::uint32_t kMostRows = 1U << 26;
 // Each locator is this much larger than the one before, so 33 M rows have three or four. A row is rewritten about half
@@ -87,12 +87,13 @@ std::optional<LocatorPlan> Locators::choose(const Layout& layout, Effort effort)
   refresh(layout);
 
   LocatorPlan plan;
+  const auto most_new_rows = std::min<std::uint64_t>(home_->env.limits.new_rows_bytes / kBudgetBytesARow, kMostRows);
   std::set<std::weak_ptr<const Block>, std::owner_less<>> still_wanted;
   for (auto loose = loose_.begin(); loose != loose_.end() && !wanted_.empty(); ++loose) {
     const Segment& segment = layout.segments[loose->segment];
     if (!wanted_.contains(segment.block)) continue;
     still_wanted.emplace(segment.block);
-    if (plan.rows + segment.rows > kMostNewRows) continue;
+    if (plan.rows > 0 && plan.rows + segment.rows > most_new_rows) continue;
     plan.segments.push_back(segment);
     plan.rows += segment.rows;
   }
@@ -103,7 +104,7 @@ std::optional<LocatorPlan> Locators::choose(const Layout& layout, Effort effort)
     const std::uint32_t rows = entry.live_stretches * Locator::kStretchRows;
     const bool outworn = entry.live_stretches < (effort == Effort::purge ? stretches : stretches / 2);
     const bool small = Locator::stretches_of(plan.rows) * kGrowth >= entry.live_stretches;
-    if (!(outworn || small) || plan.rows + rows > kMostRows + kMostNewRows || now < retry_at_) continue;
+    if (!(outworn || small) || plan.rows + rows > kMostRows || now < retry_at_) continue;
     Locator::Source& source = plan.sources.emplace_back(entry.locator);
     for (const std::uint32_t segment : entry.segments) source.kept.push_back(segment != kGone);
     plan.rows += rows;
