@@ -25,6 +25,7 @@ from typing import Any
 
 from confinement import memory_group
 from local_cluster import BENCH, Cluster, add_cluster_options, build_driver, ledger_cluster, resolve_cluster_options
+from overload import pin
 from peak_scenarios import describe
 
 MIB = 1 << 20
@@ -42,6 +43,7 @@ class Case:
     path: str = RUN
     bodies: tuple[dict[str, Any], ...] = ()
     gap_s: float = 0
+    memory_mib: int = 2048  # Of each node.
     cheap_options: tuple[str, ...] = ("--window-scale", "0.03")  # So that a small row cache holds their rows.
 
 
@@ -53,8 +55,11 @@ YEARS = ({**ALL_TIME, "window_s": 60},) * 2
 CASES = {
     "quiet": Case(),
     "n1-large-answers": Case(bodies=({"answer_bytes": 30 * MIB},), gap_s=1),
-    "n2-long-scans": Case("/services/risk/velocity", YEARS),
-    "n2-same-route": Case("/services/risk/velocity", YEARS, cheap_options=("--class", "V", "--window-scale", "0.005")),
+    "n1-large-partials": Case(bodies=({"partial_kib": 5 << 10, "answer_bytes": 30 * MIB},), gap_s=1),
+    "n2-long-scans": Case("/services/risk/velocity", YEARS, memory_mib=512),
+    "n2-same-route": Case(
+        "/services/risk/velocity", YEARS, memory_mib=512, cheap_options=("--class", "V", "--window-scale", "0.005")
+    ),
     "n3-hungry-guests": Case(bodies=everywhere(hold_mib=240) * 4),
     "n4-loops": Case(bodies=everywhere(loop=True) * 4),
     "n5-rebuild": Case(),
@@ -66,7 +71,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--rate", type=int, default=300, help="of the cheap calls")
     parser.add_argument("--seconds", type=int, default=15, help="of each case")
-    parser.add_argument("--memory-mib", type=int, default=512, help="of each node")
+    parser.add_argument("--memory-mib", type=int, help="of each node (default: 512 beside long scans, else 2048)")
     parser.add_argument("--stored-mib", type=int, default=500, help="of results, before a node is rebuilt")
     parser.add_argument("--driver", type=Path, help="the tallybench to use (default: this checkout's)")
     add_cluster_options(parser)
@@ -115,6 +120,13 @@ def nodes_of(cluster: Cluster) -> Any:
     return json.loads((cluster.folder / "cluster.json").read_text())["nodes"]
 
 
+def pin_nodes(cluster: Cluster) -> None:
+    """Gives each node its own cores, as on separate machines."""
+    nodes, cores = nodes_of(cluster), cluster.args.server_cores
+    for place, node in enumerate(nodes):
+        pin(node["pid"], cores[place :: len(nodes)] or cores)
+
+
 def peak_mib(node: Any) -> int | None:
     """Since the last look, or nothing if the node has ended."""
     with contextlib.suppress(OSError):
@@ -147,6 +159,7 @@ def prepare_rebuild(cluster: Cluster) -> Callable[[], str]:
     def rebuild() -> str:
         began, led, copies = time.monotonic(), 0, 0
         cluster.cli("cluster", "start-node", last["id"])
+        pin_nodes(cluster)
         while True:
             status = cluster.status()
             copies = max(copies, *map(copies_mib, others))
@@ -159,16 +172,18 @@ def prepare_rebuild(cluster: Cluster) -> Callable[[], str]:
     return rebuild
 
 
-def measure(cluster: Cluster, name: str) -> str:
+def measure(cluster: Cluster, name: str, memory_mib: int) -> str:
     args, case = cluster.args, CASES[name]
     options = ["--rate", args.rate, "--seconds", args.seconds, "--check", 20, "--exact", 2, "--min-exact", 0]
     options += ["--warmup", WARM_UP_S, "--write-rate", 2000]
     elections = cluster.total("elections_total")
+    pin_nodes(cluster)
     rebuild = None
     if name == "n5-rebuild":
         elections -= cluster.total("elections_total", [args.nodes])
         rebuild = prepare_rebuild(cluster)
         options += ["--through", *range(1, args.nodes)]
+        cluster.drive("run", *options, *case.cheap_options)  # The others warm up for their new partitions.
     for node in nodes_of(cluster):
         peak_mib(node)
     with cluster.under_load(*options, *case.cheap_options) as load, neighbours(cluster, case) as outcomes:
@@ -180,8 +195,8 @@ def measure(cluster: Cluster, name: str) -> str:
         raise SystemExit(f"{name}: FAIL: a node ended; {line}")
     elections = cluster.total("elections_total") - elections
     calls, peak = load.report["overall"], max(filter(None, peaks))
-    passed = 1000 * sum(calls["misses"].values()) <= calls["offered"] and elections == 0 and peak <= args.memory_mib
-    return f"{name}: {'pass' if passed else 'FAIL'}: {elections:.0f} elections, {peak} MiB, {line}"
+    passed = 1000 * sum(calls["misses"].values()) <= calls["offered"] and elections == 0 and peak <= memory_mib
+    return f"{name}: {'pass' if passed else 'FAIL'}: {elections:.0f} elections, {peak} of {memory_mib} MiB, {line}"
 
 
 def deploy_neighbour(cluster: Cluster, folder: Path) -> None:
@@ -194,16 +209,16 @@ def deploy_neighbour(cluster: Cluster, folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def sized_for(cluster: Cluster, memory_bytes: int) -> Iterator[None]:
+def sized_for(cluster: Cluster, memory_mib: int) -> Iterator[None]:
     """Starts the nodes again with this much memory each, which older builds can learn only from a control group.
 
     The cap is then lifted, so that a node which outgrows it is measured and not killed.
     """
     args = cluster.args
     cluster.cli("cluster", "down")
-    with memory_group(args.nodes * memory_bytes) as group:
+    with memory_group(args.nodes * memory_mib * MIB) as group:
         if group is None:
-            with cluster.running("--cores", 2, "--memory-mib", args.memory_mib):
+            with cluster.running("--cores", 2, "--memory-mib", memory_mib):
                 yield
             return
         own = group.parent / "cgroup.procs"
@@ -225,13 +240,14 @@ def main() -> None:
     ):
         deploy_neighbour(cluster, Path(scratch, "neighbour"))
         cluster.await_idle()
-        with sized_for(cluster, args.memory_mib * MIB):
-            try:
-                for name in args.only:
+        try:
+            for name in args.only:
+                memory_mib = args.memory_mib or CASES[name].memory_mib
+                with sized_for(cluster, memory_mib):
                     cluster.await_settled()
-                    lines.append(measure(cluster, name))
-            finally:
-                print(*lines, sep="\n")
+                    lines.append(measure(cluster, name, memory_mib))
+        finally:
+            print(*lines, sep="\n")
 
 
 if __name__ == "__main__":

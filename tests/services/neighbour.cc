@@ -21,12 +21,16 @@ struct Neighbour {
     std::optional<bool> loop;
     Int<0, 1 << 30> answer_bytes = 0;
     Int<0, 1 << 30> seed = 0;
-    TH_FIELDS(where, hold_mib, loop, answer_bytes, seed)
+    Int<0, 1 << 20> partial_kib = 0;  // Of each partition.
+    TH_FIELDS(where, hold_mib, loop, answer_bytes, seed, partial_kib)
   };
   struct Partial {
     Count rows;
-    TH_FIELDS(rows)
+    List<std::string> padding;
+    TH_FIELDS(rows, padding)
   };
+
+  static constexpr Budget budget{.call_bytes = 64 << 20};
 
   static void misbehave(const Args& args, std::string_view here) {
     if (args.where != here) return;
@@ -43,6 +47,7 @@ struct Neighbour {
   static void partition(const Args& args, Rows<value> rows, Partial& out) {
     misbehave(args, "partition");
     for ([[maybe_unused]] auto row : rows) ++out.rows;
+    for (std::int64_t kib = 0; kib < args.partial_kib; ++kib) out.padding.push_back(std::string(1024, 'x'));
   }
 
   // A long answer is the numbers of Knuth's generator for MMIX, which do not compress.
