@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "base/metrics.h"
 #include "catalog/restore.h"
 
 namespace th {
@@ -305,8 +304,7 @@ void Execution::finish(Result<StoredResult> result) {
     outcome_.id = result->id;
     result->receipt.reset();
   } else if (result.error().code == Code::internal) {
-    env_.metrics.counter("broken_assertions_total", "Calls refused because their answer rested on something false")
-        .Increment();
+    parts_.broken_assertions.Increment();
     log::error("a call of {} {} was refused: {}", setup_.call.request.service, outcome_.route, result.error().detail);
   }
   outcome_.result = std::move(result);

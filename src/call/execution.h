@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/memory_account.h"
+#include "base/metrics.h"
 #include "call/forecasts.h"
 #include "call/gather.h"
 #include "call/protocol.h"
@@ -20,6 +21,7 @@ struct CallParts {
   Waves& waves;
   Scheduler& guests;  // For handlers and reducers.
   Forecasts& forecasts;
+  prometheus::Counter& broken_assertions;
 };
 
 // One attempt at a call, on its coordinator:
