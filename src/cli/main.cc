@@ -1,3 +1,6 @@
+#include <cstdlib>
+
+#include "base/planted.h"
 #include "cli/commands.h"
 
 namespace {
@@ -44,6 +47,9 @@ int run(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
+#ifdef TH_PLANTED
+  if (std::getenv("TALLYHOST_PLANT_STALE_SLICE") != nullptr) th::planted_fault = th::PlantedFault::stale_slice;
+#endif
   try {
     const int status = run(argc, argv);
     if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write the output");
