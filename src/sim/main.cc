@@ -70,17 +70,17 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_flag("--counts", options.show_counts, "Print how often each fault was made and each probe passed");
   app.add_flag("--require-probes", options.require_probes, "With --seeds: fail if a listed rare path was never taken");
 #ifdef TH_PLANTED
-  const std::map<std::string, PlantedFault> faults{{"no_fence", PlantedFault::no_fence},
-                                                   {"ack_before_sync", PlantedFault::ack_before_sync},
-                                                   {"slot_filled_twice", PlantedFault::slot_filled_twice},
-                                                   {"missing_slot", PlantedFault::missing_slot},
-                                                   {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
-                                                   {"second_result", PlantedFault::second_result},
-                                                   {"no_floor", PlantedFault::no_floor},
-                                                   {"stale_slice", PlantedFault::stale_slice}};
+  const std::map<std::string, PlantedFault> bugs{{"no_fence", PlantedFault::no_fence},
+                                                 {"ack_before_sync", PlantedFault::ack_before_sync},
+                                                 {"slot_filled_twice", PlantedFault::slot_filled_twice},
+                                                 {"missing_slot", PlantedFault::missing_slot},
+                                                 {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
+                                                 {"second_result", PlantedFault::second_result},
+                                                 {"no_floor", PlantedFault::no_floor},
+                                                 {"stale_slice", PlantedFault::stale_slice}};
   app.add_option_function<std::string>(
-         "--plant", [faults](const std::string& name) { planted_fault = faults.at(name); }, "Switch a bug on")
-      ->check(CLI::IsMember(faults));
+         "--plant", [bugs](const std::string& name) { planted_fault = bugs.at(name); }, "Switch a bug on")
+      ->check(CLI::IsMember(bugs));
 #endif
 }
 
