@@ -14,6 +14,14 @@ constexpr int kMostVainTurns = 256;
 
 constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 
+// A window that is asked for this often is no one-off.
+constexpr int kRepeatedWishes = 2;
+// Each turn looks at all of them. It is several for each habit of a busy host.
+constexpr std::size_t kMostChores = 512;
+
+// As are a sliding window and its next position.
+bool are_alike(Range a, Range b) { return length(a & b) >= 0.9 * length(a | b); }
+
 // How far back it came, or nothing if no more is to be done.
 std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
                                       const std::shared_ptr<Timeline>& timeline) {
@@ -41,15 +49,16 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
   for (const std::shared_ptr<Timeline>& timeline : timelines) {
     const Key next{wish.family->id(), timeline->id(), wish.abridges, ++last_number_};
     const auto end = chores_.lower_bound(next);
-    const auto overlapping =
-        std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
-                     [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
-    Chore& chore = (overlapping != end ? overlapping : chores_.try_emplace(end, next, wish, timeline))->second;
+    const auto alike = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
+                                    [&](const auto& each) { return are_alike(each.second.wish.window, wish.window); });
+    Chore& chore = (alike != end ? alike : chores_.try_emplace(end, next, wish, timeline))->second;
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
     chore.wish.wanted_until = std::max(chore.wish.wanted_until, wish.wanted_until);
+    chore.wishes = std::min(chore.wishes + 1, kRepeatedWishes);
     chore.waiters.push_back(waiter);
   }
+  if (chores_.size() > kMostChores) drop_abandoned();
   start_turns();
 }
 
@@ -60,13 +69,21 @@ bool Builder::is_building(const Family& family, Range window) const {
                      });
 }
 
+// Their waiters have all given up.
+void Builder::drop_abandoned() {
+  std::erase_if(chores_, [now = shelf_->env.loop.now()](const auto& each) {
+    return !each.second.running && each.second.wishes < kRepeatedWishes && each.second.wish.wanted_until < now;
+  });
+}
+
 void Builder::start_turns() {
   Env& env = shelf_->env;
   while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
     const auto urgency = [now = env.loop.now()](const auto& each) {
       const Chore& chore = each.second;
-      return std::tuple(!chore.running, chore.wish.pace, chore.wish.wanted_until > now, chore.reached,
-                        each.first.timeline);
+      const bool repeated = chore.wishes == kRepeatedWishes;
+      return std::tuple(!chore.running, chore.wish.pace, repeated, repeated || chore.wish.wanted_until > now,
+                        chore.reached, each.first.timeline);
     };
     auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
     if (chore.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending())) return;

@@ -12,9 +12,9 @@ namespace th::slices {
 // Slicing that is no order's own work shares the workers as one flow, so it slows a route no more than another would.
 inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 
-// Makes the slices of long windows in short turns, whether or not anybody still waits for them. Of all its chores, the
-// one that has come least far back goes next. So families go through a table side by side, and its rows are decoded
-// once for all of them. Loop thread only.
+// Makes the slices of long windows in short turns. Windows that are asked for again and again go first, then those that
+// somebody still waits for, and then the rest. Within each kind, the chore that has come least far back goes next. So
+// families go through a table side by side, and its rows are decoded once for all of them. Loop thread only.
 class Builder {
  public:
   // Gentle chores run one at a time, when there are no others, and leave most of a core to calls.
@@ -46,7 +46,7 @@ class Builder {
     std::uint64_t family = 0;
     std::uint64_t timeline = 0;
     bool abridges = false;
-    std::uint64_t number = 0;  // Windows that do not overlap have a chore each.
+    std::uint64_t number = 0;  // Windows that are not much alike have a chore each.
     auto operator<=>(const Key&) const = default;
   };
   struct Chore {
@@ -55,10 +55,12 @@ class Builder {
     std::int64_t reached = INT64_MAX;
     std::int64_t furthest = INT64_MAX;
     int vain_turns = 0;  // Since it came that far.
+    int wishes = 0;
     bool running = false;
     std::vector<std::shared_ptr<Waiter>> waiters;
   };
 
+  void drop_abandoned();
   void start_turns();
   void end_turn(const Key& key, Range window, std::optional<std::int64_t> reached);
 

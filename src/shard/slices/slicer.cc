@@ -12,8 +12,6 @@ constexpr Duration kTendEvery = 1s;
 constexpr Duration kIdleLife = 2h;
 // About those of the least worthy slice that a long window needs, which should last as long as its family.
 constexpr double kLivesOfALeaf = 16;
-// A question that is in use comes again within about this long, and should not lose its place meanwhile.
-constexpr Duration kRetriedWithin = 2s;
 // A family takes 2 KiB and its rosters. With more, the half that was asked for longest ago goes.
 constexpr std::size_t kMostFamilies = 4096;
 // An order can stall on its partitions, then on its host, and on both again once it stops abridging.
@@ -219,7 +217,7 @@ void Slicer::wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& s
   const SliceOrder& order = pending->order;
   // The timer alone owns the order, so one that expires lets go of its versions at once.
   builder_.build({order.family, order.setup.program, order.window, order.abridges.value_or(false),
-                  Builder::Pace::urgent, order.setup.deadline + kRetriedWithin},
+                  Builder::Pace::urgent, order.setup.deadline},
                  stalled.timelines, [this, waiting = std::weak_ptr(pending)] {
                    const auto still = waiting.lock();
                    if (!still || !still->done) return;
