@@ -19,7 +19,9 @@ Result<> Gaps::learn(std::size_t source, const disclosure::Ask& asked, const abi
 Int128 Gaps::bar() const {
   const std::uint32_t keep = known_.header().keep;
   if (known_.keys().size() < keep) return kBelowAll;
-  return known_.scores()[highest(known_.all_rows(), known_.scores(), keep).back()];
+  Int128 least = kAboveAll;
+  for (const std::uint32_t row : known_.leaders()) least = std::min(least, known_.rank(row));
+  return least;
 }
 
 disclosure::Rest Gaps::rest() const {

@@ -111,8 +111,8 @@ bool MergedTally::absorb_sparse(Column& column, const abi::ColumnView& from, std
 
 TallyRows MergedTally::best(TallyRows rows, std::size_t count) const {
   if (count >= rows.size()) return rows;
-  const auto better = [this, score = scores(), merge = columns_[0].header.merge](std::uint32_t a, std::uint32_t b) {
-    return score[a] != score[b] ? rank_of(merge, score[a]) > rank_of(merge, score[b]) : keys_.less(a, b);
+  const auto better = [this, score = scores()](std::uint32_t a, std::uint32_t b) {
+    return score[a] != score[b] ? rank(a) > rank(b) : keys_.less(a, b);
   };
   std::ranges::nth_element(rows, rows.begin() + static_cast<std::ptrdiff_t>(count), better);
   rows.resize(count);

@@ -28,8 +28,9 @@ class MergedTally {
 
   abi::TallyHeader header() const { return {name_, key_kind_, ranking_, keep_}; }
   const KeySet& keys() const { return keys_; }
-  // The first column of a ranked tally.
+  // The first column of a ranked tally. Only a sum ranks by its cell as it is.
   std::span<const Int128> scores() const { return columns_[0].values; }
+  Int128 rank(std::uint32_t row) const { return rank_of(columns_[0].header.merge, scores()[row]); }
   void count_into(Footprint& total) const;
 
   TallyRows all_rows() const { return first_rows(keys_.size()); }

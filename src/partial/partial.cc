@@ -68,7 +68,9 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
 }
 
 bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 ceiling) {
-  return best.size() == tally.header.keep && tally.columns[0].values.wide(best.back()).value() > ceiling;
+  const abi::ColumnView& first = tally.columns[0];
+  return best.size() == tally.header.keep &&
+         rank_of(first.header.merge, first.values.wide(best.back()).value()) > ceiling;
 }
 
 struct FirstReply {

@@ -199,7 +199,8 @@ bool SlicePartial::has_clear_winners(abi::Ranking ranking) const {
     const Int128 bar = bounds->ceiling() * 100 / kClearPercent;
     const std::size_t above = tally.columns[0].values.visit([&](auto score) {
       std::size_t count = 0;
-      for (std::size_t row = 0; row < tally.size(); ++row) count += score(row) > bar ? 1 : 0;
+      for (std::size_t row = 0; row < tally.size(); ++row)
+        count += rank_of(tally.columns[0].header.merge, score(row)) > bar ? 1 : 0;
       return count;
     });
     if (above < tally.header.keep) return false;

@@ -1,5 +1,6 @@
 #include "shard/slices/builder.h"
 
+#include "base/check.h"
 #include "base/metrics.h"
 
 namespace th::slices {
@@ -8,10 +9,11 @@ namespace {
 // A turn makes about one leaf, so that its decoded rows are still in the CPU's cache for the next family's turn.
 constexpr Duration kUsualTurn = 1ms;
 
-// Turns come no further back while they mend newer slices, or take partitions one by one. After this many, slices are
-// being evicted as fast as they are made.
-constexpr int kMostVainTurns = 256;
-
+// Turns come no further back while they mend newer slices, or take partitions one by one. If that is so for this many
+// more than the rest, for each partition, slices are being evicted as fast as they are made,
+constexpr int kSpareTurns = 16;
+// and the family's orders scan for a while. It is long beside the turns that finding out again will cost.
+constexpr Duration kRestWithoutRoom = 30s;
 constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 
 // A window that is asked for this often is no one-off.
@@ -52,6 +54,7 @@ void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>>
     const auto alike = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
                                     [&](const auto& each) { return are_alike(each.second.wish.window, wish.window); });
     Chore& chore = (alike != end ? alike : chores_.try_emplace(end, next, wish, timeline))->second;
+    if (alike == end) chore.spare_turns = kSpareTurns * std::ssize(timeline->moment()->members());
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
     chore.wish.wanted_until = std::max(chore.wish.wanted_until, wish.wanted_until);
@@ -107,11 +110,14 @@ void Builder::end_turn(const Key& key, Range window, std::optional<std::int64_t>
   Chore& chore = chores_.at(key);
   chore.running = false;
   chore.reached = reached.value_or(INT64_MAX);
-  if (chore.reached < chore.furthest) {
-    chore.furthest = chore.reached;
-    chore.vain_turns = 0;
-  } else if (++chore.vain_turns > kMostVainTurns) {
+  if (reached && *reached < chore.furthest) {
+    chore.furthest = *reached;
+    chore.spare_turns += std::ssize(chore.timeline->moment()->members());
+  } else if (reached && --chore.spare_turns < 0) {
+    TH_PROBE("slices.no_room");
+    chore.wish.family->rest_until(shelf_->env.loop.now() + kRestWithoutRoom);
     reached.reset();
+    window = Range::all();
   }
 
   std::vector<std::shared_ptr<Waiter>> served;

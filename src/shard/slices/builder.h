@@ -54,7 +54,7 @@ class Builder {
     std::shared_ptr<Timeline> timeline;
     std::int64_t reached = INT64_MAX;
     std::int64_t furthest = INT64_MAX;
-    int vain_turns = 0;  // Since it came that far.
+    std::int64_t spare_turns = 0;  // That may yet come no further.
     int wishes = 0;
     bool running = false;
     std::vector<std::shared_ptr<Waiter>> waiters;

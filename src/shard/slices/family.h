@@ -51,6 +51,10 @@ class Family {
   double selectivity() const { return selectivity_; }
   void note_selectivity(double share) { selectivity_ = share; }
 
+  // While its slices do not fit the store, its orders scan.
+  bool rests(Instant now) const { return now < rests_until_.load(); }
+  void rest_until(Instant end) { rests_until_ = end; }
+
   // Whether an order with about this many matching rows should abridge its tops. Counts the order.
   bool should_abridge(double rows);
   enum class Failure : std::uint8_t { mended, too_large_to_mend };
@@ -80,6 +84,7 @@ class Family {
   std::vector<std::uint32_t> columns_;
   std::array<std::array<std::atomic<std::uint64_t>, kOctaves>, 2> slice_bytes_{};
   std::atomic<double> selectivity_ = 1;
+  std::atomic<Instant> rests_until_;
 
   std::mutex mutex_;  // Guards the rest.
   std::array<int, kOctaves> doubts_{};

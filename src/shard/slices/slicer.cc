@@ -159,6 +159,7 @@ bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, s
   if (!question) return false;
   const auto found = families_.find(question->name);
   Known& known = found != families_.end() ? found->second : add_family(habit.job, *question, *shape);
+  if (known.family->rests(env_.loop.now())) return false;
   const Range window{habit.first, habit.last};
   if (std::exchange(known.long_orders, kOrdersOfAHabit) < kOrdersOfAHabit) {
     known.covered = known.covered | window;
@@ -184,6 +185,9 @@ double Slicer::rows_of(const Setup& setup, Range window) const {
 }
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {
+  if (pending->order.family->rests(env_.loop.now())) {
+    return run_plainly_(std::move(pending->order.setup), std::move(pending->done));
+  }
   // Orders that would all make the same slices wait for the builder instead.
   const bool defers = pending->stalls == 0 && builder_.is_building(*pending->order.family, pending->order.window);
   pending->order.allowance_rows = defers ? 0 : shelf_->sizes.turn;

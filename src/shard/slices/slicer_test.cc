@@ -7,7 +7,7 @@ namespace {
 
 using namespace rig::shard;  // NOLINT(google-build-using-namespace)
 
-constexpr std::uint32_t kRoutes = 5;
+constexpr std::uint32_t kRoutes = 6;
 constexpr std::uint32_t kTotals = 0;
 constexpr std::uint32_t kSums = 1;
 
@@ -181,6 +181,15 @@ TEST(Slices, ThoseOfAPartitionOutliveAChangeOfTheHostsPartitions) {
   const double waits = host.count("slice_waits_total");
   EXPECT_GT(host.expect_same_with_runner(job, host.versions(1)).cached_rows, kSpan / 2);
   EXPECT_EQ(host.count("slice_waits_total"), waits);
+}
+
+TEST(Slices, AFamilyWhoseSlicesDoNotFitIsScanned) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().partial_cache_bytes = 16_KiB;
+  const Job job = last_rows(host, kTotals, kSpan);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(rows_read(host, job), kSpan);
+  EXPECT_EQ(host.count("slice_waits_total"), 1);
 }
 
 TEST(Slices, ALoweredCapCountsTheRowsThatMatch) {

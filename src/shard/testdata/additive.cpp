@@ -105,3 +105,20 @@ struct Mixed : Window {
   }
 };
 TH_ROUTE("POST /mixed", Mixed);
+
+// Most keys have no value, and so rank last, though their cell is above every minimum.
+struct SeldomGraded : Window {
+  struct Partial {
+    LocalTop<sales::account, Min<>> top;
+    TH_FIELDS(top)
+  };
+
+  static void partition(std::int64_t k, Rows<sales::account, sales::grade> rows, Partial& out) {
+    out.top.keep(k);
+    for (auto [account, grade] : rows) {
+      Min<>& lowest = out.top[account];
+      if (grade && *grade > 97 && account % 5 == 0) lowest.add(std::int64_t{*grade});
+    }
+  }
+};
+TH_ROUTE("POST /seldom-graded", SeldomGraded);
