@@ -42,6 +42,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "rows_cache_eviction",
     "rows_damaged_block",
     "rows_key_page",
+    "rows_locator_made",
     "partition_checkpoint_failed",
     "partition_over_memory_budget",
     "partition_write_repeated",
