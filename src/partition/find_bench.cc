@@ -98,8 +98,7 @@ class Bench {
   fake::World world_;
   Env& fake_ = world_.boot(NodeId(1));
   PosixFiles files_;
-  Env env_{fake_.self, fake_.limits,      fake_.loop,       fake_.executor, fake_.network,
-           files_,     fake_.boot_memory, fake_.key_values, fake_.compiler, fake_.metrics};
+  Env env_ = on_other_disk(fake_, files_);
   std::optional<PartitionStore> store_;
   std::optional<Replica> replica_;
 };

@@ -141,8 +141,7 @@ class Trial {
   std::int64_t rows_ = 0;
   Env& fake_ = world.boot(NodeId(1));
   WatchedDisk disk_{fake_.disk};
-  Env env_{fake_.self, fake_.limits,      fake_.loop,       fake_.executor, fake_.network,
-           disk_,      fake_.boot_memory, fake_.key_values, fake_.compiler, fake_.metrics};
+  Env env_ = on_other_disk(fake_, disk_);
   std::optional<PartitionStore> store_;
 
  public:

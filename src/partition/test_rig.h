@@ -136,6 +136,11 @@ inline Result<Rows> scan(const PartitionVersion& version, const ScanSpec& spec, 
   return drain(scanner, spec, schema);
 }
 
+inline Env on_other_disk(const Env& env, FileSystem& disk) {
+  return {env.self, env.limits,      env.loop,       env.executor, env.network,
+          disk,     env.boot_memory, env.key_values, env.compiler, env.metrics};
+}
+
 struct RecordingHost final : StateMachine::Host {
   void request_checkpoint() override { wants_checkpoint = true; }
   void report_damage(const Error& cause) override { damage.push_back(cause); }
