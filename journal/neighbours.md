@@ -43,6 +43,10 @@ Functions have no effects, so one that runs long can simply be stopped and start
 | on threads of lower priority, also if the route's measured cost is high | 6% and 43% missed. On busy cores cheap scans measured long, joined the loops, and measured longer |
 | there, only for the size of its window or after a stop by CPU time | 302 ms, none missed. Chosen |
 
+Low priority has a price. Beside functions of 240 MiB, two runs of three had 28 and 42 elections. The likely cause is that a large instance was unmapped in one
+call, under a lock that the loop also needs. Since its pages are freed 2 MiB at a time, three runs of three had none. The lock itself was not observed.
+One run beside loops also had 14 elections, on a machine with three times more work than cores, and that is unexplained.
+
 Scans that are answered from slices do not have this trial yet, so a looping `additive` function is held only by the scheduler's older rule.
 
 ## Large answers

@@ -57,7 +57,14 @@ Instance::Instance(std::byte* reservation) : reservation_(reservation), memory_(
   start_ = memory_;
 }
 
-Instance::~Instance() { munmap(reservation_, kReservedBytes); }
+// Unmapping holds the lock on the process's mappings, for which the loop may wait. A thread of low priority that freed
+// hundreds of MiB under it would lose its core meanwhile, so the pages go first, a few at a time.
+Instance::~Instance() {
+  for (std::size_t freed = kHugePageBytes; freed < resident_bytes_; freed += kHugePageBytes) {
+    madvise(start_ + freed, kHugePageBytes, MADV_DONTNEED);
+  }
+  munmap(reservation_, kReservedBytes);
+}
 
 std::uintptr_t Instance::stack_floor() const {
   return reinterpret_cast<std::uintptr_t>(&control()) - kStackBytes - kGuardBytes;
