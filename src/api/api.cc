@@ -72,8 +72,9 @@ bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_toke
 
 // What such a request does would outlast a revocation that this node has missed. It needs the catalog's leader anyway.
 bool needs_fresh_rights(const Endpoint& endpoint) {
-  return endpoint.method != "GET" && (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
-                                      endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node);
+  return endpoint.method != "GET" &&
+         (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
+          endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node || endpoint.handler == purge_table);
 }
 
 // An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
@@ -105,6 +106,7 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
                         KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token},
                        Access(options.formation_token)}) {
   serve_fences(parts_->shared);
+  serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
     done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
   });

@@ -34,7 +34,8 @@ std::string outcome_of(const HttpResponse& response) {
 }  // namespace
 
 bool is_audited(const Endpoint& endpoint) {
-  return endpoint.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy);
+  return endpoint.method != "GET" &&
+         (endpoint.need == Need::admin || endpoint.need == Need::deploy || endpoint.handler == erase_call);
 }
 
 // The query is left out, since it may hold the key of a row.

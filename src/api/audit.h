@@ -4,7 +4,7 @@
 
 namespace th {
 
-// Whether it is a deploy or an administrative change.
+// Whether it is a deploy, an erasure or an administrative change.
 bool is_audited(const Endpoint& endpoint);
 // Logs a request that was turned away. `principal` is empty if its token names none.
 void audit_refusal(const HttpRequest& request, std::string_view principal, const HttpResponse& refusal);

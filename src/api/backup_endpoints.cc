@@ -76,7 +76,8 @@ Result<> open_snapshot(ApiParts& parts, Exchange& exchange) {
   parts.bus.ask(leader, FenceGroup{group}, 2 * kFencePatience,
                 [&parts, group, leader, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
                   if (fenced && fenced->passed)
-                    return open_at(parts, leader, {group, fenced->index}, wait, std::move(done));
+                    return open_at(parts, leader, {group, fenced->index, /*without_deleted=*/true}, wait,
+                                   std::move(done));
                   if (fenced) parts.cluster.router().learn(group, fenced->hint);
                   parts.cluster.router().doubt(group);
                   done(fail(Code::unavailable, "no_leader", "no leader answered for group {}", group));

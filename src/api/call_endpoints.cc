@@ -76,16 +76,16 @@ HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
 
 // Another principal's call looks like no call at all.
 Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&, const Caller&)) {
-  const auto unknown = [] { return fail(Code::not_found, "unknown_call", "no result was published under this id"); };
   const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
-  if (!id) return unknown();
-  parts.calls.read(*id, [unknown, render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
+  if (!id) return unknown_call();
+  parts.calls.read(*id, [render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
     const Caller& caller = exchange.caller;
     if (!result)
-      return exchange.respond(problem(result.error().code == Code::not_found ? unknown().error() : result.error()));
+      return exchange.respond(
+          problem(result.error().code == Code::not_found ? unknown_call().error() : result.error()));
     if (result->principal == caller.principal->id || caller.principal->rights.admin)
       return exchange.respond(render(*result, caller));
-    HttpResponse refusal = problem(unknown().error());
+    HttpResponse refusal = problem(unknown_call().error());
     audit_refusal(exchange.request, caller.name, refusal);
     exchange.respond(std::move(refusal));
   });
@@ -110,6 +110,10 @@ Result<CallRequest> take_call(Exchange& exchange, const Limits& limits) {
 }
 
 }  // namespace
+
+std::unexpected<Error> unknown_call() {
+  return fail(Code::not_found, "unknown_call", "no result was published under this id");
+}
 
 Result<> call_service(ApiParts& parts, Exchange& exchange) {
   Result<CallRequest> call = take_call(exchange, parts.env.limits);

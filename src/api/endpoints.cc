@@ -14,6 +14,7 @@ std::span<const Endpoint> endpoints() {
   static constexpr Endpoint kAll[] = {
       {"", "/services/{name}/{...}", Need::call, call_service, Query::taken},
       {"GET", "/v1/calls/{id}", Need::any_token, get_call},
+      {"DELETE", "/v1/calls/{id}", Need::any_token, erase_call},
       {"GET", "/v1/calls/{id}/receipt", Need::any_token, get_receipt},
 
       {"POST", "/v1/tables/{name}/rows", Need::write, insert_rows, Query::taken, &Limits::body_bytes},
@@ -24,6 +25,7 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},
       {"PUT", "/v1/tables/{name}", Need::admin, put_table},
       {"DELETE", "/v1/tables/{name}", Need::admin, drop_table},
+      {"POST", "/v1/tables/{name}/purge", Need::admin, purge_table},
 
       {"GET", "/v1/services", Need::any_token, list_services},
       {"GET", "/v1/services/{name}", Need::deploy, get_service},
@@ -80,14 +82,15 @@ Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange) 
   return origin;
 }
 
+HttpResponse render_unheard(const Unheard& unheard) {
+  Json body = Json::object();
+  for (const NodeId node : unheard) body["unheard"].push_back(node.value);
+  return json_response(body);
+}
+
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change) {
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  parts.cluster.change(std::move(change), exchange.answer<Unheard>([](const Unheard& unheard) {
-    Json body = Json::object();
-    for (const NodeId node : unheard) body["unheard"].push_back(node.value);
-    return json_response(body);
-  }),
-                       std::move(origin));
+  parts.cluster.change(std::move(change), exchange.answer<Unheard>(render_unheard), std::move(origin));
   return {};
 }
 

@@ -50,6 +50,11 @@ Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange chang
 // For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
+HttpResponse render_unheard(const Unheard& unheard);
+std::unexpected<Error> unknown_call();
+
+// Purges this node's files when another asks.
+void serve_purges(ApiParts& parts);
 // Answers the other nodes' FenceGroup.
 void serve_fences(ApiParts& parts);
 // The number of a partition's group or of a result group.
@@ -64,6 +69,7 @@ Handler get_health, get_ready, get_metrics, get_activity;                       
 Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
 Handler get_cluster, form_cluster, drain_node, lose_node, accept_time;                    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
+Handler purge_table, erase_call;                                                          // erasure_endpoints.cc
 Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc
 
 }  // namespace th

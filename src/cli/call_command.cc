@@ -108,6 +108,12 @@ Result<> call(const CallOptions& options) {
 
 Result<> receipt(const CallOptions& options) { return print_receipt(options.client, options.id); }
 
+Result<> erase(const CallOptions& options) {
+  TH_TRY(send_request(options.client, {"DELETE", "/v1/calls/" + url_escape(options.id)}));
+  fmt::print("Erased the result of {}.\n", options.id);
+  return {};
+}
+
 }  // namespace
 
 void add_call_command(CLI::App& app) {
@@ -120,6 +126,9 @@ void add_call_command(CLI::App& app) {
   command.add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
   command.add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
   add_action(app, "receipt", "Show the slowest partitions of a call that kept its receipt", options, receipt)
+      .add_option("ID", options->id, "Its Tallyhost-Call-Id")
+      ->required();
+  add_action(app, "erase-result", "Erase a call's stored result, so that its id and key get 410", options, erase)
       .add_option("ID", options->id, "Its Tallyhost-Call-Id")
       ->required();
 }

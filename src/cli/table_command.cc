@@ -1,3 +1,4 @@
+#include "cli/backup_folder.h"
 #include "cli/json_client.h"
 #include "cli/load/source.h"
 #include "cli/printing.h"
@@ -63,6 +64,24 @@ Result<> drop(const TableOptions& options) {
   return {};
 }
 
+// One attempt may take as long as rewriting a node's blocks does.
+Result<> purge(const TableOptions& options) {
+  Client client = TH_TRY(Client::open(options.client));
+  Json answer;
+  std::string told;
+  TH_TRY(backup::persist([&]() -> Result<> {
+    const auto response = client.send({"POST", options.path() + "/purge"}, 7h);
+    if (!response && response.error().retryable() && std::exchange(told, response.error().detail) != told)
+      fmt::print(stderr, "Retrying, as {}.\n", told);
+    answer = Json::parse(TH_TRY(response).body);
+    return {};
+  }));
+  fmt::print("No node's files hold a row of {} that was deleted before now.\n", options.name);
+  for (const Json& node : answer.value("unheard", Json::array()))
+    fmt::print("Node {} was removed and does not answer. If its data folder is left, delete it.\n", node.dump());
+  return {};
+}
+
 // The answer has a row a line. Parsing it here would round decimals.
 Result<> rows(const TableOptions& options) {
   constexpr unsigned kDefaultLimit = 1000;
@@ -118,6 +137,7 @@ void add_table_command(CLI::App& app) {
       .add_option("SCHEMA", options->file, "A JSON file; - is standard input")
       ->required();
   named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
+  named("purge", "Take deleted rows, or a dropped table, off every disk now", purge);
   CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
   read.add_option("--key", options->key, "A value of the partition column")->required();
   read.add_option("--limit", options->limit, "The most rows; without it, more than 1000 is an error");

@@ -27,6 +27,8 @@ class KeyValueStore {
   virtual Result<> flush() = 0;
   // If the disk is short of room, frees that of a range which was erased before the last flush() and stays empty.
   virtual Result<> reclaim(std::string_view /*from*/, std::string_view /*to*/) { return {}; }
+  // Rewrites the files that hold what the keys with this prefix had before their last flushed change.
+  virtual Result<> forget_history(std::string_view /*prefix*/) { return {}; }
 
   struct Size {
     std::uint64_t stored_bytes = 0;

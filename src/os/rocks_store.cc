@@ -356,6 +356,17 @@ Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
   return {};
 }
 
+Result<> RocksStore::forget_history(std::string_view prefix) {
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    const Bytes beyond = Bytes(prefix) + '\xff';
+    const rocksdb::Slice first(prefix);
+    const rocksdb::Slice last(beyond);
+    return database.CompactRange(options, &first, &last);
+  });
+}
+
 // Rewrites the files of the dead ranges if enough is gained, the smallest first, so that each makes room for the next.
 rocksdb::Status RocksStore::rewrite_dead(rocksdb::DB& database) {
   std::vector<rocksdb::LiveFileMetaData> files;

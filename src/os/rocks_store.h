@@ -35,6 +35,7 @@ class RocksStore final : public KeyValueStore {
   Result<> erase_range(std::string_view from, std::string_view to) override;
   Result<> flush() override;
   Result<> reclaim(std::string_view from, std::string_view to) override;
+  Result<> forget_history(std::string_view prefix) override;
   Size size() override;
 
  private:

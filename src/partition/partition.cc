@@ -189,15 +189,20 @@ std::uint32_t Partition::make_locator(rows::Effort effort) {
 
 std::uint32_t Partition::compact(rows::Effort effort) {
   if (const std::uint32_t rows = make_locator(effort)) return rows;
+  const std::lock_guard merging(merge_mutex_);
   auto plan = choose_merge(effort);
   if (!plan) return 0;
-  auto merge = rows::merge_segments(*std::move(plan), home_);
-  const Result<> ready = merge ? warm_successor(*merge) : std::unexpected(merge.error());
-  if (!ready) {
-    log::warn("compaction waits for the next write: {}", ready.error().detail);
-    untidy_ = false;
-    return 0;
-  }
+  const Result<std::uint32_t> rows = run_merge(*std::move(plan));
+  if (rows) return *rows;
+  log::warn("compaction waits for the next write: {}", rows.error().detail);
+  untidy_ = false;
+  return 0;
+}
+
+Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan) {
+  const auto merge = rows::merge_segments(std::move(plan), home_);
+  if (!merge) return std::unexpected(merge.error());
+  TH_TRY(warm_successor(*merge));
   {
     const std::lock_guard lock(mutex_);
     bool installed = false;

@@ -97,6 +97,7 @@ class Partition final : public StateMachine {
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
+  Fn<Result<bool>()> shed(Reach reach) override;
   void discard() override;
   Bytes heat() const override;
   void warm(std::string_view heat) override;
@@ -119,6 +120,8 @@ class Partition final : public StateMachine {
   std::optional<rows::MergePlan> choose_merge(rows::Effort effort);
   void catch_up(rows::Table& table);
   std::uint32_t make_locator(rows::Effort effort);
+  // With `merge_mutex_` held. Returns the rows that it wrote.
+  Result<std::uint32_t> run_merge(rows::MergePlan plan);
   void replace_contents(Contents contents);
   void publish();
 
@@ -129,6 +132,8 @@ class Partition final : public StateMachine {
   std::shared_ptr<Host> host_;
   std::shared_ptr<const rows::BlockHome> home_;
   std::atomic<bool> untidy_ = false;
+
+  std::mutex merge_mutex_;  // Held from the choice of a merge until it is installed.
 
   mutable std::mutex mutex_;  // Guards what follows. Scans never take it.
   std::unique_ptr<Contents> contents_;

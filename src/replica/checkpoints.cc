@@ -62,6 +62,11 @@ void Checkpoints::request_offer(Replica& replica, Done<Offer> done) {
   std::rotate(wishes_.begin(), wish, wish + 1);
 }
 
+bool Checkpoints::is_due(const Replica& replica) const {
+  return carrying_.contains(replica.id) ||
+         std::ranges::any_of(wishes_, [&](const Wish& wish) { return wish.replica.get() == &replica; });
+}
+
 bool Checkpoints::behind() const {
   return store_.weight() >
          2 * env_.limits.log_keep_bytes + 4 * env_.limits.log_segment_bytes + env_.limits.unapplied_bytes;

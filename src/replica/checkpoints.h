@@ -23,6 +23,8 @@ class Checkpoints {
 
   void request(Replica& replica);
   void request_offer(Replica& replica, Done<Offer> done);
+  // Whether a checkpoint of the replica has yet to start, or its entries are being copied.
+  bool is_due(const Replica& replica) const;
   // Whether the log has outgrown its limit by far, so that writes must wait.
   bool behind() const;
 

@@ -28,7 +28,8 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
       shipper(env, node_bus, groups, store, peers),
       machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
       checkpoints(env, groups, store, machines),
-      snapshot_server(env, node_bus, groups, store, machines, checkpoints),
+      purger(env, groups, store, machines, checkpoints),
+      snapshot_server(env, node_bus, groups, store, machines, checkpoints, purger),
       snapshot_fetcher(env, node_bus, groups, store, machines, gauge),
       steward(env, groups, peers),
       bus(node_bus),
@@ -216,6 +217,7 @@ void Replicas::Parts::tick() {
     shipper.tick();
     store.tick();
     machines.tick();
+    purger.tick();
     checkpoints.tick(room(), gauge.spare_bytes());
     snapshot_server.tick();
     snapshot_fetcher.set_room(room());

@@ -31,6 +31,7 @@ struct Replicas::Parts {
   replica::Shipper shipper;
   replica::Machines machines;
   replica::Checkpoints checkpoints;
+  replica::Purger purger;
   replica::SnapshotServer snapshot_server;
   replica::SnapshotFetcher snapshot_fetcher;
   replica::Steward steward;

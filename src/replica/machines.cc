@@ -85,6 +85,7 @@ void Machines::attach(Replica& replica) {
 void Machines::restore(Replica& replica) {
   replica.health = Health::restoring;
   replica.busy = true;
+  ++replica.restores;
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   store_.after_sync([this, replica = replica.shared_from_this()] {

@@ -28,6 +28,7 @@ class Machines {
   // Deletes the machine and the files of a replica that was buried.
   void discard(std::shared_ptr<Replica> replica);
   bool discarding(GroupId group) const { return discarding_.contains(group); }
+  bool discarding() const { return !discarding_.empty(); }
 
   // Whether the group, or the node, has as many unapplied proposals as it may.
   bool overloaded(const Replica& replica) const;

@@ -82,6 +82,7 @@ struct OpenSnapshot {
   };
   GroupId group;
   LogIndex at_least;
+  bool without_deleted = false;  // The files must not even hold a deleted row as a dead one.
 };
 
 struct ReadSnapshot {

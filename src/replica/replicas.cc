@@ -79,6 +79,10 @@ void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std
 
 const Bytes& Replicas::testify() { return parts_->fences.testify(parts_->store); }
 
+void Replicas::purge(std::vector<LogIndex> through, Done<> done) {
+  parts_->purger.purge(std::move(through), std::move(done));
+}
+
 bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }
 
 LeaderHint Replicas::hint(GroupId group) const { return parts_->groups.standing(group).hint; }

@@ -70,6 +70,9 @@ class Replicas {
   // This node's KnownTerms, encoded.
   const Bytes& testify();
 
+  // Succeeds once no file of this node holds what was deleted up to these entries, which are by GroupId.
+  void purge(std::vector<LogIndex> through, Done<> done);
+
   // Both take constant time. hint() has no leader while an election is due or running.
   bool leads(GroupId group) const;
   LeaderHint hint(GroupId group) const;

@@ -12,12 +12,13 @@ constexpr Duration kAbandonedAfter = 15s;
 }  // namespace
 
 SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines,
-                               Checkpoints& checkpoints)
+                               Checkpoints& checkpoints, Purger& purger)
     : env_(env),
       groups_(groups),
       store_(store),
       machines_(machines),
       checkpoints_(checkpoints),
+      purger_(purger),
       sent_bytes_(env.metrics.counter("snapshot_sent_bytes_total", "Bytes of snapshots that peers read.")) {
   bus.serve<OpenSnapshot>(
       [this](NodeId from, OpenSnapshot request, auto done) { open(from, request, std::move(done)); });
@@ -29,6 +30,12 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
   Replica* replica = groups_.find(request.group);
   if (!replica || replica->health != Health::ready || replica->applied < request.at_least) {
     return done(fail(Code::unavailable, "no_copy", "node {} has no such copy of group {}", env_.self, request.group));
+  }
+  if (std::exchange(request.without_deleted, false)) {
+    return purger_.shed(replica->shared_from_this(), request.at_least, StateMachine::Reach::checkpoint,
+                        [this, from, request, done = std::move(done)](const Result<>& shed) mutable {
+                          shed ? open(from, request, std::move(done)) : done(std::unexpected(shed.error()));
+                        });
   }
   std::erase_if(loans_,
                 [&](const auto& loan) { return loan.second.reader == from && loan.second.replica.get() == replica; });

@@ -3,13 +3,15 @@
 #include "base/metrics.h"
 #include "replica/checkpoints.h"
 #include "replica/protocol.h"
+#include "replica/purger.h"
 
 namespace th::replica {
 
 // Lets peers read checkpoints of this node's replicas, a few at a time and at a bounded rate. Loop thread only.
 class SnapshotServer {
  public:
-  SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines, Checkpoints& checkpoints);
+  SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines, Checkpoints& checkpoints,
+                 Purger& purger);
 
   // Closes the snapshots that their readers have abandoned.
   void tick();
@@ -31,6 +33,7 @@ class SnapshotServer {
   const Store& store_;
   Machines& machines_;
   Checkpoints& checkpoints_;
+  Purger& purger_;
   std::map<std::uint64_t, Loan> loans_;
   unsigned preparing_ = 0;
   Instant next_read_at_;

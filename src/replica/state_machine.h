@@ -73,6 +73,14 @@ class StateMachine {
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
   virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
 
+  enum class Reach : std::uint8_t { checkpoint, all_files };
+  // Returns a job that sees to it that what has been deleted so far is in no later checkpoint, or in no file at all
+  // once the next checkpoint has replaced the last. Each call does a bounded part, and returns whether that was all. It
+  // runs on Pool::storage, beside apply() only, and not after a restore().
+  virtual Fn<Result<bool>()> shed(Reach /*reach*/) {
+    return [] { return true; };
+  }
+
   // What its reads have cached, in a few bytes. Quick, and safe from any thread.
   virtual Bytes heat() const { return {}; }
   // Caches the like of another replica's heat(), ahead of leading. It may block, runs beside anything, and takes any

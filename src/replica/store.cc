@@ -263,7 +263,7 @@ std::uint64_t Store::size_bytes() const {
 }
 
 std::uint64_t Store::damaged_segment() const {
-  const std::uint64_t segment = wal_->damaged_segment();
+  const std::uint64_t segment = std::max(wal_->damaged_segment(), condemned_segment_);
   return segment >= wal_->oldest_segment() && segment < wal_->current_segment() ? segment : 0;
 }
 

@@ -72,8 +72,13 @@ class Store {
   std::uint64_t weight_from(std::uint64_t segment) const;
   std::uint64_t weight() const { return weight_from(0); }
   std::uint64_t size_bytes() const;
-  // The newest segment that is damaged and can be dropped once no one needs it, or zero.
+  // The newest segment that is damaged or condemned and can be dropped once no one needs it, or zero.
   std::uint64_t damaged_segment() const;
+  // See Wal::close_segment().
+  std::uint64_t close_segment() { return wal_->close_segment(); }
+  // Has the log given up through this closed segment, as if it were damaged.
+  void condemn(std::uint64_t segment) { condemned_segment_ = std::max(condemned_segment_, segment); }
+  std::uint64_t oldest_segment() const { return wal_->oldest_segment(); }
   // Frees the segments that no one needs.
   void trim();
   void free_spares() { wal_->free_spares(); }
@@ -112,6 +117,7 @@ class Store {
   std::unique_ptr<Wal> wal_;
   NodeRecord node_;
   std::uint64_t node_segment_ = 0;
+  std::uint64_t condemned_segment_ = 0;
   std::map<GroupId, Tombstone> tombstones_;
   Generations generations_;
   std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.

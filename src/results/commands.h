@@ -48,6 +48,9 @@ struct StoredResult {
   abi::Response response;
   std::optional<std::vector<PartitionReceipt>> receipt;
   std::optional<Pieces> pieces;  // Then the response has no body of its own.
+
+  // Whether only its id and principal are left. No service can answer with this status.
+  bool erased() const { return response.status == 0; }
 };
 
 // An idempotency key in its scope, and the request that used it.
@@ -89,9 +92,16 @@ struct RaiseFloor {
   std::uint64_t catalog_version = 0;
 };
 
+// Turns a result into its tombstone, so that its id and its key get Code::expired. Its outcome is an encoded Result<>,
+// which is Code::not_found unless the result was published for `owner`, if one is given, and has not been forgotten.
+struct EraseResult {
+  CallId id;
+  std::optional<PrincipalId> owner;
+};
+
 // The call may have used a replaced service, and must start again at the group's leader.
 inline constexpr const char* kSuperseded = "superseded";
 
-using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor, StorePiece>;
+using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor, StorePiece, EraseResult>;
 
 }  // namespace th

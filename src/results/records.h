@@ -59,6 +59,10 @@ class Keys {
   Bytes piece(CallOrder call, std::uint32_t number) const { return result(call) + 'b' + encode(number); }
   Bytes results_end(CallOrder last) const { return result(last) + '~'; }
 
+  // Marks the key of a result that was erased, until this node's files no longer hold what it had.
+  Bytes erasures_begin() const { return prefix_ + 'x'; }
+  Bytes erasures_end() const { return prefix_ + 'y'; }
+
   // Whether it is the key of a result or of a KeyRecord.
   bool is_record(std::string_view key) const {
     return key.starts_with(results_begin()) || key.starts_with(key_records_begin());

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/log.h"
 #include "base/planted.h"
 #include "base/stored.h"
 #include "results/restore.h"
@@ -26,7 +27,11 @@ std::unexpected<Error> lost(GroupId group, std::string_view what) {
 }
 
 std::unexpected<Error> expired() {
-  return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired");
+  return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired or was erased");
+}
+
+std::unexpected<Error> no_result() {
+  return fail(Code::not_found, "no_result", "no result is stored under this call id");
 }
 
 // The answer for a key that has a record which is not forgotten, given the record's result if that is still stored.
@@ -37,6 +42,7 @@ Result<PublishOutcome> answer_for(GroupId group, const CallKey& key, const KeyRe
     return PublishOutcome(fail(Code::key_reused, "key_reused", "this idempotency key was used for another request"));
   }
   if (!stored) return lost(group, "has a key without its result");
+  if (stored->erased()) return PublishOutcome(expired());
   return PublishOutcome(std::move(stored));
 }
 
@@ -70,6 +76,7 @@ class ResultStore::Batch {
       if (call > retention.results.passed) put(store_.keys_.piece(call, piece->number), std::move(piece->bytes));
       return Bytes();
     }
+    if (const auto* const erasure = std::get_if<EraseResult>(&decoded)) return encode(TH_TRY(erase(*erasure)));
     if (const auto* const floor = std::get_if<RaiseFloor>(&decoded)) {
       progress.catalog_floor = std::max(progress.catalog_floor, floor->catalog_version);
       return Bytes();
@@ -91,6 +98,7 @@ class ResultStore::Batch {
   Progress progress;
   Retention retention;
   std::optional<AgeResults> ageing;
+  bool erased = false;
 
  private:
   // The store had this command before the restore, so whoever proposed it is no longer waiting.
@@ -117,7 +125,8 @@ class ResultStore::Batch {
       return PublishOutcome(fail(Code::unavailable, "stale_call", "the call outlasted the retention of results"));
     }
     if (call <= progress.newest) {
-      if (auto stored = TH_TRY(get<StoredResult>(keys.result(call)))) return PublishOutcome(std::move(stored));
+      if (auto stored = TH_TRY(get<StoredResult>(keys.result(call))))
+        return stored->erased() ? PublishOutcome(expired()) : PublishOutcome(std::move(stored));
     }
     if (command.catalog_version && *command.catalog_version < progress.catalog_floor) {
       TH_PROBE("results: a publication from below the floor");
@@ -132,6 +141,25 @@ class ResultStore::Batch {
       ++progress.keys_written;
     }
     return PublishOutcome();
+  }
+
+  // One that has expired is gone already, but the store's files may still hold it.
+  Result<Result<>> erase(const EraseResult& command) {
+    const CallOrder call = order_of(command.id);
+    const Bytes key = store_.keys_.result(call);
+    if (call <= retention.tombstones.passed) return Result<>(no_result());
+    if (call > retention.results.passed) {
+      const auto stored = TH_TRY(get<StoredResult>(key));
+      if (!stored || stored->principal != command.owner.value_or(stored->principal)) return Result<>(no_result());
+      put(key, encode(StoredResult{.id = stored->id, .principal = stored->principal, .response = {.status = 0}}));
+      for (std::uint32_t piece = 0; piece < stored->pieces.value_or(Pieces()).count; ++piece)
+        put(store_.keys_.piece(call, piece), {});
+    } else if (command.owner) {
+      return Result<>();  // Whose it was is not known any more, and a rewrite of files is not for everyone to ask.
+    }
+    put(store_.keys_.erasures_begin() + key, {});
+    erased = true;
+    return Result<>();
   }
 
   Result<> restore(results::RestoredRecords restored) {
@@ -244,11 +272,11 @@ Result<Result<StoredResult>> ResultStore::look_up(CallOrder call, std::optional<
   if (call > now.forgotten && call <= now.expired) {
     return Result<StoredResult>(fail(Code::expired, "result_expired", "results of calls this old have expired"));
   }
-  if (!stored || call <= now.forgotten) {
-    return Result<StoredResult>(fail(Code::not_found, "no_result", "no result is stored under this call id"));
-  }
+  if (!stored || call <= now.forgotten) return Result<StoredResult>(no_result());
+  if (stored->erased()) return Result<StoredResult>(expired());
   if (piece && stored->pieces && *piece < stored->pieces->count) {
     if (!body) return lost(group_, "has a result without one of its pieces");
+    if (body->empty()) return Result<StoredResult>(expired());  // It was erased between the two reads.
     stored->response.body = *std::move(body);
   }
   return Result<StoredResult>(*std::move(stored));
@@ -331,6 +359,7 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   for (const Command& command : commands) outcomes.push_back(TH_TRY(batch.add(command)));
   TH_TRY(check_present(static_cast<bool>(progress_.index)));
   TH_TRY(batch.commit());
+  if (batch.erased) host_->request_checkpoint();
 
   const CallOrder was_expired = retention_.results.passed;
   progress_ = batch.progress;
@@ -355,6 +384,27 @@ Result<> ResultStore::erase_expired() {
   // No new results would push the expired ones out, so a checkpoint frees their room.
   if (TH_TRY(disk_is_short())) host_->request_checkpoint();
   return {};
+}
+
+// The marks are read before the flush, which so takes the tombstones of them all to the files.
+Result<> ResultStore::finish_erasures() const {
+  std::vector<KeyValueStore::Change> marks;
+  TH_TRY(env_.key_values.scan(keys_.erasures_begin(), keys_.erasures_end(), [&](std::string_view key, auto /*value*/) {
+    marks.push_back({Bytes(key), std::nullopt});
+    return true;
+  }));
+  if (marks.empty()) return {};
+  TH_TRY(env_.key_values.flush());
+  for (const auto& mark : marks) TH_TRY(env_.key_values.forget_history(mark.key.substr(keys_.erasures_begin().size())));
+  return env_.key_values.write(marks);
+}
+
+// A dump holds only what the keys have now.
+Fn<Result<bool>()> ResultStore::shed(Reach reach) {
+  return [this, reach]() -> Result<bool> {
+    if (reach == Reach::all_files) TH_TRY(reported(finish_erasures()));
+    return true;
+  };
 }
 
 Result<> ResultStore::sweep(const AgeResults& pace) {
@@ -397,6 +447,8 @@ Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std
                                      CallOrder expired) const {
   if (purpose == Purpose::restart) {
     TH_TRY(env_.key_values.flush());
+    if (const Result<> finished = reported(finish_erasures()); !finished)
+      log::warn("erased results stay on the disk for now: {}", finished.error().detail);
     if (expired != CallOrder()) TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(expired)));
   } else {
     checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, fmt::format("{:016x}", dump_number)));

@@ -36,6 +36,7 @@ class ResultStore final : public StateMachine {
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   bool keeps_more_than(std::uint64_t size_bytes) const override;
+  Fn<Result<bool>()> shed(Reach reach) override;
   void discard() override;
 
  private:
@@ -63,6 +64,7 @@ class ResultStore final : public StateMachine {
   Result<bool> disk_is_short() const;
   Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
   Result<> erase_expired();
+  Result<> finish_erasures() const;
   Result<> sweep(const AgeResults& pace);
   Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const;
   Result<> check_present(bool written) const;

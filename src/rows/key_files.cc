@@ -101,6 +101,17 @@ void KeyFiles::purge() {
   wake();
 }
 
+void KeyFiles::remove_outdated() {
+  const std::lock_guard stepping(step_mutex_);
+  const auto cover = cover_of(current_layout());
+  if (!cover) return;
+  Files outdated;
+  for (const KeyCover::Entry& entry : cover->entries) {
+    if (!entry.has_every_block()) outdated.push_back(entry.file);
+  }
+  if (!outdated.empty()) swap_files(outdated, nullptr);
+}
+
 void KeyFiles::retire() {
   std::unique_lock lock(mutex_);
   retired_ = true;
@@ -137,6 +148,7 @@ void KeyFiles::wake() {
 }
 
 KeyFiles::Step KeyFiles::step(bool rested) {
+  const std::lock_guard stepping(step_mutex_);
   std::unique_lock lock(mutex_);
   queued_ = false;
   if (retired_) return Step::nothing_to_do;

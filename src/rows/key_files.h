@@ -28,6 +28,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   // Soon replaces each file that holds a block which the table no longer has, so that deleted rows leave the disk.
   // A large table that has no files yet gets them.
   void purge();
+  // Removes those files at once, even one that is being made. Blocks.
+  void remove_outdated();
   // Removes all files, for good.
   void retire();
 
@@ -61,7 +63,7 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   bool queued_ = false;
   bool retired_ = false;
 
-  // For steps only.
+  std::mutex step_mutex_;            // Held through a step, and guards the rest.
   std::vector<std::string> doomed_;  // The files that a purge has yet to replace.
   Instant retry_at_;
 };

@@ -52,6 +52,8 @@ Result<std::unique_ptr<SegmentFiles>> SegmentFiles::open(FileSystem& disk, Proof
 
 Result<> SegmentFiles::write(Batch& batch) {
   if (planted(PlantedFault::ack_before_sync) && tail_.file) TH_TRY(tail_.file->sync());  // One batch late.
+  if (batch.closed_segment > closed_) TH_TRY(remove_spares());
+  closed_ = batch.closed_segment;
   if (batch.start.segment != newest_) TH_TRY(start_segment(batch.start.segment, batch.salt));
   seal_batch(batch.bytes, tail_.salt, batch.start.offset, batch.oldest_segment);
   TH_TRY(tail_.file->write(batch.start.offset, batch.bytes));
@@ -108,7 +110,7 @@ Result<> SegmentFiles::free_before(std::uint64_t number) {
       const std::lock_guard lock(mutex_);
       segments_.erase(oldest_);
     }
-    if (spares_.size() < kMostSpares && disk_.rename(segment_path(oldest_), spare_path(oldest_))) {
+    if (oldest_ > closed_ && spares_.size() < kMostSpares && disk_.rename(segment_path(oldest_), spare_path(oldest_))) {
       spares_.push_back(spare_path(oldest_));
     } else {
       TH_TRY(disk_.remove(segment_path(oldest_)));

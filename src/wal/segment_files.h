@@ -12,7 +12,8 @@ struct Batch {
   WalPosition start;
   Bytes bytes;  // Not sealed yet.
   std::uint64_t oldest_segment = 0;
-  std::uint64_t salt = 0;  // For a new segment, if this is its first batch.
+  std::uint64_t salt = 0;            // For a new segment, if this is its first batch.
+  std::uint64_t closed_segment = 0;  // No file of this segment or an earlier one may be used again.
 };
 
 // The log's files and its proof. Every call blocks. Those that read are safe from any thread, and the rest belongs on
@@ -53,6 +54,7 @@ class SegmentFiles {
   std::uint64_t run_;
   std::uint64_t oldest_ = 1;
   std::uint64_t newest_ = 0;
+  std::uint64_t closed_ = 0;
   Segment tail_{.end = 0};
   std::uint64_t tail_size_ = 0;      // Of its file.
   std::vector<std::string> spares_;  // Overwriting a file syncs faster than growing one.

@@ -107,6 +107,13 @@ void Wal::leave_behind(std::uint64_t segment) {
   sync([] {});
 }
 
+std::uint64_t Wal::close_segment() {
+  closed_segment_ = end_.segment;
+  begin_batch();
+  sync([] {});
+  return closed_segment_;
+}
+
 void Wal::begin_batch() {
   if (!buffer_.empty()) return;
   buffer_.resize(sizeof(wal::BatchHeader));
@@ -121,11 +128,12 @@ void Wal::flush() {
   waiting_for_write_.swap(waiting_);
   if (buffer_.empty()) return finish_write();
   const WalPosition start{end_.segment, end_.offset - buffer_.size()};
-  const bool ends_segment = end_.offset >= env_.limits.log_segment_bytes || end_.segment == damaged_segment_;
+  const bool ends_segment = end_.offset >= env_.limits.log_segment_bytes || end_.segment == damaged_segment_ ||
+                            end_.segment == closed_segment_;
   if (ends_segment) end_ = {end_.segment + 1, sizeof(wal::SegmentHeader)};
   const std::uint64_t salt = start.offset == sizeof(wal::SegmentHeader) ? env_.loop.random() : 0;
   series_->bytes.Increment(static_cast<double>(buffer_.size()));
-  write({start, std::exchange(buffer_, {}), oldest_segment_, salt});
+  write({start, std::exchange(buffer_, {}), oldest_segment_, salt, closed_segment_});
 }
 
 void Wal::write(wal::Batch batch) {

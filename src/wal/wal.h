@@ -45,6 +45,9 @@ class Wal {
   // The newest segment in which the scrub found damage, or zero. It gets no more batches after the next, and the caller
   // should drop it soon.
   std::uint64_t damaged_segment() const { return damaged_segment_; }
+  // Ends the current segment with the next batch, and returns its number. Once it is dropped, no file holds a byte of
+  // it or of an earlier one, since their files are not used again.
+  std::uint64_t close_segment();
   // Frees the segments before this one. The caller has synced whatever replaces their records.
   void drop_before(std::uint64_t segment);
   // Deletes the dropped segments now, which otherwise wait a while to be used again.
@@ -72,6 +75,7 @@ class Wal {
   bool busy_ = false;  // A flush is due or running.
   bool waiting_for_room_ = false;
   std::uint64_t damaged_segment_ = 0;
+  std::uint64_t closed_segment_ = 0;
   wal::Scrubber scrubber_;
   Timer retry_;
   Timer spare_expiry_;

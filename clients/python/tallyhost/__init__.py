@@ -175,6 +175,10 @@ class Client:
     def receipt(self, call_id: str) -> Any:
         return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}/receipt").json()
 
+    def erase_result(self, call_id: str) -> None:
+        """Leaves only its tombstone: its id and its key get 410 from now on."""
+        self._request("DELETE", f"/v1/calls/{quote(call_id, safe='')}")
+
     def put_table(self, table: str, schema: Mapping[str, Any], *, key: str | None = None) -> None:
         self._request("PUT", _table(table), schema, _key_or_new(key))
 

@@ -1,0 +1,60 @@
+// Rewrites a partition's blocks without their dead rows, for a backup or a purge.
+
+#include "partition/contents.h"
+#include "partition/partition.h"
+#include "rows/key_files.h"
+
+namespace th {
+namespace {
+
+using Blocks = std::vector<std::weak_ptr<const rows::Block>>;
+
+// Sealing leaves out the dead rows of a memory table.
+Blocks blocks_with_dead_rows(Contents& contents) {
+  Blocks blocks;
+  for (auto& [id, table] : contents.tables) {
+    if (table.rows.version().memory_dead) table.rows.seal();
+    for (const rows::Segment& segment : table.rows.version().layout->segments) {
+      if (segment.dead) blocks.emplace_back(segment.block);
+    }
+  }
+  return blocks;
+}
+
+// Nothing if the block has been merged or dropped meanwhile.
+std::optional<rows::MergePlan> plan_rewrite(const Contents& contents, const std::shared_ptr<const rows::Block>& block) {
+  for (const auto& [id, table] : contents.tables) {
+    const rows::Layout& layout = *table.rows.version().layout;
+    const auto segment = std::ranges::find(layout.segments, block, &rows::Segment::block);
+    if (segment != layout.segments.end()) return rows::MergePlan{layout.shape, {*segment}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// The blocks are listed once, so that it ends even if deletes never do. No merge is under way at that moment, since one
+// would hand its sources' newly dead rows to a block that is not on the list. Any later merge leaves them out.
+Fn<Result<bool>()> Partition::shed(Reach reach) {
+  return [this, reach, left = std::optional<Blocks>()]() mutable -> Result<bool> {
+    const std::lock_guard merging(merge_mutex_);
+    std::unique_lock lock(mutex_);
+    if (!left) {
+      left = blocks_with_dead_rows(*contents_);
+      publish();
+    }
+    std::optional<rows::MergePlan> plan;
+    for (; !plan && !left->empty(); left->pop_back()) plan = plan_rewrite(*contents_, left->back().lock());
+    lock.unlock();
+    if (plan) {
+      std::ignore = TH_TRY(run_merge(*std::move(plan)));
+      return false;
+    }
+    if (reach == Reach::checkpoint) return true;
+    const auto current = version();
+    for (const auto& [id, table] : current->tables_) table.key_files->remove_outdated();
+    return true;
+  };
+}
+
+}  // namespace th

@@ -1,0 +1,154 @@
+#include "replica/purger.h"
+
+#include "base/limits.h"
+
+namespace th::replica {
+namespace {
+
+constexpr Duration kPoll = 10ms;
+constexpr Duration kPatience = 30s;  // For one wait. A retry finds done whatever was done meanwhile.
+// What the node set aside as damaged. It is never read again, and a purge begins only when every group has a majority.
+constexpr std::array kSetAside{"groups.old", "log.damaged", "results.damaged"};
+
+// Each cut checkpoints every group that was written to, which must not become a node's main work.
+Duration between_cuts(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s); }
+
+std::unexpected<Error> interrupted(GroupId group) {
+  return fail(Code::unavailable, "no_copy", "group {} is being copied or repaired here", group);
+}
+
+Result<> remove_set_aside(FileSystem& disk) {
+  for (const char* name : kSetAside) TH_TRY(disk.remove(name));
+  return disk.sync_folder("");
+}
+
+}  // namespace
+
+struct Purger::Shedding {
+  std::shared_ptr<Replica> replica;
+  std::uint64_t restores = 0;
+  Fn<Result<bool>()> job;
+  Done<> done;
+  bool begun = false;
+};
+
+struct Purger::Purge {
+  std::vector<LogIndex> through;
+  Done<> done;
+  std::vector<std::shared_ptr<Replica>> unshed;
+  std::deque<std::pair<std::shared_ptr<Replica>, std::uint64_t>> shed;  // With its `restores` at the time.
+};
+
+// Nodes start together, and should not all make their checkpoints at once.
+Purger::Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints)
+    : env_(env),
+      groups_(groups),
+      store_(store),
+      machines_(machines),
+      checkpoints_(checkpoints),
+      close_at_(env.loop.now() + between_cuts(env.limits) - between_cuts(env.limits) * (env.self.value % 16) / 32) {}
+
+void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant give_up) {
+  const Duration delay = give_up == Instant::max() ? 0us : kPoll;
+  give_up = std::min(give_up, env_.loop.now() + kPatience);
+  env_.loop.start_timer(delay, [this, what = std::move(what), condition = std::move(condition), done = std::move(done),
+                                give_up]() mutable {
+    if (condition()) return done({});
+    if (env_.loop.now() >= give_up) return done(fail(Code::unavailable, "purge_waits", "it still waits for {}", what));
+    await(std::move(what), std::move(condition), std::move(done), give_up);
+  });
+}
+
+void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, StateMachine::Reach reach, Done<> done) {
+  const auto caught_up = [replica, through] {
+    return replica->health == Health::leaving || (replica->health == Health::ready && replica->applied >= through);
+  };
+  await(fmt::format("group {} to catch up", replica->id), caught_up,
+        [this, replica, reach, done = std::move(done)](Result<> waited) mutable {
+          if (!waited || replica->health == Health::leaving) return done(std::move(waited));
+          step(std::make_shared<Shedding>(replica, replica->restores, replica->machine->shed(reach), std::move(done)));
+        });
+}
+
+// Checkpoints get their turn between the steps, and take what was rewritten out of memory.
+void Purger::step(const std::shared_ptr<Shedding>& shedding) {
+  Replica& replica = *shedding->replica;
+  const auto idle = [this, &replica, first = !std::exchange(shedding->begun, true)] {
+    return !replica.busy && (first || !checkpoints_.is_due(replica));
+  };
+  await(fmt::format("a checkpoint of group {}", replica.id), idle, [this, shedding, &replica](Result<> waited) {
+    if (!waited || replica.health == Health::leaving) return shedding->done(std::move(waited));
+    if (replica.health != Health::ready || replica.restores != shedding->restores)
+      return shedding->done(interrupted(replica.id));
+    replica.busy = true;
+    offload(
+        env_, Pool::storage, [&job = shedding->job] { return job(); },
+        [this, shedding, &replica](const Result<bool>& finished) {
+          replica.busy = false;
+          groups_.touch(replica);
+          if (!finished) return shedding->done(fail(Code::unavailable, "purge_failed", "{}", finished.error().detail));
+          *finished ? shedding->done({}) : step(shedding);
+        });
+  });
+}
+
+void Purger::purge(std::vector<LogIndex> through, Done<> done) {
+  const auto purge = std::make_shared<Purge>(std::move(through), std::move(done));
+  for (const auto& [id, replica] : groups_.all()) purge->unshed.push_back(replica);
+  shed_next(purge);
+}
+
+void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
+  if (purge->unshed.empty()) return await_checkpoints(purge);
+  const std::shared_ptr<Replica> replica = purge->unshed.back();
+  purge->unshed.pop_back();
+  const LogIndex through = replica->id.value < purge->through.size() ? purge->through[replica->id.value] : LogIndex();
+  shed(replica, through, StateMachine::Reach::all_files, [this, purge, replica](Result<> outcome) {
+    if (!outcome) return purge->done(std::move(outcome));
+    checkpoints_.request(*replica);
+    purge->shed.emplace_back(replica, replica->restores);
+    shed_next(purge);
+  });
+}
+
+void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
+  if (purge->shed.empty()) return cut_log(purge);
+  Replica& replica = *purge->shed.front().first;
+  const auto saved = [this, &replica] { return !replica.busy && !checkpoints_.is_due(replica); };
+  await(fmt::format("a checkpoint of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
+    if (!waited) return purge->done(std::move(waited));
+    const bool undisturbed = replica.health == Health::ready && replica.restores == purge->shed.front().second;
+    if (!undisturbed && replica.health != Health::leaving) return purge->done(interrupted(replica.id));
+    purge->shed.pop_front();
+    await_checkpoints(purge);
+  });
+}
+
+void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
+  const std::uint64_t segment = store_.close_segment();
+  store_.condemn(segment);
+  const auto dropped = [this, segment] { return store_.oldest_segment() > segment && !machines_.discarding(); };
+  await("its log to be cut", dropped, [this, purge](Result<> waited) {
+    if (!waited) return purge->done(std::move(waited));
+    // The files go with the batch that records the drop.
+    store_.after_sync([this, purge] {
+      offload(env_, Pool::storage, [&disk = env_.disk] { return remove_set_aside(disk); }, std::move(purge->done));
+    });
+  });
+}
+
+// A segment is given up one interval after it was closed, so that a follower that was away for less needs no snapshot.
+// The checkpoints keep entries from being copied forward for ever. A node whose last replica has left needs no log.
+void Purger::tick() {
+  const bool has_replicas = !groups_.all().empty();
+  if (std::exchange(had_replicas_, has_replicas) && !has_replicas) store_.condemn(store_.close_segment());
+  if (env_.loop.now() < close_at_) return;
+  close_at_ = env_.loop.now() + between_cuts(env_.limits);
+  store_.condemn(std::exchange(closed_segment_, store_.close_segment()));
+  for (const auto& [id, replica] : groups_.all()) {
+    if (replica->health == Health::ready && replica->applied > replica->base.position.index)
+      checkpoints_.request(*replica);
+  }
+}
+
+}  // namespace th::replica
