@@ -1,6 +1,8 @@
 """The tarball, unpacked outside the checkout, runs the main job with nothing but its own files."""
 
 import json
+import re
+import shlex
 import subprocess
 
 import pytest
@@ -31,4 +33,23 @@ def test_the_installed_product_builds_deploys_loads_and_answers(tmp_path):
         assert (summary["count"], summary["sum"]) == (1000, 500500)
     finally:
         run("cluster", "down", "--dir=cluster")
+        ports.close()
+
+
+@pytest.mark.smoke
+@pytest.mark.skipif(BUILD.name != "bundle", reason="it belongs to `./dev test bundle`")
+def test_the_readme_of_the_bundle_runs_and_no_link_is_dead(tmp_path):
+    for page in BUILD.rglob("*.md"):
+        prose = re.sub(r"```.*?```|`[^`\n]*`", "", page.read_text(), flags=re.DOTALL)
+        for target in re.findall(r"\]\(([^():#]+)[#)]", prose):
+            assert (page.parent / target).exists(), f"{page} links to {target}"
+
+    ports = Ports()
+    block = re.search(r"```sh\n(.*?)```", (BUILD / "README.md").read_text(), re.DOTALL)[1]
+    up, *steps, down = (shlex.split(line.replace("demo", str(tmp_path / "demo"))) for line in block.splitlines())
+    try:
+        for command in [[*up, f"--base-port={ports.first}"], *steps]:
+            subprocess.run(command, cwd=BUILD, check=True, timeout=3 * PATIENCE_S)
+    finally:
+        subprocess.run(down, cwd=BUILD, check=True)
         ports.close()

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ struct RouteActivity {
   std::string route;
   std::uint64_t refused = 0;
   std::vector<std::uint64_t> buckets;  // Results by latency, between Metrics::latency_bounds_s().
+  // By status and reason. An error that the service itself published has the reason "published".
+  std::map<std::pair<unsigned, std::string>, std::uint64_t> errors;
 };
 
 // What has entered through one node since it started. The console adds these up.

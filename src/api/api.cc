@@ -114,10 +114,17 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
 
 Api::~Api() = default;
 
+std::map<std::string, RecentCalls> Api::recent_calls() const {
+  return parts_->shared.call_metrics.recent(parts_->shared.env.loop.now());
+}
+
 HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
-  const bool failed_call = error.code == Code::unavailable && request.target.starts_with("/services/");
-  HttpResponse refusal = failed_call ? refuse_unstarted_call(parts_->shared, error) : problem(error);
-  if (const auto found = match(request); lacks_access(error) || (found && is_audited(*found->endpoint))) {
+  const auto found = match(request);
+  const bool is_call = found && found->endpoint->handler == call_service;
+  if (is_call) count_unstarted_call(parts_->shared, found->parameters[0], error);
+  HttpResponse refusal =
+      is_call && error.code == Code::unavailable ? refuse_unstarted_call(parts_->shared, error) : problem(error);
+  if (lacks_access(error) || (found && is_audited(*found->endpoint))) {
     const auto caller = parts_->access.authorize(parts_->shared.cluster.catalog(), request, Need::any_token, {});
     audit_refusal(request, caller ? caller->name : "", refusal);
   }
@@ -206,7 +213,8 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   if (handled) handled = check_nothing_ignored(exchange, endpoint);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
-  if (!audit_line && lacks_access(handled.error())) return exchange.respond(turn_away(request, handled.error()));
+  if (!audit_line && (lacks_access(handled.error()) || endpoint.handler == call_service))
+    return exchange.respond(turn_away(request, handled.error()));
   if (catalog_is_fresh || handled.error().code != Code::not_found) return exchange.respond(problem(handled.error()));
   if (audit_line) audit_line->clear();  // The second try writes its own.
   retry_when_fresh(std::move(exchange), kRefreshTimeout);

@@ -26,6 +26,7 @@ class Api final : public HttpHandler {
 
   std::optional<HttpResponse> screen(const HttpRequest& head) override;
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override;
+  std::map<std::string, RecentCalls> recent_calls() const;
 
  private:
   // What a request has learnt of this node's copy of the catalog.

@@ -92,6 +92,12 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
   return {};
 }
 
+// A name that only the caller typed must not make a series.
+void count_call(ApiParts& parts, const std::string& service, const CallOutcome& outcome, Duration took) {
+  const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
+  parts.call_metrics.record(real ? service : "", outcome, took, parts.env.loop.now());
+}
+
 Result<CallRequest> take_call(Exchange& exchange, const Limits& limits) {
   const auto receipt = exchange.request.header("tallyhost-receipt");
   if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
@@ -118,6 +124,7 @@ std::unexpected<Error> unknown_call() {
 Result<> call_service(ApiParts& parts, Exchange& exchange) {
   Result<CallRequest> call = take_call(exchange, parts.env.limits);
   if (!call) {
+    count_unstarted_call(parts, exchange.parameters[0], call.error());
     exchange.respond(refuse_unstarted_call(parts, call.error()));
     return {};
   }
@@ -125,9 +132,7 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
                    [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
                     caller = exchange.caller, respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
                      const Duration took = parts.env.loop.now() - start;
-                     // A name that only the caller typed must not make a series.
-                     const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
-                     parts.call_metrics.record(real ? service : "", outcome, took);
+                     count_call(parts, service, outcome, took);
                      if (!outcome.result && outcome.result.error().reason != "overloaded") {
                        const Error& error = outcome.result.error();
                        log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route,
@@ -137,6 +142,10 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
                      respond(render_outcome(std::move(outcome), took, counts));
                    });
   return {};
+}
+
+void count_unstarted_call(ApiParts& parts, const std::string& service, const Error& error) {
+  count_call(parts, service, {.result = std::unexpected(error)}, Duration::zero());
 }
 
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error) {

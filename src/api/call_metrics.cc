@@ -3,6 +3,13 @@
 #include "api/problem.h"
 
 namespace th {
+namespace {
+
+// Enough to tell a tenth from none, and few enough that a busy route's trouble shows and clears within moments.
+constexpr std::size_t kRecentCalls = 64;
+constexpr Duration kRecent = 20s;  // Time for a person who saw calls fail to ask for the status.
+
+}  // namespace
 
 CallMetrics::RouteSeries& CallMetrics::series(const std::string& service, const std::string& route) {
   const auto [entry, added] = routes_.try_emplace({service, route});
@@ -20,7 +27,7 @@ CallMetrics::RouteSeries& CallMetrics::series(const std::string& service, const 
   return series;
 }
 
-void CallMetrics::record(const std::string& service, const CallOutcome& outcome, Duration took) {
+void CallMetrics::record(const std::string& service, const CallOutcome& outcome, Duration took, Instant now) {
   RouteSeries& route = series(service, outcome.route);
   std::string code = outcome.replayed ? "replayed" : "published";
   std::string reason;
@@ -29,6 +36,10 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
     code = public_code(outcome.result.error().code);
     reason = outcome.result.error().reason;
   }
+  const unsigned status = outcome.result ? outcome.result->response.status : status_of(outcome.result.error().code);
+  if (status >= 400) ++route.errors[{status, outcome.result ? "published" : reason}];
+  route.latest.push_back({now, status >= 500 ? reason : ""});
+  if (route.latest.size() > kRecentCalls) route.latest.pop_front();
   prometheus::Counter*& counter = route.outcomes[code + reason];
   if (counter == nullptr) {
     Metrics::Labels labels = route.labels;
@@ -45,10 +56,26 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
     route.stages[i]->Increment(outcome.timing.*kCallStages[i].time_us / 1e6);
 }
 
+std::map<std::string, RecentCalls> CallMetrics::recent(Instant now) const {
+  std::map<std::string, RecentCalls> all;
+  for (const auto& [name, series] : routes_) {
+    RecentCalls calls;
+    for (const Ending& ending : series.latest) {
+      if (now - ending.at > kRecent) continue;
+      ++calls.count;
+      if (!ending.failure.empty()) ++calls.failures[ending.failure];
+    }
+    const auto& [service, route] = name;
+    if (calls.count > 0 && !service.empty()) all[service + (route.empty() ? "" : " ") + route] = std::move(calls);
+  }
+  return all;
+}
+
 std::vector<RouteActivity> CallMetrics::activity() const {
   std::vector<RouteActivity> all;
   for (const auto& [name, series] : routes_) {
     RouteActivity& route = all.emplace_back(name.first, name.second, series.refused);
+    route.errors = series.errors;
     std::uint64_t faster = 0;
     for (const auto& bucket : series.latency->Collect().histogram.bucket) {
       route.buckets.push_back(bucket.cumulative_count - std::exchange(faster, bucket.cumulative_count));

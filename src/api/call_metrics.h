@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 
 #include "api/activity.h"
 #include "base/metrics.h"
 #include "call/call.h"
+#include "cluster/report.h"
 
 namespace th {
 
@@ -14,12 +16,19 @@ class CallMetrics {
  public:
   explicit CallMetrics(Metrics& metrics) : metrics_(metrics) {}
 
-  void record(const std::string& service, const CallOutcome& outcome, Duration took);
+  void record(const std::string& service, const CallOutcome& outcome, Duration took, Instant now);
+  // The last few calls of each route that has just had some, by service and route.
+  std::map<std::string, RecentCalls> recent(Instant now) const;
   std::vector<RouteActivity> activity() const;
   // The series whose growth tells how many rows a call matched. Safe from any thread.
   const Metrics& row_counts() const { return row_counts_; }
 
  private:
+  struct Ending {
+    Instant at;
+    std::string failure;  // Its reason, if the status was 500 or more.
+  };
+
   struct RouteSeries {
     Metrics::Labels labels;
     prometheus::Histogram* latency;
@@ -28,6 +37,8 @@ class CallMetrics {
     std::vector<prometheus::Counter*> stages;
     std::map<std::string, prometheus::Counter*> outcomes;
     std::uint64_t refused = 0;
+    decltype(RouteActivity::errors) errors;
+    std::deque<Ending> latest;
   };
 
   RouteSeries& series(const std::string& service, const std::string& route);

@@ -23,7 +23,9 @@ Json describe(std::uint32_t id, const GroupReport& group) {
           {"lagging", describe(group.lagging)},
           {"awaited", describe(group.awaited)},
           {"rows", group.rows},
-          {"size_bytes", group.size_bytes}};
+          {"size_bytes", group.size_bytes},
+          {"counted", group.counted},
+          {"run_us", group.run_us}};
 }
 
 Json describe(const NodeInfo& info, const NodeReport& node) {

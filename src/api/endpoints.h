@@ -47,6 +47,7 @@ std::span<const Endpoint> endpoints();
 Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange);
 // Makes the change and acknowledges it, naming any nodes that have not heard.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
+void count_unstarted_call(ApiParts& parts, const std::string& service, const Error& error);
 // For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 

@@ -21,7 +21,7 @@ void update_gauges(ApiParts& parts) {
     const std::optional<GroupStatus> status = parts.replicas.status(group);
     led += status && status->leading ? 1 : 0;
     leaderless += status && status->hint.leader ? 0 : 1;
-    lagging += status && status->leading && !status->lagging.empty() ? 1 : 0;
+    lagging += status && status->leading && !status->behind.empty() ? 1 : 0;
   }
   Metrics& metrics = parts.env.metrics;
   metrics.gauge("ready", "1 if /readyz succeeds.")
@@ -38,8 +38,14 @@ HttpResponse render_activity(const cluster::Replies<AskActivity>& replies) {
     if (!activity) continue;
     Json routes = Json::array();
     for (const RouteActivity& route : activity->routes) {
-      routes.push_back(
-          {{"service", route.service}, {"route", route.route}, {"refused", route.refused}, {"buckets", route.buckets}});
+      Json errors = Json::array();
+      for (const auto& [kind, count] : route.errors)
+        errors.push_back({{"status", kind.first}, {"reason", kind.second}, {"count", count}});
+      routes.push_back({{"service", route.service},
+                        {"route", route.route},
+                        {"refused", route.refused},
+                        {"buckets", route.buckets},
+                        {"errors", std::move(errors)}});
     }
     nodes.push_back({{"id", node.value}, {"written_rows", activity->written_rows}, {"routes", std::move(routes)}});
   }

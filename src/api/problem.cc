@@ -53,7 +53,9 @@ Appearance appearance(Code code) {
 
 std::string_view public_code(Code code) { return appearance(code).code; }
 
-HttpResponse problem(const Error& error) { return problem(error, appearance(error.code).status); }
+unsigned status_of(Code code) { return appearance(code).status; }
+
+HttpResponse problem(const Error& error) { return problem(error, status_of(error.code)); }
 
 // Written without a Json object, which took half of the loop's time for a refused call.
 HttpResponse problem(const Error& error, unsigned status) {

@@ -7,6 +7,7 @@ namespace th {
 
 // The `code` that callers see.
 std::string_view public_code(Code code);
+unsigned status_of(Code code);
 
 // An application/problem+json response.
 HttpResponse problem(const Error& error);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "api/endpoints.h"
 #include "api/json.h"
 
@@ -10,6 +12,24 @@ Json describe(const ServiceVersion& version) {
           {"tables", version.tables},
           {"deployed_by", version.deployed_by},
           {"deployed_us", version.deployed_us}};
+}
+
+// Null for a route that does not name its stage, as those built with earlier SDKs, unless all stages are alike.
+Json reuses_partials(const abi::Manifest& manifest, const abi::Route& route) {
+  std::set<bool> answers;
+  for (const abi::Stage& stage : manifest.stages) {
+    if (route.stage.empty() || route.stage == stage.name) answers.insert(stage.additive && stage.combine);
+  }
+  if (!answers.contains(true)) return false;
+  return answers.size() == 1 ? Json(true) : Json();
+}
+
+Json describe_routes(const abi::Manifest& manifest) {
+  Json routes = Json::array();
+  for (const abi::Route& route : manifest.routes)
+    routes.push_back(
+        {{"route", route.method + ' ' + route.path}, {"reuses_partials", reuses_partials(manifest, route)}});
+  return routes;
 }
 
 HttpResponse render_version(const ServiceVersion& version) { return json_response(describe(version)); }
@@ -25,15 +45,18 @@ Result<Deployment> deployment_by(const ApiParts& parts, const Exchange& exchange
 
 }  // namespace
 
-Result<> list_services(ApiParts& /*parts*/, Exchange& exchange) {
+Result<> list_services(ApiParts& parts, Exchange& exchange) {
   Json services = Json::array();
   for (const auto& [name, service] : exchange.caller.catalog->services) {
     if (!exchange.caller.may(Need::call, name) && !exchange.caller.may(Need::deploy, name)) continue;
     Json entry{{"name", name}};
     entry.update(describe(service.versions.back()));
+    if (const auto program = parts.deployer.artifacts().find(service.versions.back().native))
+      entry["routes"] = describe_routes(program->manifest());
     services.push_back(std::move(entry));
   }
-  exchange.respond(json_response({{"services", std::move(services)}}));
+  const std::size_t hidden = exchange.caller.catalog->services.size() - services.size();
+  exchange.respond(json_response({{"services", std::move(services)}, {"hidden", hidden}}));
   return {};
 }
 

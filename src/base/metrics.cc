@@ -29,7 +29,10 @@ prometheus::Histogram& Metrics::latency(const std::string& name, const std::stri
 }
 
 const std::vector<double>& Metrics::latency_bounds_s() {
-  static const std::vector<double> bounds_s{.0005, .001, .002, .005, .01, .02, .05, .1, .2, .4, .8, 2, 10};
+  // Steps of 50 ms up to the default deadline, where it matters how much room is left.
+  static const std::vector<double> bounds_s{.0005, .001, .002, .005, .01, .02, .03, .05, .075, .1,
+                                            .15,   .2,   .25,  .3,   .35, .4,  .45, .5,  .55,  .6,
+                                            .65,   .7,   .75,  .8,   1,   1.5, 2,   5,   10};
   return bounds_s;
 }
 

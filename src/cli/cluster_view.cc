@@ -23,6 +23,7 @@ ClusterView parse(const Json& json) {
   for (const Json& partition : json.at("partitions")) {
     const std::uint64_t size_bytes = partition.at("size_bytes");
     view.rows += partition.at("rows").get<std::uint64_t>();
+    view.uncounted += partition.value("counted", true) ? 0 : 1;
     view.size_bytes += size_bytes;
     ++tallies[leader_of(partition)].leads;
     for (const std::uint32_t id : partition.at("replicas")) {

@@ -30,6 +30,7 @@ struct ClusterView {
   std::size_t replicas = 0;
   std::size_t leaderless = 0;  // Groups of any kind.
   std::size_t displaced = 0;   // Groups that are not led by their preferred node.
+  std::size_t uncounted = 0;   // Partitions of which no replica answered.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   std::vector<Problem> problems;

@@ -29,8 +29,11 @@ std::string condition_of(const ClusterView::Node& node) {
 
 // Zones, addresses and table names are other people's text.
 void print(const ClusterView& view) {
-  fmt::print("{} partitions x {} replicas, {} rows in {}\n\n", view.partitions, view.replicas, view.rows,
-             readable_size(view.size_bytes));
+  fmt::print("{} partitions x {} replicas, {} rows in {}{}\n\n", view.partitions, view.replicas, view.rows,
+             readable_size(view.size_bytes),
+             view.uncounted == 0
+                 ? ""
+                 : fmt::format(", and the rows of {} partitions that cannot be counted now", view.uncounted));
   constexpr std::string_view kRow = "{:>5}  {:<9}  {:<7}  {:<10}  {:>8}  {:>5}  {:>11}  {:>10}  {:>10}  {}\n";
   fmt::print(kRow, "node", "state", "role", "zone", "replicas", "leads", "coordinates", "stored", "free", "url");
   for (const ClusterView::Node& node : view.nodes) {

@@ -52,7 +52,7 @@ struct Cluster::Parts {
   cluster::Governor governor{context, sweeper, steward};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper, lease};
-  cluster::Reporter reporter{context, joiner, steward};
+  cluster::Reporter reporter{context, joiner, steward, meter};
 };
 
 Result<std::unique_ptr<Cluster>> Cluster::open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options) {

@@ -14,6 +14,7 @@ constexpr std::size_t kMostListed = 10;
 constexpr std::uint64_t kLowDiskBytes = 1_GiB;  // Above the reserve.
 constexpr Duration kMostSkew = 30s;             // Far more than the second or two over which a report reads the clocks.
 constexpr Duration kMostExpiryLag = 1h;         // Each stop of the whole cluster adds its length, and up to a minute.
+constexpr std::uint32_t kFewFailures = 2;       // As one failover may cause.
 
 std::string roughly(Duration span) {
   if (span >= 48h) return fmt::format("{} days", (span + 12h) / 24h);
@@ -54,12 +55,14 @@ class Examiner {
           "Requests are refused until it is. If it was cut short, run tallyhost restore again.");
     }
     leaderless();
+    failing_calls();
     unreachable();
     strained();
     clocks();
     thin();
     demoted();
     in_progress();
+    std::ranges::stable_partition(problems_, [](const Problem& problem) { return problem.severity == "critical"; });
     return std::move(problems_);
   }
 
@@ -118,6 +121,28 @@ class Examiner {
       add("critical", "No leader for " + name_groups(other),
           "An election takes under a second. If this lasts, check the network between the replicas, and that most of "
           "them still have their data folders.");
+    }
+  }
+
+  // A route is named once a tenth of its latest calls have failed.
+  void failing_calls() {
+    std::map<std::string, RecentCalls> routes;
+    for (const NodeReport& node : report_.nodes) {
+      for (const auto& [route, calls] : node.calls) {
+        routes[route].count += calls.count;
+        for (const auto& [reason, count] : calls.failures) routes[route].failures[reason] += count;
+      }
+    }
+    for (const auto& [route, calls] : routes) {
+      std::uint32_t failed = 0;
+      for (const auto& [reason, count] : calls.failures) failed += count;
+      if (failed <= kFewFailures || failed * 10 < calls.count) continue;
+      const auto commonest =
+          std::ranges::max_element(calls.failures, {}, [](const auto& entry) { return entry.second; });
+      add(failed * 2 >= calls.count ? "critical" : "warning",
+          fmt::format("{} of the latest {} calls to {} failed, most often with {}", failed, calls.count, route,
+                      commonest->first),
+          "A refusal's detail names its cause. For slow calls, run: tallyhost call --explain --deadline-ms 10000");
     }
   }
 

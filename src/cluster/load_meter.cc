@@ -15,6 +15,11 @@ void LoadMeter::record(PartitionId partition, std::uint64_t rows, std::uint64_t 
   sample.run_us += run_us;
 }
 
+std::uint64_t LoadMeter::run_us(PartitionId partition) const {
+  return (partition.value < partitions_.size() ? partitions_[partition.value].run_us : 0) +
+         (partition.value < taken_run_us_.size() ? taken_run_us_[partition.value] : 0);
+}
+
 Duration LoadMeter::worked() {
   return (env_.loop.now().time_since_epoch() - env_.loop.rested() + scan_busy_()) / env_.executor.width(Pool::scan);
 }
@@ -37,6 +42,8 @@ cluster::HostSample LoadMeter::take() {
       led.stored_bytes = version->stored_bytes();
     }
   }
+  taken_run_us_.resize(std::max(taken_run_us_.size(), partitions_.size()));
+  for (std::size_t id = 0; id < partitions_.size(); ++id) taken_run_us_[id] += partitions_[id].run_us;
   partitions_.clear();
   return sample;
 }

@@ -16,6 +16,8 @@ class LoadMeter {
   void watch(Fn<Duration()> busy) { scan_busy_ = std::move(busy); }
   // A function ran over the partition.
   void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us);
+  // All that was recorded for it.
+  std::uint64_t run_us(PartitionId partition) const;
 
   // For how long the node has worked, by its loop and by its scans, divided by its cores.
   Duration worked();
@@ -28,6 +30,7 @@ class LoadMeter {
   Replicas& replicas_;
   Fn<Duration()> scan_busy_ = [] { return Duration{}; };
   std::vector<cluster::PartitionSample> partitions_;  // By PartitionId.
+  std::vector<std::uint64_t> taken_run_us_;           // By PartitionId.
   Instant taken_at_;
   Duration rested_;  // These two as of then.
   Duration scanned_{};

@@ -207,7 +207,7 @@ struct AskTime {
 
 struct Inspection {
   NodeReport node;
-  std::map<GroupId, GroupReport> groups;  // Those that it leads, or is in doubt about.
+  std::map<GroupId, GroupReport> groups;  // Its replicas. Those that do not lead give no term.
 };
 
 struct Inspect {

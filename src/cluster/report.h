@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,13 +16,21 @@ struct GroupReport {
   std::vector<NodeId> awaited;  // Voters that a replica in doubt has not heard from.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
-  NodeId preferred;  // Who should lead.
+  NodeId preferred;          // Who should lead.
+  bool counted = false;      // Some replica gave the rows and size. Without a leader they may lack the latest writes.
+  std::uint64_t run_us = 0;  // All the time that functions have run over it on its leader's node.
 };
 
 // A stage that a host runs plainly, because its shortcuts gave another result. See shard/reuse_audit.h.
 struct DemotedStage {
   Digest native{};
   std::string why;  // A sentence that starts with the stage's name.
+};
+
+// How the latest calls of one route ended, of those that entered through one node.
+struct RecentCalls {
+  std::uint32_t count = 0;
+  std::map<std::string, std::uint32_t> failures;  // By reason: those that ended with a status of 500 or more.
 };
 
 struct NodeReport {
@@ -33,6 +42,7 @@ struct NodeReport {
   bool joined = false;  // The catalog knows its present disk.
   std::vector<DemotedStage> demoted;
   std::int64_t wall_us = 0;
+  std::map<std::string, RecentCalls> calls;  // By service and route.
 };
 
 struct ClusterReport {

@@ -14,26 +14,26 @@ void add_new(std::vector<NodeId>& nodes, NodeId node) {
   if (!contains(nodes, node)) nodes.push_back(node);
 }
 
-GroupReport describe_led(const Catalog& catalog, const GroupStatus& status,
-                         const std::shared_ptr<StateMachine>& machine) {
-  GroupReport report{.hint = status.hint, .lagging = status.lagging};
+GroupReport describe_led(const Catalog& catalog, const GroupStatus& status) {
+  GroupReport report{.hint = status.hint, .lagging = status.behind};
   for (const Member& voter : status.members.voters) {
     add_new(report.replicas, voter.node);
     if (!catalog.names(voter)) add_new(report.lagging, voter.node);
   }
   for (const Member& learner : status.members.learners) add_new(report.lagging, learner.node);
-  if (const auto partition = std::dynamic_pointer_cast<Partition>(machine)) {
-    const auto version = partition->version();
-    report.rows = version->stored_rows();
-    report.size_bytes = version->stored_bytes();
-  }
   return report;
+}
+
+void count_rows(GroupReport& report, const PartitionVersion& version) {
+  report.rows = version.stored_rows();
+  report.size_bytes = version.stored_bytes();
+  report.counted = true;
 }
 
 }  // namespace
 
-Reporter::Reporter(Context context, const Joiner& joiner, Steward& steward)
-    : context_(context), joiner_(joiner), steward_(steward), disk_timer_(context.env.loop) {
+Reporter::Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter)
+    : context_(context), joiner_(joiner), steward_(steward), meter_(meter), disk_timer_(context.env.loop) {
   context.bus.serve<Inspect>([this](NodeId, Inspect, Done<Inspection> reply) { reply(inspect()); });
   measure_disk();
 }
@@ -63,9 +63,13 @@ Inspection Reporter::inspect() {
   for (const GroupId group : context_.replicas.groups()) {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (status && status->leading) {
-      inspection.groups[group] = describe_led(*context_.catalog, *status, context_.replicas.machine(group));
+      inspection.groups[group] = describe_led(*context_.catalog, *status);
     } else if (status && !status->awaited.empty()) {
       inspection.groups[group].awaited = status->awaited;
+    }
+    if (const auto partition = std::dynamic_pointer_cast<Partition>(context_.replicas.machine(group))) {
+      count_rows(inspection.groups[group], *partition->version());
+      inspection.groups[group].run_us = meter_.run_us(partition_of(group));
     }
   }
   return inspection;
@@ -123,6 +127,9 @@ ClusterReport Reporter::assemble(const Replies<Inspect>& inspections) const {
       std::vector<NodeId> awaited = std::move(merged.awaited);
       for (const NodeId voter : seen.awaited) add_new(awaited, voter);
       if (seen.hint.term > merged.hint.term) merged = seen;
+      // Rows are not lost with their leader, so without one the fullest replica speaks for them.
+      if (!merged.hint.leader && seen.counted && seen.rows >= merged.rows)
+        std::tie(merged.rows, merged.size_bytes, merged.counted) = std::tie(seen.rows, seen.size_bytes, seen.counted);
       merged.awaited = std::move(awaited);
     }
   }

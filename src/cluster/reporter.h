@@ -2,6 +2,7 @@
 
 #include "cluster/ask_all.h"
 #include "cluster/joiner.h"
+#include "cluster/load_meter.h"
 #include "cluster/steward.h"
 
 namespace th::cluster {
@@ -9,7 +10,7 @@ namespace th::cluster {
 // Says how this node is, and asks all the others when an operator wants to know. Loop thread only.
 class Reporter {
  public:
-  Reporter(Context context, const Joiner& joiner, Steward& steward);
+  Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter);
 
   bool ready();
   void set_stocked(bool stocked) { stocked_ = stocked; }
@@ -28,6 +29,7 @@ class Reporter {
   Context context_;
   const Joiner& joiner_;
   Steward& steward_;
+  const LoadMeter& meter_;
   bool caught_up_ = false;  // It stays true, so that an election does not take the node out of a load balancer.
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;

@@ -80,7 +80,10 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_coming_partitions(
       std::bind_front(&slices::Standby::prepare_to_lead, &parts_->shard_host.standby()));
-  parts_->cluster.on_inspection([this](NodeReport& report) { report.demoted = parts_->shard_host.audit().demoted(); });
+  parts_->cluster.on_inspection([this](NodeReport& report) {
+    report.demoted = parts_->shard_host.audit().demoted();
+    report.calls = parts_->api.recent_calls();
+  });
 }
 Node::~Node() = default;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 
@@ -65,6 +66,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   Instant leaderless_since;
   LogIndex outrun_at;  // Since `outrun_since`, a majority has synced more than this leader, which has synced this much.
   Instant outrun_since;
+  std::array<LogIndex, 2> past_commits;  // At the last two marks, the older first.
   Instant transfer_deadline = Instant::min();
   std::vector<Member> wanted_voters;
 };

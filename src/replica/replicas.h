@@ -17,11 +17,12 @@ struct GroupStatus {
   bool caught_up = false;  // Follows or is a live leader, and has applied about all that is committed.
   Membership members;
   LogIndex applied;
-  std::vector<NodeId> lagging;     // On a leader: members that are silent or far behind.
+  std::vector<NodeId> lagging;     // On a leader: members that are silent or far behind at this instant.
   std::vector<NodeId> awaited;     // In doubt: voters whose answer is missing.
   bool members_committed = false;  // On a leader.
   LogIndex committed;
-  bool has_backlog = false;  // Of entries to apply, beyond the few that a follower saves up.
+  bool has_backlog = false;    // Of entries to apply, beyond the few that a follower saves up.
+  std::vector<NodeId> behind;  // On a leader: members that have been silent or behind for seconds.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.

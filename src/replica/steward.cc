@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kNearlyCaughtUpBytes = 2_MiB;
 constexpr unsigned kMostBackOffs = 4;
+constexpr Duration kLastingLag = 2s;  // As long as a log may take to sync before it counts as stuck.
 
 bool listed(const std::vector<Member>& members, Member member) { return std::ranges::count(members, member) != 0; }
 
@@ -143,6 +144,17 @@ bool Steward::keeps_up(Replica& replica, Member member) {
          log.weight(follower->match, replica.raft.commit()) <= kNearlyCaughtUpBytes;
 }
 
+bool Steward::is_behind(Replica& replica, Member member) {
+  const raft::Follower* follower = replica.raft.follower(member);
+  if (!follower) return true;
+  const Instant now = env_.loop.now();
+  const Peer& peer = peers_.peer(member);
+  if (peer.suspected && now - peer.heard_at >= kLastingLag) return true;
+  // A new leader has yet to learn where its followers are.
+  if (!follower->match) return now - replica.leading_since >= kLastingLag;
+  return follower->match < replica.past_commits[0];
+}
+
 bool Steward::transfer(Replica& replica, Member to) {
   raft::Raft& raft = replica.raft;
   if (raft.transferring() || !raft.members().has_voter(to) || !keeps_up(replica, to)) return false;
@@ -248,6 +260,11 @@ void Steward::make_way_for_quicker_logs() {
 }
 
 void Steward::tick() {
+  if (env_.loop.now() >= next_mark_) {
+    next_mark_ = env_.loop.now() + kLastingLag;
+    for (const auto& [id, replica] : groups_.all())
+      replica->past_commits = {replica->past_commits[1], replica->raft.commit()};
+  }
   if (!willing_ || peers_.any_gone_or_dissenting()) {
     for (const auto& [id, replica] : groups_.all()) {
       if (replica->raft.leading() && !tended_.contains(id)) look_after(*replica);

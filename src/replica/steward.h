@@ -25,6 +25,9 @@ class Steward {
   void set_condition(bool willing, bool stuck);
   // Whether the leader hears from this follower, and could soon count on it.
   bool keeps_up(Replica& replica, Member member);
+  // Whether this follower has been silent for seconds, or lacks what was committed seconds ago. A healthy follower
+  // fails keeps_up() for a moment with each large write, but never this.
+  bool is_behind(Replica& replica, Member member);
   void tick();
   // Call it every heartbeat while a sync is late.
   void make_way_for_quicker_logs();
@@ -49,6 +52,7 @@ class Steward {
   std::set<GroupId> tended_;  // Leaders that are handing over, changing members or damaged.
   Timer timer_;
   Instant timer_at_;
+  Instant next_mark_;
   prometheus::Counter& elections_;
   prometheus::Counter& hand_overs_;
 };

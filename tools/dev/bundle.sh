@@ -75,7 +75,9 @@ assemble_bundle() {
   copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallybench}
   copy_programs "$bundle/parquet" build/bin/tallyhost-parquet
   copy_conda_notices "$bundle/parquet"
-  project_files sdk examples docs packaging clients README.md CHANGELOG.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|^sdk/test/|_(test|bench)\.cc' | xargs cp --parents -t "$bundle"
+  project_files sdk examples docs packaging clients CHANGELOG.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|^sdk/test/|_(test|bench)\.cc' | xargs cp --parents -t "$bundle"
+  mv "$bundle/packaging/README.bundle.md" "$bundle/README.md"
+  python3 tools/dev/bundle_docs.py "$bundle" .
   mkdir -p "$bundle/sdk/include/boost" "$bundle/services"
   cp -r /usr/include/boost/pfr* "$bundle/sdk/include/boost/"
   copy_notices "$bundle" /usr/include/boost/pfr.hpp

@@ -30,6 +30,7 @@ struct RouteEntry {
   std::string_view path;
   Budget budget;
   Decision (*handle)(const Request& request, std::string_view path);
+  std::string_view stage = {};
 };
 
 template <class Route>
@@ -49,6 +50,7 @@ constexpr RouteEntry route_entry(std::string_view pattern) {
   const std::size_t space = pattern.find(' ');
   RouteEntry entry{pattern.substr(0, space), pattern.substr(space + 1), {}, handle_route<Route>};
   if constexpr (requires { Route::budget; }) entry.budget = Route::budget;
+  if constexpr (requires { typename Route::Partial; }) entry.stage = type_name<Route>();
   return entry;
 }
 

@@ -3,13 +3,20 @@
 const POLL_MS = 2000;
 const WINDOW_POLLS = 5;
 const CHART_POINTS = 90;
-const SLOWEST_SHOWN = 10;
+const RANKED = 10;
+const ANSWER_WITHIN_MS = 5000; // A node waits two seconds at most for the others.
 
 const find = (selector) => document.querySelector(selector);
 const number = (value, digits = 0) => value.toLocaleString("en", { maximumFractionDigits: digits });
 const rate = (value) => number(value, value < 10 ? 1 : 0);
-const millis = (seconds) => (seconds === null ? "–" : `${number(seconds * 1000, 1)} ms`);
 const sum = (list, pick) => list.reduce((total, item) => total + pick(item), 0);
+const highest = (list, pick) => list.filter(pick).toSorted((a, b) => pick(b) - pick(a)).slice(0, RANKED);
+
+function duration(seconds) {
+  if (seconds === null) return "–";
+  const [scale, unit] = seconds < 1e-3 ? [1e6, "µs"] : seconds < 1 ? [1e3, "ms"] : [1, "s"];
+  return `${(seconds * scale).toLocaleString("en", { maximumSignificantDigits: 3 })} ${unit}`;
+}
 
 function bytes(size) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(size, 1)) / 10));
@@ -22,21 +29,25 @@ function make(tag, properties, ...children) {
   return element;
 }
 
-function table(headings, rows) {
-  if (rows.length === 0) return make("span", { className: "faint" }, "None");
+const faint = (text) => make("p", { className: "faint" }, text);
+
+function table(headings, rows, otherwise = "None") {
+  if (rows.length === 0) return faint(otherwise);
   const line = (tag, cells) => make("tr", {}, ...cells.map((cell) => make(tag, {}, cell)));
   return make("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
 }
 
 async function get(path) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(10000) });
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
   return body;
 }
 
 // ---- The cluster
+
+const reports = [];
 
 function nodeState(node) {
   if (node.state === "removed") return ["notice", "removed"];
@@ -59,40 +70,89 @@ function showNodes({ nodes, partitions }) {
   find("#nodes").replaceChildren(table(headings, rows));
 }
 
-function partitionCell({ id, leader, preferred, epoch, replicas, lagging, rows }) {
+const cpu = (load) => `${number(load * 100, 1)}% of a core`;
+const MEASURES = { load: (one) => one.load, size: (one) => one.size_bytes };
+
+// A partition's load is the share of a core that its functions took since the oldest report under the same leader.
+function addLoads(cluster) {
+  reports.push({ partitions: cluster.partitions, at: performance.now() });
+  if (reports.length > WINDOW_POLLS + 1) reports.shift();
+  for (const one of cluster.partitions) {
+    const since = reports.find(({ partitions }) => partitions[one.id].epoch === one.epoch);
+    const elapsed_us = (reports.at(-1).at - since.at) * 1000;
+    one.load = elapsed_us > 0 ? Math.max(0, one.run_us - since.partitions[one.id].run_us) / elapsed_us : 0;
+  }
+}
+
+function partitionCell(one, share) {
+  const { id, leader, preferred, epoch, replicas, lagging, rows, size_bytes, load } = one;
   const tone = leader === null ? "critical" : lagging.length ? "warning" : leader === preferred ? "good" : "notice";
   const lag = lagging.length ? `, lagging on ${lagging.join(", ")}` : "";
-  const title = `Partition ${id}: epoch ${epoch}, ${number(rows)} rows, on nodes ${replicas.join(", ")}${lag}`;
-  return make("i", { className: `cell ${tone}`, title });
+  const figures = `${number(rows)} rows, ${bytes(size_bytes)}, ${cpu(load)}`;
+  const title = `Partition ${id}: epoch ${epoch}, ${figures}, on nodes ${replicas.join(", ")}${lag}`;
+  const cell = make("i", { className: `cell ${tone}`, title });
+  if (leader !== null && !lagging.length) cell.style.opacity = 0.2 + 0.8 * share;
+  return cell;
 }
 
 function showMap({ nodes, partitions }) {
+  const measure = MEASURES[find("#shade").value];
+  const most = Math.max(...partitions.map(measure));
   const lines = [null, ...nodes.map((node) => node.id)].flatMap((leader) => {
-    const cells = partitions.filter((partition) => partition.leader === leader).map(partitionCell);
+    const led = partitions.filter((one) => one.leader === leader);
+    const cells = led.map((one) => partitionCell(one, most ? measure(one) / most : 1));
     const label = leader === null ? "No leader" : `Node ${leader}`;
     return cells.length ? [make("span", {}, label), make("div", {}, ...cells)] : [];
   });
   find("#map").replaceChildren(...lines);
 }
 
+function showRanks({ nodes, partitions }) {
+  const totals = nodes.map(({ id }) => {
+    const held = partitions.filter((one) => one.replicas.includes(id));
+    const load = sum(held, (one) => (one.leader === id ? one.load : 0));
+    return { id, load, size_bytes: sum(held, MEASURES.size), rows: sum(held, (one) => one.rows) };
+  });
+  for (const [noun, list] of [["Node", totals], ["Partition", partitions]]) {
+    const busiest = highest(list, MEASURES.load).map((one) => [one.id, cpu(one.load)]);
+    // Rows that are still in memory have no size yet.
+    const byRows = list.toSorted((a, b) => b.rows - a.rows);
+    const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
+    const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
+    const name = `${noun.toLowerCase()}s`;
+    find(`#busiest-${name}`).replaceChildren(table([noun, "Functions take"], busiest, "No function has just run."));
+    find(`#largest-${name}`).replaceChildren(table([noun, "Size", "Rows"], sizes, "There are no rows."));
+  }
+}
+
 function showCluster(cluster) {
   const { node, partitions, replicas, problems } = cluster;
   const rows = number(sum(partitions, (partition) => partition.rows));
-  find("#summary").textContent = `${rows} rows in ${partitions.length} partitions × ${replicas}, seen from node ${node}`;
+  const uncounted = partitions.filter((partition) => !partition.counted).length;
+  const caveat = uncounted ? `, and the rows of ${uncounted} partitions that cannot be counted now` : "";
+  const summary = `${rows} rows in ${partitions.length} partitions × ${replicas}${caveat}, seen from node ${node}`;
+  find("#summary").textContent = summary;
   const notes = problems.map(({ severity, what, advice }) =>
     make("p", { className: `note ${severity}` }, make("b", {}, what), make("br"), advice),
   );
   find("#problems").replaceChildren(...(notes.length ? notes : [make("p", { className: "note good" }, "All is well.")]));
+  addLoads(cluster);
   showNodes(cluster);
   showMap(cluster);
+  showRanks(cluster);
 }
 
-function showServices({ services }) {
+function showServices({ services, hidden }) {
   const rows = services.map(({ name, version, artifact, deployed_us, deployed_by, tables }) => {
     const when = new Date(deployed_us / 1000).toUTCString();
     return [name, version, artifact.slice(0, 12), when, deployed_by, tables.join(", ")];
   });
-  find("#services").replaceChildren(table(["Service", "Version", "Artifact", "Deployed", "By", "Tables"], rows));
+  const headings = ["Service", "Version", "Artifact", "Deployed", "By", "Tables"];
+  const rights = `This token has no right to call or deploy ${hidden} ${hidden === 1 ? "service" : "services"}.`;
+  find("#services").replaceChildren(
+    ...(rows.length || !hidden ? [table(headings, rows)] : []),
+    ...(hidden ? [faint(rights)] : []),
+  );
 }
 
 // ---- Rates, from the growth of each node's counters
@@ -145,10 +205,45 @@ function chart(name, value, text) {
   find(`#${name} b`).textContent = text;
 }
 
-function showActivity(activity) {
+// Counts since each node started, so that they outlast the burst that made them.
+function showErrors({ nodes }) {
+  const totals = new Map();
+  for (const { service, route, errors } of nodes.flatMap((node) => node.routes)) {
+    for (const { status, reason, count } of errors) {
+      const cells = [service || "–", route || "(no route)", status, reason === "published" ? "from the service" : reason];
+      const key = JSON.stringify(cells);
+      totals.set(key, { cells, count: count + (totals.get(key)?.count ?? 0) });
+    }
+  }
+  const rows = [...totals.values()].sort((a, b) => b.count - a.count).map((one) => [...one.cells, number(one.count)]);
+  find("#errors").replaceChildren(table(["Service", "Route", "Status", "Reason", "Calls"], rows));
+}
+
+// Every deployed route has a line, called or not.
+function showRoutes({ services }, called, seconds, bounds) {
+  const deployed = services.flatMap(({ name, routes = [] }) => routes.map((one) => ({ service: name, ...one })));
+  const same = (a) => (b) => a.service === b.service && a.route === b.route;
+  const all = [...deployed, ...called.filter((one) => !deployed.some(same(one)))];
+  const rows = all.map((one) => {
+    const { refused, buckets } = called.find(same(one)) ?? { refused: 0, buckets: [] };
+    return [
+      one.service || "–",
+      one.route || "(no route)",
+      { true: "yes", false: "no", null: "in some stages" }[one.reuses_partials] ?? "–",
+      rate(sum(buckets, Number) / seconds),
+      rate(refused / seconds),
+      ...[0.5, 0.99].map((share) => duration(quantile(share, buckets, bounds))),
+    ];
+  });
+  const headings = ["Service", "Route", "Reuses partials", "Calls/s", "Refusals/s", "Median", "99th"];
+  find("#routes").replaceChildren(table(headings, rows));
+}
+
+function showActivity(activity, services) {
+  showErrors(activity);
   samples.push({ ...activity, at: performance.now() });
   if (samples.length > WINDOW_POLLS + 1) samples.shift();
-  if (samples.length < 2) return;
+  if (samples.length < 2) return showRoutes(services, [], 1, []);
   const { routes, written, seconds } = growth(samples[0], samples.at(-1));
   const bounds = activity.bounds_s;
   const all = [...bounds, Infinity].map((_, at) => sum(routes, ({ buckets }) => buckets[at]));
@@ -157,15 +252,8 @@ function showActivity(activity) {
   perSecond("refusals", sum(routes, ({ refused }) => refused));
   perSecond("writes", written);
   const slow = quantile(0.99, all, bounds);
-  chart("latency", slow ?? 0, millis(slow));
-  const rows = routes.map(({ service, route, refused, buckets }) => [
-    service || "–",
-    route || "(no route)",
-    rate(sum(buckets, Number) / seconds),
-    rate(refused / seconds),
-    ...[0.5, 0.99].map((share) => millis(quantile(share, buckets, bounds))),
-  ]);
-  find("#routes").replaceChildren(table(["Service", "Route", "Calls/s", "Refusals/s", "Median", "99th"], rows));
+  chart("latency", slow ?? 0, duration(slow));
+  showRoutes(services, routes, seconds, bounds);
 }
 
 // ---- One call
@@ -174,12 +262,15 @@ async function showReceipt(id) {
   const place = find("#receipt");
   try {
     const { artifact, partitions } = await get(`/v1/calls/${encodeURIComponent(id)}/receipt`);
-    const slowest = partitions.sort((a, b) => b.run_us - a.run_us).slice(0, SLOWEST_SHOWN);
-    const rows = slowest.map((one) => [one.id, one.node, one.epoch, one.index, number(one.rows), `${one.run_us} µs`]);
-    const read = `${number(sum(partitions, (one) => one.rows))} rows from ${partitions.length} partitions`;
+    const slowest = partitions.sort((a, b) => b.run_us - a.run_us).slice(0, RANKED);
+    // Only those who may read the tables are told the rows.
+    const counted = partitions.every((one) => "rows" in one);
+    const rowsOf = (one) => (counted ? number(one.rows) : "–");
+    const rows = slowest.map((one) => [one.id, duration(one.run_us / 1e6), rowsOf(one), one.node, one.epoch, one.index]);
+    const total = counted ? `${number(sum(partitions, (one) => one.rows))} rows from ` : "";
     place.replaceChildren(
-      make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${read}. The slowest:`),
-      table(["Partition", "Node", "Epoch", "Index", "Rows", "Time"], rows),
+      make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${total}${partitions.length} partitions. The slowest:`),
+      table(["Partition", "Time", "Rows", "Node", "Epoch", "Index"], rows),
     );
   } catch (error) {
     place.replaceChildren(make("p", {}, `${id}: ${error.message}`));
@@ -189,28 +280,54 @@ async function showReceipt(id) {
 // ---- The page
 
 let timer;
+let shown = null; // The cluster on the page, and when it was read.
 
-function showPage(error = "") {
+function showPage(...error) {
   const signedIn = sessionStorage.getItem("token") !== null;
   find("#sign-in").hidden = signedIn;
-  for (const part of ["main", "#summary", "#sign-out"]) find(part).hidden = !signedIn;
-  Object.assign(find("#error"), { hidden: !error, textContent: error });
+  find("#sign-out").hidden = !signedIn;
+  for (const part of ["main", "#summary"]) find(part).hidden = !signedIn || !shown;
+  document.body.classList.toggle("stale", error.length > 0);
+  find("#error").hidden = error.length === 0;
+  find("#error").replaceChildren(...error);
 }
 
+// A new page, so that nothing of this token's is left for the next.
+function signOut(message = "") {
+  sessionStorage.clear();
+  sessionStorage.setItem("message", message);
+  location.reload();
+}
+
+function showFailure(error) {
+  const name = shown ? `Node ${shown.cluster.node}` : "The node";
+  const what = `${name}, which serves this page, ${error.status ? `says: ${error.message}` : "does not answer"}.`;
+  if (!shown) return showPage(what);
+  const { node: self, nodes } = shown.cluster;
+  const others = nodes.filter(({ id, state, url }) => id !== self && state !== "removed" && /^https?:\/\//.test(url));
+  const links = others.slice(0, RANKED).flatMap(({ id, url }) => [" ", make("a", { href: url }, `Node ${id}`)]);
+  const dated = ` The dimmed figures are from ${shown.at.toLocaleString()}.`;
+  showPage(make("b", {}, what), dated, ...(links.length ? [" Try:", ...links] : []));
+  find("#problems .good")?.remove();
+}
+
+// A node that has lost the catalog's leader still tells the cluster's state, which is then needed most.
 async function poll() {
-  if (sessionStorage.getItem("token") === null) return showPage();
-  try {
-    const [cluster, services, activity] = await Promise.all(["/v1/cluster", "/v1/services", "/v1/activity"].map(get));
+  const answers = await Promise.allSettled(["/v1/cluster", "/v1/services", "/v1/activity"].map(get));
+  const [cluster, services, activity] = answers.map((answer) => answer.value);
+  const error = answers.find((answer) => answer.reason)?.reason;
+  if (error?.status === 401) return signOut(`Not signed in: ${error.message}.`);
+  if (cluster) {
+    shown = { cluster, at: error ? (shown?.at ?? new Date()) : new Date() };
     showCluster(cluster);
+  }
+  document.body.classList.toggle("cluster-stale", !cluster);
+  if (error) {
+    showFailure(error);
+  } else {
     showServices(services);
-    showActivity(activity);
+    showActivity(activity, services);
     showPage();
-  } catch (error) {
-    if (error.status === 401) {
-      sessionStorage.clear();
-      return showPage(`Not signed in: ${error.message}.`);
-    }
-    showPage(`What is shown may be out of date: ${error.message}.`);
   }
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);
@@ -226,11 +343,14 @@ function onSubmit(form, action) {
 onSubmit("#find-call", showReceipt);
 onSubmit("#sign-in", (token) => {
   find("#sign-in").reset();
+  if (!/^[!-~]+$/.test(token)) return showPage("That is not a token. Paste it without quotes or spaces.");
   sessionStorage.setItem("token", token);
   poll();
 });
-find("#sign-out").addEventListener("click", () => {
-  sessionStorage.clear();
-  location.reload();
-});
-poll();
+find("#sign-out").addEventListener("click", () => signOut());
+find("#shade").addEventListener("change", () => showMap(shown.cluster));
+
+const message = sessionStorage.getItem("message");
+sessionStorage.removeItem("message");
+showPage(...(message ? [message] : []));
+if (sessionStorage.getItem("token") !== null) poll();

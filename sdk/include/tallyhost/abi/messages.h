@@ -76,6 +76,7 @@ struct Route {
   std::string method;
   std::string path;  // Starts with "/". A segment "{name}" matches any one segment.
   Budget budget;
+  std::string stage;  // For people: the name of the stage that it usually runs. It may be empty.
 };
 
 struct TableUse {

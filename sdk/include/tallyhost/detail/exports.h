@@ -14,7 +14,8 @@ inline abi::Manifest manifest() {
   abi::Manifest manifest;
   for (std::uint32_t i = 0; i < Registered<RouteEntry>::count; ++i) {
     const RouteEntry& route = Registered<RouteEntry>::at(i);
-    manifest.routes.push_back({std::string(route.method), std::string(route.path), route.budget});
+    manifest.routes.push_back(
+        {std::string(route.method), std::string(route.path), route.budget, std::string(route.stage)});
   }
   for (std::uint32_t i = 0; i < Registered<StageEntry>::count; ++i) {
     manifest.stages.push_back(Registered<StageEntry>::at(i).describe());
