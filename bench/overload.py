@@ -115,6 +115,8 @@ def main() -> None:
             return report
 
         args.goodput = args.goodput or round(drive(["goodput", *GOODPUT_SEARCH])["goodput"])
+        if not args.goodput:
+            raise SystemExit("the cluster held no rate: is the machine busy?")
         args.peak = min(PEAK_CAP, round(PEAK_SHARE * args.goodput))
         print(f"goodput {args.goodput} calls/s, peak {args.peak}", flush=True)
         for _ in range(args.runs):

@@ -82,8 +82,10 @@ bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) 
 void Admission::leave(Key key, Number number, Window::Ending ending) {
   Flow& flow = flows_.at(key);
   if (const auto pass = passes_.extract(number)) {
-    flow.window.set_overloaded(env_.loop.now() < flow.refusing_until);
-    flow.window.end(pass.mapped(), env_.loop.now(), ending);
+    using enum Window::Overloaded;
+    const Instant now = env_.loop.now();
+    flow.window.set_overloaded(now < flow.refusing_until ? this_flow : now < any_refusing_until_ ? another_flow : none);
+    flow.window.end(pass.mapped(), now, ending);
     return move_line(flow);
   }
   TH_CHECK(flow.line.erase(number) == 1);
@@ -121,7 +123,7 @@ void Admission::start(Flow& flow, Number number) { passes_.emplace(number, flow.
 
 void Admission::refuse(Flow& flow) {
   refusals_.Increment();
-  flow.refusing_until = env_.loop.now() + env_.limits.call_wait_target;
+  any_refusing_until_ = flow.refusing_until = env_.loop.now() + env_.limits.call_wait_target;
 }
 
 void Admission::note_refusal(Key key) {

@@ -68,6 +68,7 @@ class Admission {
   std::map<Key, Flow> flows_;
   std::map<Number, Window::Pass> passes_;
   std::size_t waiting_ = 0;
+  Instant any_refusing_until_;
   prometheus::Gauge& waiting_gauge_;
   prometheus::Counter& refusals_;
 };

@@ -35,11 +35,12 @@ class Window {
 
   explicit Window(Duration target) : target_(target) {}
 
-  // Of the flows that share a queue, those that have more calls than they can run are to give way. So they aim at a
-  // shorter wait, and the others bear a longer one before they shrink.
-  void set_overloaded(bool overloaded) {
-    aim_ = overloaded ? target_ * 4 / 5 : target_;
-    bearable_ = overloaded ? aim_ : 2 * target_;
+  // Which flow of this node has more calls than it can run. That one is to give way in any queue that they share. So it
+  // aims at a shorter wait, and the others bear a longer one before they shrink.
+  enum class Overloaded : std::uint8_t { none, this_flow, another_flow };
+  void set_overloaded(Overloaded who) {
+    aim_ = who == Overloaded::this_flow ? target_ * 4 / 5 : target_;
+    bearable_ = who == Overloaded::another_flow ? 2 * target_ : aim_;
   }
 
   std::size_t running() const { return running_; }
@@ -69,7 +70,7 @@ class Window {
 
   const Duration target_;
   Duration aim_ = target_;
-  Duration bearable_ = 2 * target_;
+  Duration bearable_ = target_;
   double size_ = kFirstSize;
   std::size_t running_ = 0;
   std::vector<Sample> round_;
