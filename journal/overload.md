@@ -1,5 +1,7 @@
 # Overload with clients that retry at once
 
+These rules were [replaced by one window for each flow](admission.md).
+
 All figures are single runs of `bench/scenarios --only overload`: 12 nodes, `day`, 28 cores of an idle AMD EPYC virtual
 machine, and three times that commit's goodput offered for 15 s. The client retries every refusal at once until 800 ms after
 the call was due, and gives each retry a fresh deadline, so the server cannot see that a retry is nearly worthless.
