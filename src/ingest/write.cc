@@ -107,8 +107,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const std::size_t key = position_of(schema, schema.partition_by);
   std::vector<RowBatchBuilder> batches;
   std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
-  // Even on a small node, a full body of ordinary rows must fit.
-  const std::uint64_t most_bytes = std::max(limits.write_bodies_bytes, 2 * limits.body_bytes);
+  // Even on a small node, a full body of ordinary rows must fit. A large node has room for more writes, not larger
+  // ones.
+  const std::uint64_t most_bytes = std::clamp(limits.write_bodies_bytes, 2 * limits.body_bytes, 4 * limits.body_bytes);
   std::uint64_t total_bytes = 0;
   Result<> fits;
   TH_TRY(read([&](std::span<const Value> row, std::uint64_t /*line*/) {
