@@ -49,10 +49,11 @@ call, but that was not tested. One real stall was found: each doubling of the ta
 
 ## Still missed
 
-- Nothing here was measured on separate machines, and the one machine was too busy to find a goodput on. There, three hosts that held about 850 calls/s
-  answered 694-1,288 a second on time when offered 3,600. Pinned to cores that compilers also used, they kept only 4-24% of 1,200 calls/s, where release
-  dd4aff7, a minute later, kept 32-65%. The builds also differ in their caches, and the cause was not found.
-- With six doors, 1,100 calls were admitted and missed their deadline in that storm's first second. Each window is safe alone, but 18 of them each count on the
+- Nothing here was measured on separate machines, and the one machine was too busy to find a goodput on. Three hosts and three gateways there, offered 3,600
+  calls/s for 6 s, one run each, answered on time: 2,900 a second at dd4aff7; 2,090 (800-3,200) with this controller and the same caches (03fc61b); and 980 with
+  slices as well, where a partition's part in a call took 2.3 times the workers' time. Pinned to cores that compilers also used, that last build kept 4-24% of 1,200 calls/s,
+  and dd4aff7 kept 32-65%. So **the gain is not yet shown on real processes**.
+- With six doors, 1,100 calls were admitted and missed their deadline in that storm's first second. Probably the 18 windows, each safe alone, all count on the
   whole cluster. The first size of 64 was suspected: replacing it by the first measurement left 960, and a size of 32 refused a tenth of a burst.
 - At 1.5x and 3x with full loops, over 1% of refusals come late in some seeds, and writes reach a p99 of 256 ms.
 - Spikes to twice the goodput for half a second lose up to 5% of the calls. Spikes to the goodput lose none.
