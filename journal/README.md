@@ -11,17 +11,22 @@ outline that was written before the code.
 | [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
 | [overload.md](overload.md) | surviving clients that retry at once |
+| [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs |
+| [neighbours.md](neighbours.md) | one account of memory, dear work on its own threads, answers in pieces, gentle rebuilds |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies |
 | [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds |
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
 | [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
 | [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost |
+| [slices.md](slices.md) | one mechanism of reuse for windows of any length, in place of the two above |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 
 | User code | Decides |
 |---|---|
 | [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
+| [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
+| [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
 | [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
 | [activation.md](activation.md) | warming a new version without waiting for dead nodes |
 
@@ -31,6 +36,11 @@ outline that was written before the code.
 | [scan-speed.md](scan-speed.md) | where a scan's cache misses were |
 | [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold |
 | [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes |
+| [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers |
+| [long-lists.md](long-lists.md) | lists of keys over long windows: key files against a row index and against blocks alone |
+| [finding-rows.md](finding-rows.md) | finding old and random primary keys, and write ids |
+| [loading.md](loading.md) | what held a bulk load back, and compaction that fell behind |
+| [erasure.md](erasure.md) | taking deleted rows off the disks |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
 
 | Replication and the cluster | Decides |
@@ -42,6 +52,8 @@ outline that was written before the code.
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
+| [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens |
+| [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
 | [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts |
 | [placement.md](placement.md) | where replicas and leaders go |
@@ -51,6 +63,8 @@ outline that was written before the code.
 | Testing | Holds |
 |---|---|
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
+| [differential.md](differential.md) | random services, data and questions against a naive model, what that found, and where it was too weak |
+| [history-benchmark.md](history-benchmark.md) | the `history` mix, dd4aff7 and the peers on `share`, and how the oracle checks a year |
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
 | [everyday.md](everyday.md) | unsafe defaults, the commands' costs, and the full-size node |
 | [readiness.md](readiness.md) | how a node notices that it is cut off |
