@@ -7,11 +7,11 @@ import json
 import pytest
 from faultrun.caller import census
 from faultrun.checker import judge
-from faultrun.record import Exchange, Record, Request
-from faultrun.recorder import read_rows
-from faultrun.steward import fresh, notes_schema
+from faultrun.ledger import LEDGER
+from faultrun.record import Exchange, Record, Request, time_text
+from faultrun.steward import fresh, keyed, notes_schema
 from faultrun.verdict import PROMISES
-from faultrun.writer import TABLE
+from faultrun.writer import TABLE, read_rows
 
 
 def row(account, row_id, mark, bucket, amount):
@@ -25,8 +25,8 @@ def answered(request, at, answer, **headers):
     return Exchange(request, "node", at, at + 0.5, 200, headers, json.dumps(answer))
 
 
-def refused(request, at, status, code):
-    problem = {"status": status, "code": code, "reason": "why", "detail": "Why.", "retryable": status > 500}
+def refused(request, at, status, code, reason="why"):
+    problem = {"status": status, "code": code, "reason": reason, "detail": "Why.", "retryable": status > 500}
     headers = {"content-type": "application/problem+json", "tallyhost-call-id": "none", "server-timing": "total"}
     return Exchange(request, "node", at, at + 0.5, status, headers | {"retry-after": "1"}, json.dumps(problem))
 
@@ -82,11 +82,47 @@ def guest(kind, at, status, url="node"):
     return dataclasses.replace(exchange, url=url)
 
 
+def summary(op, at, *rows, accounts=None):
+    """Of the ledger's times from 100 on."""
+    exchange = result(op, at, *rows)
+    amounts = [each["amount"] for each in rows]
+    answer = json.loads(exchange.answer) | {"extremes": [min(amounts), max(amounts)]}
+    request = census(op, accounts, 1, "ledger/summary", **{"from": 100, "to": 1000})
+    return dataclasses.replace(exchange, request=request, answer=json.dumps(answer))
+
+
+def booking(op, at, counts, *rows):
+    return answered(dataclasses.replace(insert(op, *rows), path=f"{LEDGER}/rows"), at, counts)
+
+
+def booked(at, *rows):
+    return answered(read_rows(3, LEDGER), at, {"partition": 0, "epoch": 1, "node": 1, "rows": rows})
+
+
+def hurried_rows(at, *ids):
+    return answered(fresh("hurried rows", "GET", "?key=1"), at, {"rows": [{"id": each} for each in ids]})
+
+
+def restored(exchange):
+    return dataclasses.replace(exchange, request=dataclasses.replace(exchange.request, restored=True))
+
+
+OLD, E, F = ({**row(3, at, 7**at, 0, at), "ts": time_text(time_us)} for at, time_us in ((1, 5), (2, 100), (3, 999)))
+MOVED = {**F, "mark": 11, "ts": time_text(1000)}
+PADDED = dataclasses.replace(result("padded", 58, A, B, C, D), request=census("padded", None, 2, pad=2))
+PADDED.answer = json.dumps(json.loads(PADDED.answer) | {"accepted": time_text(58), "pad": [58, 59]})
+DROP = keyed("change", "DELETE", "")
 CALL = result("call", 5, A, B, C)
 SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
+SETUP |= {"ledger_homes": {3: 0}, "expiring": [3]}
 EVENTS = [{"event": "setup", **SETUP}, {"event": "last_reads", "at": 100}, {"event": "end", "at": 110}]
 EVENTS += [{"event": "insisted", "ops": ["note"]}]
 EVENTS += [{"event": "fault", "fault": "old disk", "nodes": [1], "at": 50}]
+EVENTS += [{"event": "expired", "op": "shorten", "at": 27, "cutoff_us": 50}]
+EVENTS += [{"event": "backup", "began": 4, "at": 5, "failure": None}, {"event": "restore", "failure": None}]
+PURGE = {"event": "purge", "began": 60, "at": 61, "failure": None, "before": ["log"], "after": []}
+SAMPLE = {"event": "metrics", "at": 60, "url": "node", "values": {"reuse_differences_total": 0}}
+EVENTS += [PURGE, SAMPLE]
 CORRECT = {
     "old deploy": answered(Request("deploy", "d1", "PUT", "", "one"), 0, {}),
     "deploy": answered(Request("deploy", "d2", "PUT", "", "two"), 1, {}),
@@ -110,6 +146,25 @@ CORRECT = {
     "late ids": window("w-late", 17, [(992, 10), (64, -1)], C, D, **{"from": 2}),
     "high amounts": window("w-high", 18, [(1000, 100)], A, **{"from": 0, "to": 2, "least": -94}),
     "one bucket": window("w-one", 19, [(992, 10)], C, **{"from": 0, "bucket": 47}),
+    "booking": booking("l1", 20, {"inserted": 3}, OLD, E, F),
+    "summary": summary("s1", 21, E, F),
+    "move": booking("l2", 22, {"replaced": 1}, MOVED),
+    "summary after the move": summary("s2", 23, E),
+    "summary of a list": summary("s3", 23, E, accounts=[3]),
+    "before the expiry": booked(24, OLD, E, MOVED),
+    "shorten": answered(Request("shorten", "shorten", "PUT", ""), 25, {}),
+    "last bookings": booked(101, E, MOVED),
+    "drop": answered(DROP, 32, {"unheard": [2]}),
+    "drop again": answered(dataclasses.replace(DROP, kind="change again"), 33, {}),
+    "table after the drop": answered(fresh("scratch rows", "GET", ""), 34, {"rows": [{"id": 1}]}),
+    "hurried": Exchange(Request("hurried", "h", "POST", "", '[{"account": 1, "id": 9}]', deadline_ms=200), "", 35, 35),
+    "past its deadline": hurried_rows(37),
+    "long past it": hurried_rows(38),
+    "overloaded": refused(census("burst", None), 57, 503, "unavailable", "overloaded"),
+    "padded": PADDED,
+    "erasure": answered(Request("erase", "id-padded", "DELETE", ""), 59, {}),
+    "erased": refused(PADDED.request, 60, 410, "expired"),
+    "restored rows": restored(listing(1, 120, A, C)),
     "alter": answered(fresh("alter", "PUT", "", notes_schema(1)), 40, {}),
     "columns": answered(fresh("columns", "GET", ""), 41, {"rows": [{"account": 1, "c0": None}]}),
     "schema": Exchange(fresh("schema", "GET", ""), "node", 41, 41.1, 200, {}, notes_schema(1)),
@@ -135,7 +190,8 @@ def edited(name, headers=None, **answer):
 
 def verdict_on(changes, events=EVENTS):
     exchanges = sorted((each for each in (CORRECT | changes).values() if each), key=lambda each: each.sent)
-    return judge(Record(copy.deepcopy(exchanges), events))
+    first, second = ([each for each in exchanges if each.request.restored == it] for it in (False, True))
+    return judge(Record(copy.deepcopy(first), events, second))
 
 
 DOCTORED = {
@@ -161,6 +217,20 @@ DOCTORED = {
     "a row missed by a window": ("P4", edited("late ids", accounts=counted([C])["accounts"])),
     "a wrong winner in a window": ("top-K", edited("late ids", top=[{"shop": 992, "sum": 10}])),
     "a wrong top of accounts": ("top-K", edited("late ids", top_accounts=[{"account": 1, "sum": 10}])),
+    "a stale slice": ("slices", {"summary after the move": summary("s2", 23, E, F)}),
+    "a row past the end of a window": ("slices", {"summary after the move": summary("s2", 23, E, MOVED)}),
+    "a stale maximum": ("slices", edited("summary after the move", extremes=[2, 3])),
+    "a stale key file": ("key lists", {"summary of a list": summary("s3", 23, E, F, accounts=[3])}),
+    "pieces out of order": ("large answer", edited("padded", pad=[59, 58])),
+    "a row that expires unasked": ("expiry", {"before the expiry": booked(24, E, MOVED)}),
+    "an expired row that returns": ("expiry", {"read": booked(28, OLD, E, MOVED)}),
+    "a backup that lacks a write": ("restore", edited("restored rows", rows=[A])),
+    "another answer to a change": ("change once", edited("drop again", version=2)),
+    "a drop applied again": ("change once", edited("table after the drop", rows=[])),
+    "a write applied late": ("not late", {"long past it": hurried_rows(38, 9)}),
+    "an erased result": ("erased", {"erased": again(PADDED, 60)}),
+    "an expiry without an erasure": ("P3 expiry", {"erasure": None}),
+    "an overload without a pause": ("overload", edited("overloaded", retryable=False)),
     "a short receipt": ("P4 receipt", edited("receipt", partitions=[entry(0, 2)])),
     "two leaders": ("P4 receipt", edited("last rows", node=3)),
     "a wrong winner": ("top-K", edited("last call", top=[{"bucket": 0, "sum": 100}, {"bucket": 47, "sum": 10}])),
@@ -183,12 +253,22 @@ DOCTORED = {
     "no service at the end": ("progress", {"last call": refused(census("last", None), 103, 503, "unavailable")}),
     "unread rows": ("progress", {"last rows": None}),
 }
+BAD_EVENTS = {
+    "purge": PURGE | {"after": ["log"]},
+    "audits": SAMPLE | {"values": {"reuse_differences_total": 1}},
+    "restore": {"event": "restore", "failure": "damaged"},
+}
+
+
+@pytest.mark.parametrize("promise", BAD_EVENTS)
+def test_a_bad_event_is_caught(promise):
+    assert set(verdict_on({}, [*EVENTS, BAD_EVENTS[promise]]).violations) == {promise}
 
 
 def test_a_correct_record_passes_and_touches_every_promise():
     verdict = verdict_on({})
     assert not verdict.violations
-    assert set(verdict.checked) == set(PROMISES) == {promise for promise, _ in DOCTORED.values()}
+    assert set(verdict.checked) == set(PROMISES) == {promise for promise, _ in DOCTORED.values()} | set(BAD_EVENTS)
 
 
 @pytest.mark.parametrize("name", DOCTORED)
@@ -204,6 +284,7 @@ def test_a_window_must_show_a_replace(amount, shown, broken):
         "replace": answered(insert("w4", new), 30, {"replaced": 1}),
         "read": window("w-next", 31, [(1000, 100)][: len(shown)], *shown, **{"from": 0, "to": 2, "least": 0}),
         "expired": None,
+        **dict.fromkeys(("padded", "erasure", "erased")),
         "last rows": listing(1, 101, new, C),
         "last call": result("last", 103, new, B, C, D),
     }

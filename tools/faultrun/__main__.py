@@ -48,12 +48,13 @@ def run_local(options: argparse.Namespace) -> int:
         replicas=options.replicas,
         seed=options.seed,
         rate=options.rate,
+        ledger_rows=options.ledger_rows,
         load=options.load,
         limits=limits,
     ).record(folder / "record.jsonl.gz")
     status = check(folder / "record.jsonl.gz")
     if status == 0:
-        for data in folder.glob("node-*/"):
+        for data in [*folder.glob("node-*/"), *folder.glob("restored/node-*/"), folder / "backup"]:
             shutil.rmtree(data, ignore_errors=True)
     return status
 
@@ -64,7 +65,7 @@ def run_recorder(options: argparse.Namespace) -> int:
         raise SetupError("give --url and --token-file, or set TALLYHOST_URL and TALLYHOST_TOKEN")
     with contextlib.closing(RecordWriter(options.record)) as record:
         client = Client(options.url.split(","), token, record, options.ca)
-        recorder = Recorder(client, Workload(options.services, options.retention_s, options.rate))
+        recorder = Recorder(client, Workload(options.services, options.retention_s, options.rate, options.ledger_rows))
         try:
             recorder.prepare()
             over = threading.Event()
@@ -84,6 +85,7 @@ def parser() -> argparse.ArgumentParser:
     clients = argparse.ArgumentParser(add_help=False)
     clients.add_argument("--minutes", type=float, default=3, help="how long the faults last [3]")
     clients.add_argument("--rate", type=float, default=60, help="recorded writes a second, and as many calls [60]")
+    clients.add_argument("--ledger-rows", type=int, default=40_000, help="over 13 months, loaded first [40000]")
 
     local = commands.add_parser("local", parents=[clients], help="start a cluster, fail it, record and check")
     local.add_argument("--nodes", type=int, default=6, help="[6]")

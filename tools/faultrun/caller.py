@@ -3,6 +3,9 @@
 import dataclasses
 import json
 import random
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from .client import Client
 from .record import IDS_A_SECOND, Exchange, Request
@@ -11,12 +14,30 @@ SERVICE = "faultrun"
 ATTEMPTS = 8
 REMEMBERED_CALLS = 700
 TOPS = (1, 3, 3, 3, 10)
+PADDED_SHARE, MOST_PAD = 0.01, 12_000  # Each number takes 17 bytes, and a local run stores answers in pieces of 64 KiB.
+BURST_DEADLINE_MS = 150
 
 
 def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "combined", **filters: int) -> Request:
-    """Without accounts it visits every partition. Only the route `window` takes filters."""
+    """Without accounts it visits every partition. Filters are for `window` and the ledger, or `pad` for the others."""
     body = {"tag": op, "k": k, **filters} | ({} if accounts is None else {"accounts": accounts})
     return Request("call", op, "POST", f"/services/{SERVICE}/{route}", json.dumps(body, separators=(",", ":")), op)
+
+
+def burst(client: Client, size: int) -> bool:
+    """More calls at once than one node can answer by their deadline. Some that it refuses are sent again."""
+    url, together = random.choice(client.urls), threading.Barrier(size)
+
+    def send(number: int) -> None:
+        request = census(f"burst-{uuid.uuid4().hex}", None, 3, "separate")
+        together.wait()
+        exchange = client.once(dataclasses.replace(request, deadline_ms=BURST_DEADLINE_MS), url)
+        if exchange.inconclusive() and number % 8 == 0:
+            client.retry(request, ATTEMPTS)
+
+    with ThreadPoolExecutor(size) as pool:
+        list(pool.map(send, range(size)))
+    return True
 
 
 class Caller:
@@ -51,7 +72,8 @@ class Caller:
         accounts = None if wide else draw.sample(self._accounts, min(size, len(self._accounts)))
         route = "cached" if wide and draw.random() < 0.5 else draw.choice(("combined", "separate"))
         k = 3 if route == "cached" else draw.choice((1, 3, 10, 1000))
-        request = census(f"{self._name}-{self._count}", accounts, k, route)
+        pad = {"pad": draw.randint(MOST_PAD // 3, MOST_PAD)} if draw.random() < PADDED_SHARE else {}
+        request = census(f"{self._name}-{self._count}", accounts, k, route, **pad)
         return dataclasses.replace(request, receipt=draw.random() < 0.3)
 
     def _other_body(self, request: Request) -> Request:
@@ -69,6 +91,8 @@ class Caller:
     def _revisit(self) -> None:
         """Mostly a recent call, but of any age, so that some have expired."""
         request, call_id = self._past[-1 - int(self._random.random() ** 3 * len(self._past))]
+        if call_id and self._random.random() < 0.03:
+            self._client.retry(Request("erase", call_id, "DELETE", f"/v1/calls/{call_id}"), 2)
         draw = self._random.random()
         if request.key and draw < 0.5:
             self._client.once(request)

@@ -4,7 +4,7 @@ import collections
 import json
 
 from .check_rows import asked_accounts
-from .history import History
+from .history import History, by_op
 from .record import Exchange, Record
 from .verdict import Verdict
 
@@ -25,6 +25,7 @@ class CallChecker:
         self._history = history
         self._verdict = verdict
         self._deploys = record.of_kind("deploy")
+        self._erasures = by_op(record.of_kind("erase"))  # By call id.
         self._results: dict[str | None, Exchange] = {}  # By call id.
         self._began: dict[str | None, float] = {}
         self._leaders: dict[tuple[int, int], int] = {}
@@ -35,7 +36,7 @@ class CallChecker:
             keys[call.request.key or call.request.op].append(call)
         for attempts in keys.values():
             self._check_key(attempts)
-        for lookup in self._record.of_kind("lookup", "receipt"):
+        for lookup in self._record.of_kind("lookup", "receipt", "erase"):
             if not lookup.inconclusive():
                 self._check_lookup(lookup)
         for read in self._record.of_kind("rows"):
@@ -76,8 +77,10 @@ class CallChecker:
     def _check_repeat(self, attempt: Exchange, first: Exchange | None, attempts: list[Exchange]) -> None:
         expect = self._verdict.expect
         after = first is not None and attempt.sent > first.done
+        if first:
+            self._check_erased(attempt, call_id(first))
         if attempt.status == 410:
-            self._check_expired(attempt, attempts[0].sent)
+            self._check_expired(attempt, attempts[0].sent, call_id(first) if first else None)
         elif first and attempt.request.op != first.request.op:
             refused = attempt.problem().get("code") == "key_reused"
             expect("P3 reuse", refused, lambda: f"{attempt}, though the key belongs to {first}")
@@ -89,16 +92,27 @@ class CallChecker:
             marked = attempt.headers.get("idempotent-replayed") == "true"
             expect("errors", marked or not after, lambda: f"{attempt}: a replay without Idempotent-Replayed")
 
-    def _check_expired(self, refusal: Exchange, began: float) -> None:
+    def _check_expired(self, refusal: Exchange, began: float, result_id: str | None) -> None:
+        if any(erasure.sent < refusal.done for erasure in self._erasures.get(result_id or "", [])):
+            return
         age_s = refusal.done - began
         self._verdict.expect("P3 expiry", age_s >= self._history.retention_s, lambda: f"{refusal} after {age_s:.1f} s")
+
+    def _check_erased(self, ask: Exchange, result_id: str | None) -> None:
+        if any(each.status == 200 and each.done < ask.sent for each in self._erasures.get(result_id or "", [])):
+            self._verdict.expect("erased", ask.status != 200, lambda: f"{ask}: {result_id} had been erased")
 
     def _check_lookup(self, lookup: Exchange) -> None:
         result = self._results.get(lookup.request.op)
         if not result:  # The id of a second result, which has been reported.
             return
+        if lookup.request.kind == "erase":  # Only an id that has expired may be unknown.
+            if lookup.status != 200:
+                self._check_expired(lookup, self._began[lookup.request.op], None)
+            return
+        self._check_erased(lookup, lookup.request.op)
         if lookup.status != 200:
-            self._check_expired(lookup, self._began[lookup.request.op])
+            self._check_expired(lookup, self._began[lookup.request.op], lookup.request.op)
         elif lookup.request.kind == "receipt":
             self._check_receipt(lookup, result)
         else:

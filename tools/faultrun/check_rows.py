@@ -1,5 +1,6 @@
 """P1, P2, P4, top-K and writes: compares what reads showed with the accounts' histories."""
 
+import functools
 import heapq
 import json
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .history import Fingerprint, History, Row, Write, by_op
-from .record import Exchange, Record
+from .record import Exchange, Record, time_us
 from .verdict import Verdict
 from .views import WholeAccounts, Window
 
@@ -16,10 +17,15 @@ from .views import WholeAccounts, Window
 class Read:
     exchange: Exchange  # The first that brought the answer.
     began: float  # A result may come from any attempt, so this is when the first was sent.
+    ended: float
+
+
+def of_the_ledger(call: Exchange) -> bool:
+    return "/ledger/" in call.request.path
 
 
 def asked_accounts(call: Exchange, history: History) -> list[int]:
-    return list(json.loads(call.request.body).get("accounts", history.homes))
+    return list(json.loads(call.request.body).get("accounts", history.ledger if of_the_ledger(call) else history.plain))
 
 
 def account_of(read: Exchange) -> int:
@@ -29,7 +35,8 @@ def account_of(read: Exchange) -> int:
 def reads(record: Record) -> Iterator[Read]:
     for attempts in by_op(record.of_kind("call", "rows")).values():
         if answered := [attempt for attempt in attempts if attempt.status == 200]:
-            yield Read(min(answered, key=lambda attempt: attempt.done), attempts[0].sent)
+            first = min(answered, key=lambda attempt: attempt.done)
+            yield Read(first, attempts[0].sent, first.done)
 
 
 def shown(exchange: Exchange, answer: dict[str, Any], history: History) -> dict[int, Fingerprint]:
@@ -46,7 +53,28 @@ def check_reads(record: Record, history: History, verdict: Verdict) -> None:
         while ending and ending[0][0] < read.began:
             for account, states in heapq.heappop(ending)[2].items():
                 seen[account] = max(seen[account], states[0])
-        heapq.heappush(ending, (read.exchange.done, number, check_read(read, history, seen, verdict)))
+        with verdict.also_under(feature_of(read.exchange, history)):
+            heapq.heappush(ending, (read.ended, number, check_read(read, history, seen, verdict)))
+
+
+def feature_of(read: Exchange, history: History) -> str | None:
+    if read.request.kind == "rows":
+        return "expiry" if account_of(read) in history.expiring else None
+    if of_the_ledger(read):
+        return "key lists" if '"accounts"' in read.request.body else "slices"
+    return "large answer" if '"pad"' in read.request.body else None
+
+
+def check_restore(record: Record, history: History, verdict: Verdict) -> None:
+    """The restored cluster must show what a read could have shown that lasted as long as the backup."""
+    backups = [event for event in record.named("backup") if not event["failure"]]
+    for failure in (event["failure"] for event in record.named("restore")):
+        verdict.expect("restore", not failure, functools.partial(str, failure))
+    for exchange in record.restored:
+        if exchange.status == 200:
+            with verdict.also_under("restore"):
+                read = Read(exchange, backups[-1]["began"], backups[-1]["at"])
+                check_read(read, history, dict.fromkeys(history.accounts, 0), verdict)
 
 
 def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verdict) -> dict[int, list[int]]:
@@ -63,7 +91,7 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
         if number not in asked:
             wrong.append(f"account {number} was not asked for")
             continue
-        possible = history.accounts[number].possible(read.began, exchange.done)
+        possible = history.accounts[number].possible(read.began, read.ended)
         allowed = view.fingerprints(number, possible)
         if matching := [state for state, each in zip(possible, allowed, strict=True) if each == fingerprint]:
             states[number] = matching
@@ -77,8 +105,16 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
     verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
     behind = [account for account, matching in states.items() if matching[-1] < seen[account]]
     verdict.expect("P2 order", not behind, lambda: f"{exchange}: accounts {behind} went back")
-    if is_call and not stale and not wrong:
-        rankings = view.rankings({account: matching[0] for account, matching in states.items()})
+    if "pad" in arguments:
+        first = time_us(answer["accepted"])
+        whole = answer["pad"] == list(range(first, first + arguments["pad"]))
+        verdict.expect("P4", whole, lambda: f"{exchange}: its padding is not that of one run")
+    counted = {account: matching[0] for account, matching in states.items()}
+    if isinstance(view, Window) and "extremes" in answer and not stale and not wrong:
+        extremes = view.extremes(counted)
+        verdict.expect("P4", answer["extremes"] == extremes, lambda: f"{exchange}: {answer['extremes']} for {extremes}")
+    elif is_call and not stale and not wrong:
+        rankings = view.rankings(counted)
         exact = [ranked[: arguments["k"]] for ranked in rankings.values()]
         tops = [[(entry[key], entry["sum"]) for entry in answer[name]] for name, key in rankings]
         verdict.expect("top-K", tops == exact, lambda: f"{exchange}: {tops}, not {exact}")
@@ -96,7 +132,7 @@ def check_last_rows(record: Record, history: History, verdict: Verdict) -> None:
 def check_account(read: Exchange, history: History, verdict: Verdict) -> None:
     account = history.accounts[account_of(read)]
     listed = json.loads(read.answer)["rows"]
-    rows = {row["id"]: Row(row["mark"], row["bucket"], row["amount"]) for row in listed}
+    rows = {row["id"]: Row.of(row) for row in listed}
     possible = account.possible(read.sent, read.done)
     fingerprint = (len(listed), sum(row.mark for row in rows.values()))
     whole = rows == account.rows or fingerprint in account.fingerprints[possible.start : -1]

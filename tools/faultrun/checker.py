@@ -2,12 +2,14 @@
 
 import collections
 import itertools
+from typing import Any
 
 from .check_calls import CallChecker
 from .check_catalog import TokenChecker, check_columns, check_detours
-from .check_rows import account_of, check_last_rows, check_reads, check_writes
-from .history import History
-from .meter import totals
+from .check_rows import account_of, check_last_rows, check_reads, check_restore, check_writes
+from .check_stale import check_changes, check_late_writes
+from .history import History, by_op
+from .meter import ALARMS, totals
 from .record import Exchange, Record
 from .verdict import Verdict
 
@@ -19,11 +21,14 @@ FINAL = {
     "lookup": {(404, "not_found"), (410, "expired")},
     "receipt": {(404, "not_found"), (410, "expired")},
     "misuse": {(422, "key_reused"), (409, "conflict")},
+    "erase": {(404, "not_found"), (410, "expired")},
+    "change misuse": {(422, "key_reused")},
     "revoke": {(404, "not_found")},
     "guest read": {(401, "unauthenticated")},
     "guest change": {(401, "unauthenticated"), (404, "not_found")},
 }
 ROUTED_AFTER_S = 2  # The first part of a cut is spent on noticing it.
+SWAP_S = 1  # From the note of an old disk until the node has been killed for it.
 
 
 def judge(record: Record) -> Verdict:
@@ -36,11 +41,33 @@ def judge(record: Record) -> Verdict:
     check_columns(record, verdict)
     TokenChecker(record, verdict).check()
     check_detours(record, verdict)
-    for exchange in record.exchanges:
+    check_changes(record, verdict)
+    check_late_writes(record, verdict)
+    check_restore(record, history, verdict)
+    for purge in record.named("purge"):
+        check_purge(purge, record, verdict)
+    for sample in record.named("metrics"):
+        check_alarms(sample, verdict)
+    for exchange in record.exchanges + record.restored:
         if exchange.status and exchange.request.kind != "setup":
-            check_form(exchange, verdict)
+            with verdict.also_under("overload" if exchange.problem().get("reason") == "overloaded" else None):
+                check_form(exchange, verdict)
     check_progress(record, history, verdict)
     return verdict
+
+
+def check_purge(purge: dict[str, Any], record: Record, verdict: Verdict) -> None:
+    """It proves nothing if the row was not to be seen before, or if an old disk may have brought it back."""
+    old_disks = [fault["at"] for fault in record.named("fault") if fault["fault"].startswith("old disk")]
+    if purge["failure"] or any(purge["began"] - SWAP_S < at < purge["at"] for at in old_disks):
+        return
+    if purge["before"] or purge["after"]:
+        verdict.expect("purge", not purge["after"], lambda: f"at {purge['at']:.1f} s it is in {purge['after']}")
+
+
+def check_alarms(sample: dict[str, Any], verdict: Verdict) -> None:
+    raised = [name for name in ALARMS if sample["values"].get(name)]
+    verdict.expect("audits", not raised, lambda: f"{sample['url']} at {sample['at']:.1f} s: {raised}")
 
 
 def check_form(exchange: Exchange, verdict: Verdict) -> None:
@@ -69,6 +96,8 @@ def check_progress(record: Record, history: History, verdict: Verdict) -> None:
     verdict.checked["progress"] += len(record.named("healed"))
     for event in record.named("stuck") + record.named("crash"):
         fail(f"{event['event']} at {event['at']:.1f}: {event['why']}")
+    if len(by_op(record.of_kind("shorten"))) > len(record.named("expired")):
+        fail("rows outlived a shorter retention to the end")
     if not record.named("end"):
         return fail("the record ends before the last reads")
     for write in history.writes:
@@ -112,8 +141,12 @@ def summary(record: Record) -> str:
         ]
         refused = sum(call.inconclusive() for call in calls)
         lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls failed")
-    if healed := [event["after_s"] for event in record.named("healed")]:
-        lines.append(f"slowest of {len(healed)} recoveries: {max(healed):.1f} s")
+    for name in ("backup", "purge"):
+        lines.append(f"{name}: {counted(['failed' if each['failure'] else 'done' for each in record.named(name)])}")
+    if healed := record.named("healed"):
+        slowest = max(healed, key=lambda event: event["after_s"])
+        lines.append(f"slowest of {len(healed)} recoveries: {slowest['after_s']:.1f} s, until {slowest['at']:.1f} s")
+        lines += [f"  at {at:.1f} s: {ailment}" for at, ailment in slowest["ailments"][-3:]]
     for over in record.named("faults_over"):
         answered = {each.url for each in record.exchanges if each.sent > over["at"] and each.status}
         lines.append(f"nodes that gave no answer at the end: {sorted(set(over['urls']) - answered) or 'none'}")

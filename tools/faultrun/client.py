@@ -13,6 +13,7 @@ from .record import Exchange, RecordWriter, Request
 
 RETRY_PAUSE_S = 0.05
 TIMEOUT_S = {"deploy": 30.0, "setup": 30.0, "alter": 8.0, "grant": 8.0, "issue": 8.0, "revoke": 8.0}
+TIMEOUT_S |= {"change": 8.0, "shorten": 8.0}
 USUAL_TIMEOUT_S = 3.0
 # Most writes give up early, or one paused node would soon hold every writer, and leave nothing for a read to miss.
 HASTY_TIMEOUT_S = 0.3
@@ -64,9 +65,11 @@ class Client:
             headers["Idempotency-Key"] = request.key
         if request.receipt:
             headers["Tallyhost-Receipt"] = "full"
+        if request.deadline_ms:
+            headers["Tallyhost-Deadline-Ms"] = str(request.deadline_ms)
         body = payload or request.body.encode()
         timeout_s = TIMEOUT_S.get(request.kind, USUAL_TIMEOUT_S)
-        if request.kind in ("write", "misuse") and random.random() < HASTY_SHARE:
+        if request.kind in ("write", "misuse", "hurried") and random.random() < HASTY_SHARE:
             timeout_s = HASTY_TIMEOUT_S
         sent = self.record.now()
         response = http_request(url, request.method, request.path, headers, body, timeout_s, self._tls)

@@ -7,14 +7,14 @@ import math
 import operator
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from .record import BUCKETS, Exchange, Record
+from .record import BUCKETS, Exchange, Record, time_us
 
 # A state's rows and sum of amounts in every bucket are the digits of one integer, so that states add up quickly.
 DIGIT_BITS = 64
 COUNT_BITS = 28
-BY_ID = operator.attrgetter("id")
+BY_ORDER = operator.attrgetter("order")
 
 Fingerprint = tuple[int, int]  # The count and the sum of marks.
 
@@ -23,6 +23,12 @@ class Row(NamedTuple):
     mark: int
     bucket: int
     amount: int
+    order: int  # Its time in the ledger, and its id in the other table.
+
+    @staticmethod
+    def of(fields: dict[str, Any]) -> "Row":
+        order = time_us(fields["ts"]) if "ts" in fields else fields["id"]
+        return Row(fields["mark"], fields["bucket"], fields["amount"], order)
 
     def digits(self) -> int:
         return ((self.amount << COUNT_BITS) + 1) << (DIGIT_BITS * self.bucket)
@@ -32,7 +38,7 @@ class Row(NamedTuple):
 class Life:
     """One version of a row, which is in the states from `born` to before `ended`."""
 
-    id: int
+    order: int
     row: Row
     born: int
     ended: float = math.inf
@@ -64,27 +70,31 @@ class Account:
     digits: list[int] = field(default_factory=lambda: [0])
     sent: list[float] = field(default_factory=lambda: [-math.inf])
     acknowledged: list[float] = field(default_factory=lambda: [-math.inf])
-    lives: list[Life] = field(default_factory=list)  # By id, and then by age.
+    lives: list[Life] = field(default_factory=list)  # By order.
+    living: dict[int, Life] = field(default_factory=dict)  # By id.
 
     def apply(self, changes: dict[int, Row | None], sent: float, acknowledged: float) -> None:
         marks, digits = self.fingerprints[-1][1], self.digits[-1]
         for row_id, new in changes.items():
             if old := self.rows.pop(row_id, None):
                 marks, digits = marks - old.mark, digits - old.digits()
-                self.lives[bisect.bisect_right(self.lives, row_id, key=BY_ID) - 1].ended = len(self.sent)
+                self.living.pop(row_id).ended = len(self.sent)
             if new:
                 self.rows[row_id] = new
                 marks, digits = marks + new.mark, digits + new.digits()
-                bisect.insort(self.lives, Life(row_id, new, len(self.sent)), key=BY_ID)
+                self.living[row_id] = Life(new.order, new, len(self.sent))
+                bisect.insort(self.lives, self.living[row_id], key=BY_ORDER)
         self.fingerprints.append((len(self.rows), marks))
         self.digits.append(digits)
         self.sent.append(sent)
         self.acknowledged.append(acknowledged)
 
     def passing(self, filters: dict[str, int]) -> list[Life]:
-        first, end = (bisect.bisect_left(self.lives, filters[name], key=BY_ID) for name in ("from", "to"))
+        first, end = (bisect.bisect_left(self.lives, filters[name], key=BY_ORDER) for name in ("from", "to"))
         least, bucket = filters.get("least", -math.inf), filters.get("bucket")
         within = self.lives[first:end]
+        if bucket is None and "least" not in filters:
+            return within
         return [life for life in within if life.row.amount >= least and bucket in (None, life.row.bucket)]
 
     def possible(self, began: float, ended: float) -> range:
@@ -113,9 +123,22 @@ class History:
         self.versions: dict[str, int] = setup.get("artifacts", {}) | {
             event["sha256"]: event["version"] for event in record.named("artifact")
         }
-        self.homes = {int(account): int(home) for account, home in setup["homes"].items()}
+        self.plain = [int(account) for account in setup["homes"]]
+        self.ledger = [int(account) for account in setup["ledger_homes"]]
+        self.expiring: list[int] = setup["expiring"]
+        self.homes = {int(account): int(home) for account, home in (setup["homes"] | setup["ledger_homes"]).items()}
         self.accounts = {account: Account() for account in self.homes}
-        self.writes = [self._apply(attempts) for attempts in by_op(record.of_kind("write")).values()]
+        self.writes: list[Write] = []
+        expiries = {event["op"]: event for event in record.named("expired")}
+        for op, attempts in by_op(record.of_kind("write", "shorten")).items():
+            if attempts[0].request.kind == "write":
+                self.writes.append(self._apply(attempts))
+            elif op in expiries:
+                self._expire(attempts[0].sent, expiries[op]["at"], expiries[op]["cutoff_us"])
+
+    def _expire(self, asked: float, seen: float, cutoff_us: int) -> None:
+        for account in (self.accounts[number] for number in self.expiring):
+            account.apply({at: None for at, row in account.rows.items() if row.order < cutoff_us}, asked, seen)
 
     def _apply(self, attempts: list[Exchange]) -> Write:
         request = attempts[0].request
@@ -124,7 +147,7 @@ class History:
             account = int(request.path.rpartition("=")[2])
             changes[account] = dict.fromkeys(self.accounts[account].rows)
         for row in json.loads(request.body or "[]"):
-            values = Row(row["mark"], row["bucket"], row["amount"]) if "mark" in row else None
+            values = Row.of(row) if "mark" in row else None
             changes[row["account"]][row["id"]] = values
         acknowledged = min((attempt.done for attempt in attempts if attempt.status == 200), default=math.inf)
         counts: collections.Counter[str] = collections.Counter()

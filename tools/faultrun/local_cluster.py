@@ -30,6 +30,10 @@ LIMITS = {
     "balance_from_rows": "1",
     "balance_above_percent": "0",
     "load_window": "1s",
+    # And old blocks, key files, expiry, and answers in pieces.
+    "block_rows": "128",
+    "expire_rows_interval": "2s",
+    "transfer_chunk_bytes": "64KiB",
 }
 
 
@@ -85,6 +89,7 @@ class LocalCluster:
         self._last_id = 0
 
     def form(self, nodes: int, partitions: int, replicas: int) -> None:
+        self._folder.mkdir(exist_ok=True)
         self._secret.touch(mode=0o600)
         self._secret.write_text(secrets.token_hex(32))
         for node in [self.new_node() for _ in range(nodes)]:

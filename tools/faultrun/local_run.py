@@ -3,13 +3,16 @@
 import contextlib
 import os
 import subprocess
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from .client import Client
 from .local_cluster import LocalCluster
 from .nemesis import Nemesis
+from .operator_jobs import Operator
 from .record import RecordWriter
 from .recorder import Recorder, SetupError, Workload
 
@@ -24,6 +27,7 @@ class LocalRun:
     replicas: int
     seed: int
     rate: float
+    ledger_rows: int
     load: int  # Calls a second from tallybench.
     limits: dict[str, str]
 
@@ -33,19 +37,36 @@ class LocalRun:
             record = stack.enter_context(contextlib.closing(RecordWriter(path)))
             limits = {"result_retention": f"{retention_s}s"} | self.limits
             cluster = LocalCluster(self.build / "bin/tallyhost", self.folder, limits, record, self.nodes)
-            stack.callback(cluster.close)
+            running = stack.enter_context(contextlib.ExitStack())
+            running.callback(cluster.close)
             cluster.form(self.nodes, self.partitions, self.replicas)
             client = Client(cluster.urls(), cluster.token, record)
-            recorder = Recorder(client, Workload(self.build / "services", retention_s, self.rate))
+            recorder = Recorder(client, Workload(self.build / "services", retention_s, self.rate, self.ledger_rows))
             stack.callback(recorder.abandon)
             nemesis = Nemesis(cluster, client, self.seed, retention_s, recorder.insist_at)
             if not nemesis.await_health():
                 raise SetupError(f"the new cluster is not well: {cluster.ailment()}")
             recorder.prepare()
+            operator = Operator(self.build / "bin/tallyhost", self.folder, cluster, client)
+            stopping = threading.Event()
+            pool = stack.enter_context(ThreadPoolExecutor(1))
+            stack.callback(stopping.set)
+            stack.callback(client.out_of_patience.set)
             with self._background_load(cluster) if self.load else contextlib.nullcontext():
                 recorder.start()
+                operating = pool.submit(operator.work, stopping)
                 nemesis.run(self.seconds)
+            stopping.set()
             recorder.finish()
+            operating.result()
+            if not operator.has_backup():
+                record.event("restore", failure="no backup succeeded, even after the faults")
+                return
+            running.close()  # The new cluster takes its addresses.
+            heir = LocalCluster(self.build / "bin/tallyhost", self.folder / "restored", limits, record, self.replicas)
+            stack.callback(heir.close)
+            heir.form(self.replicas, self.partitions, self.replicas)
+            operator.restore(heir, *recorder.accounts())
 
     @contextlib.contextmanager
     def _background_load(self, cluster: LocalCluster) -> Iterator[None]:

@@ -1,4 +1,4 @@
-"""Samples the nodes' metrics, to show which paths a run reached. Nothing is judged by them."""
+"""Samples the nodes' metrics, to show which paths a run reached. Only the alarms among them are judged."""
 
 import collections
 import itertools
@@ -7,13 +7,19 @@ from .client import Client
 from .record import Record
 
 STARTED = "process_start_time_seconds"
+ALARMS = ("reuse_differences_total", "broken_assertions_total")
 COUNTERS = (
     "relay_orders_total",
     "slice_orders_total",
     "slice_band_orders_total",
+    "slice_waits_total",
+    "key_files_made_total",
+    "row_cache_loads_total",
+    "reuse_audits_total",
     "hand_overs_total",
     "elections_total",
     "snapshots_installed_total",
+    *ALARMS,
 )
 
 
@@ -24,7 +30,10 @@ class Meter:
 
     def step(self) -> bool:
         urls = self._client.urls
-        url = urls[next(self._turns) % len(urls)]
+        self.sample(urls[next(self._turns) % len(urls)])
+        return True
+
+    def sample(self, url: str) -> None:
         values: dict[str, float] = collections.defaultdict(float)
         for line in self._client.metrics(url).splitlines():
             name = line.partition(" ")[0].partition("{")[0].removeprefix("tallyhost_")
@@ -32,7 +41,6 @@ class Meter:
                 values[name] += float(line.rpartition(" ")[2])
         if values:
             self._client.record.event("metrics", url=url, values=values)
-        return True
 
 
 def totals(record: Record) -> dict[str, int]:

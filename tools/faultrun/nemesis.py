@@ -54,12 +54,16 @@ class Nemesis:
     def await_health(self) -> bool:
         began = time.monotonic()
         well_since = None
+        ailments: dict[str, float] = {}  # When each was last seen.
         while (now := time.monotonic()) < began + HEAL_PATIENCE_S:
             self._cluster.restart_crashed()
             ailment = self._cluster.ailment()
+            if ailment:
+                ailments[ailment] = self._client.record.now()
             well_since = None if ailment else well_since or now
             if well_since and now > well_since + 1:
-                self._client.record.event("healed", after_s=well_since - began)
+                seen = sorted((at, text) for text, at in ailments.items())
+                self._client.record.event("healed", after_s=well_since - began, ailments=seen)
                 return True
             time.sleep(0.3)
         self._client.record.event("stuck", why=ailment, state=self._cluster.ask("GET", "/v1/cluster"))

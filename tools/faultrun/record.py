@@ -1,6 +1,7 @@
 """The record: gzipped JSON lines, all that the checker is told. Times are monotonic seconds."""
 
 import dataclasses
+import datetime
 import gzip
 import json
 import threading
@@ -12,19 +13,33 @@ from typing import Any
 FORMAT = 1
 BUCKETS = 48
 IDS_A_SECOND = 2**30  # Ids order the rows, and grow with the time of the record.
+DAY_US = 86400 * 10**6
+LATE_AFTER_S = 1  # Beyond its deadline, for a write that a leader took in time to be committed.
+EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
+MICROSECOND = datetime.timedelta(microseconds=1)
+
+
+def time_text(time_us: int) -> str:
+    return (EPOCH + time_us * MICROSECOND).isoformat()
+
+
+def time_us(text: str) -> int:
+    return (datetime.datetime.fromisoformat(text) - EPOCH) // MICROSECOND
 
 
 @dataclass(frozen=True, slots=True)
 class Request:
     """All attempts with one `op` are the same request, whether retries, races or late replays."""
 
-    kind: str  # write, misuse, call, lookup, receipt, rows, deploy, setup, or one of steward.py
+    kind: str  # write, misuse, call, lookup, receipt, rows, deploy, setup, or one of another client
     op: str
     method: str
     path: str
     body: str = ""  # Of a deploy or rollback: the artifact's SHA-256.
     key: str | None = None
     receipt: bool = False
+    deadline_ms: int = 0  # Zero: the default.
+    restored: bool = False  # It went to the cluster that was restored from the last backup.
 
 
 @dataclass(slots=True)
@@ -56,6 +71,7 @@ class Exchange:
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     events: list[dict[str, Any]] = field(default_factory=list)
+    restored: list[Exchange] = field(default_factory=list)  # With the restored cluster. They are not among the others.
 
     def named(self, name: str) -> list[dict[str, Any]]:
         return [event for event in self.events if event["event"] == name]
@@ -101,7 +117,8 @@ def read_record(path: Path) -> Record:
             if "event" in fields:
                 record.events.append(fields)
             else:
-                record.exchanges.append(Exchange(Request(**fields.pop("request")), **fields))
+                exchange = Exchange(Request(**fields.pop("request")), **fields)
+                (record.restored if exchange.request.restored else record.exchanges).append(exchange)
     if [event["format"] for event in record.named("start")] != [FORMAT]:
         raise ValueError(f"{path} is not a record of format {FORMAT}")
     record.exchanges.sort(key=lambda exchange: exchange.sent)

@@ -13,18 +13,28 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from .caller import SERVICE, Browser, Caller, census
+from .caller import SERVICE, Browser, Caller, burst, census
 from .client import Client
+from .ledger import LEDGER, LONG_RETENTION_DAYS, Analyst, Bookkeeper, Keeper, ledger_schema
 from .meter import Meter
 from .record import Request
+from .stale import LATE, PLAIN_SCHEMA, SCRATCH, Latecomer, Repeater
 from .steward import GUEST, NOTES, RIGHTS, Steward, notes_schema
-from .writer import SCHEMA, TABLE, Writer
+from .writer import SCHEMA, TABLE, Writer, read_rows
 
 WRITERS = 12
 CALLERS = 48
 BROWSERS = 24
 BROWSED_ACCOUNTS = 400  # With more, browsers call less often, as every answer lists them all.
 READERS = 24
+BOOKKEEPERS = 6
+ANALYSTS = 24
+LATECOMERS = 12
+LONE_CLIENTS = 7
+FIRST_LEDGER_ACCOUNT = 10**6
+KEEPER_EVERY_S = 5
+BURST_EVERY_S, BURST_OF_S = 25, 5  # A burst has as many calls as the callers make in that time.
+MOST_IN_A_BURST = 400
 CALLS_AFTER_DEPLOY = 8
 METER_EVERY_S = 0.2
 DEPLOY_EVERY_S = 8
@@ -42,10 +52,7 @@ class Workload:
     services: Path  # The folder with witness_1.wasm and witness_2.wasm.
     retention_s: float  # The cluster's result_retention.
     rate: float  # New writes a second, and as many new calls.
-
-
-def read_rows(account: int) -> Request:
-    return Request("rows", uuid.uuid4().hex, "GET", f"{TABLE}/rows?key={account}&limit=100000")
+    ledger_rows: int  # Loaded before the faults begin.
 
 
 def stamped(wasm: bytes, number: int) -> bytes:
@@ -66,38 +73,56 @@ class Recorder:
         self._numbers: dict[str, int] = {}  # The version number that the cluster gave each artifact.
         self._node_urls: dict[int, str] = {}
         self._accounts: list[int] = []
+        self._ledger_accounts: list[int] = []
+        self._bookkeepers: list[Bookkeeper] = []  # The first is the keeper.
+        self._latecomer = Latecomer(client, [])
+        self._last_keyed_deploy: tuple[Request, bytes] | None = None
         self._writers: list[Writer] = []
         self._steward = Steward(client, [])
         self._stopping = threading.Event()
-        self._pool = ThreadPoolExecutor(WRITERS + CALLERS + BROWSERS + READERS + 4)
+        self._pool = ThreadPoolExecutor(
+            WRITERS + CALLERS + BROWSERS + READERS + BOOKKEEPERS + ANALYSTS + LATECOMERS + LONE_CLIENTS
+        )
         self._loops: list[Future[None]] = []
 
     def prepare(self) -> None:
         self._set_up("DELETE", f"/v1/services/{SERVICE}", may_be_absent=True)
-        self._set_up("DELETE", TABLE, may_be_absent=True)
-        self._set_up("PUT", TABLE, json.dumps(SCHEMA))
+        tables = {TABLE: json.dumps(SCHEMA), LEDGER: ledger_schema(LONG_RETENTION_DAYS)}
+        for path, schema in (tables | {LATE: PLAIN_SCHEMA, SCRATCH: PLAIN_SCHEMA}).items():
+            self._set_up("DELETE", path, may_be_absent=True)
+            self._set_up("PUT", path, schema)
         cluster = json.loads(self._set_up("GET", "/v1/cluster"))
         self._node_urls = {node["id"]: node["url"] for node in cluster["nodes"]}
         partitions = len(cluster["partitions"])
-        homes = self._find_accounts(partitions)
+        homes = self._find_accounts(partitions, -(-6 * WRITERS // partitions), 1)
+        ledger_homes = self._find_accounts(partitions, max(3, -(-6 * WRITERS // partitions)), FIRST_LEDGER_ACCOUNT)
+        kept = list({home: account for account, home in ledger_homes.items()}.values())
         self._accounts = list(homes)
         self._client.record.event(
             "setup",
             partitions=partitions,
             homes=homes,
+            ledger_homes=ledger_homes,
+            expiring=kept,
             retention_s=self._workload.retention_s,
         )
         self._writers = [
             Writer(self._client, f"{self._run}-w{at}", at, self._accounts[at::WRITERS], self._workload.retention_s)
             for at in range(WRITERS)
         ]
-        if not self._deploy() or not all(self._pool.map(Writer.fill, self._writers)):
+        self._hire_bookkeepers(list(ledger_homes), kept)
+        self._latecomer = Latecomer(self._client, self._accounts)
+        if not self._deploy() or not all(self._pool.map(lambda each: each.fill(), self._writers + self._bookkeepers)):
             raise SetupError("the first deploy or write was refused; the record has the answer")
         self._steward = Steward(self._client, self._accounts)
         for path, body in ((NOTES, notes_schema(0)), (GUEST, RIGHTS)):
             self._set_up("DELETE", path, may_be_absent=True)
             self._set_up("PUT", path, body)
         self._set_up("POST", f"{NOTES}/rows", self._steward.notes)
+
+    def accounts(self) -> tuple[list[int], list[int]]:
+        """Those of the table of rows, and those of the ledger."""
+        return self._accounts, self._ledger_accounts
 
     def insist_at(self, urls: list[str]) -> None:
         self._steward.insist_at(urls)
@@ -131,6 +156,13 @@ class Recorder:
         loops += [(caller.step, CALLERS / rate) for caller in callers]
         loops += [(browser.step, browser_gap_s) for browser in browsers]
         loops += [(read, 2 * READERS / rate)] * READERS
+        keeper, *bookkeepers = self._bookkeepers
+        analysts = [Analyst(self._client, f"{self._run}-a{at}", self._ledger_accounts) for at in range(ANALYSTS)]
+        loops += [(keeper.step, KEEPER_EVERY_S), (Repeater(self._client).step, STEWARD_EVERY_S)]
+        loops += [(bookkeeper.step, 4 * BOOKKEEPERS / rate) for bookkeeper in bookkeepers]
+        loops += [(analyst.step, browser_gap_s) for analyst in analysts]
+        loops += [(self._latecomer.step, 4 * LATECOMERS / rate)] * LATECOMERS
+        loops += [(lambda: burst(self._client, min(MOST_IN_A_BURST, int(BURST_OF_S * rate) + 1)), BURST_EVERY_S)]
         self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
 
     def finish(self) -> None:
@@ -139,15 +171,28 @@ class Recorder:
         self._stopping.set()
         self._within_patience(self._loops)
         self._client.record.event("last_reads")
-        jobs = [self._pool.submit(self._last_read, account) for account in self._accounts]
+        jobs = [self._pool.submit(self._last_read, account, TABLE) for account in self._accounts]
+        jobs += [self._pool.submit(self._last_read, account, LEDGER) for account in self._ledger_accounts]
+        jobs += [self._pool.submit(self._latecomer.read, account) for account in self._accounts]
         jobs += [self._pool.submit(self._last_call, at, url) for at, url in enumerate(self._client.urls)]
         self._within_patience(jobs)
+        for url in self._client.urls:
+            Meter(self._client).sample(url)
         self._client.record.event("end")
 
     def abandon(self) -> None:
         self._stopping.set()
         self._client.out_of_patience.set()
         self._pool.shutdown(cancel_futures=True)
+
+    def _hire_bookkeepers(self, accounts: list[int], kept: list[int]) -> None:
+        self._ledger_accounts = accounts
+        others = [account for account in accounts if account not in kept]
+        sizes = self._workload.retention_s, self._workload.ledger_rows // len(others)
+        self._bookkeepers = [Keeper(self._client, f"{self._run}-k", kept, *sizes)]
+        self._bookkeepers += [
+            Bookkeeper(self._client, f"{self._run}-l{at}", others[at::BOOKKEEPERS], *sizes) for at in range(BOOKKEEPERS)
+        ]
 
     def _within_patience(self, jobs: list[Future[None]]) -> None:
         self._client.out_of_patience.clear()
@@ -159,8 +204,8 @@ class Recorder:
         finally:
             timer.cancel()
 
-    def _last_read(self, account: int) -> None:
-        self._client.retry(read_rows(account))
+    def _last_read(self, account: int, table: str) -> None:
+        self._client.retry(read_rows(account, table))
 
     def _last_call(self, number: int, url: str) -> None:
         request = census(f"{self._run}-last{number}", None)
@@ -175,14 +220,17 @@ class Recorder:
                 return
 
     def _deploy(self) -> bool:
-        """The versions alternate. Two in three are new bytes, so that a result tells which; some others roll back."""
+        """The versions alternate. Two in three are new bytes, so that a result tells which; some others roll back.
+
+        Half have a key. Each of those is sent again after the next deploy, which it must not undo.
+        """
         version = self._deploys % 2 + 1
         wasm = stamped(self._artifacts[version - 1], self._deploys - (2 if self._deploys % 3 == 2 else 0))
         sha256 = hashlib.sha256(wasm).hexdigest()
         self._client.record.event("artifact", sha256=sha256, version=version)
         self._deploys += 1
         op = f"{self._run}-d{self._deploys}"
-        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256)
+        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256, op if self._deploys % 4 < 2 else None)
         if sha256 in self._numbers and self._deploys % 2:
             request = dataclasses.replace(request, method="POST", path=f"{request.path}/rollback")
             payload = json.dumps({"version": self._numbers[sha256]}).encode()
@@ -191,6 +239,9 @@ class Recorder:
         exchange = self._client.retry(request, SETUP_ATTEMPTS, payload=payload)
         if exchange.status == 200:
             self._numbers[sha256] = json.loads(exchange.answer)["version"]
+            if earlier := self._last_keyed_deploy:
+                self._client.once(dataclasses.replace(earlier[0], kind="change again"), payload=earlier[1])
+            self._last_keyed_deploy = (request, payload) if request.key else None
         return exchange.status == 200
 
     def _set_up(self, method: str, path: str, body: str = "", may_be_absent: bool = False) -> str:
@@ -199,15 +250,15 @@ class Recorder:
             raise SetupError(f"{exchange} {exchange.answer}")
         return exchange.answer
 
-    def _find_accounts(self, partitions: int) -> dict[int, int]:
+    def _find_accounts(self, partitions: int, each: int, first: int) -> dict[int, int]:
         """Gives each account's partition. Every partition gets as many, so that a missing one shows."""
 
         def home(account: int) -> int:
             return int(json.loads(self._set_up("GET", f"{TABLE}/rows?key={account}"))["partition"])
 
-        room = [-(-6 * WRITERS // partitions)] * partitions
+        room = [each] * partitions
         homes: dict[int, int] = {}
-        candidates = itertools.count(1)
+        candidates = itertools.count(first)
         while any(room):
             batch = list(itertools.islice(candidates, 128))
             for account, partition in zip(batch, self._pool.map(home, batch), strict=True):

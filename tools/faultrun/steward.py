@@ -32,6 +32,11 @@ def fresh(kind: str, method: str, path: str, body: str = "") -> Request:
     return Request(kind, uuid.uuid4().hex, method, path, body)
 
 
+def keyed(kind: str, method: str, path: str, body: str = "") -> Request:
+    op = uuid.uuid4().hex
+    return Request(kind, op, method, path, body, op)
+
+
 class Steward:
     def __init__(self, client: Client, accounts: list[int]) -> None:
         self.notes = json.dumps([{"account": account} for account in accounts])
@@ -54,8 +59,10 @@ class Steward:
         return True
 
     def rotate_token(self) -> bool:
-        issued = self._client.retry(fresh("issue", "POST", f"{GUEST}/tokens"), ATTEMPTS)
+        issue = keyed("issue", "POST", f"{GUEST}/tokens")
+        issued = self._client.retry(issue, ATTEMPTS)
         if issued.status == 200:
+            self._client.once(issue)
             self._live.append(json.loads(issued.answer))
         if len(self._live) < LIVE_TOKENS:
             return True

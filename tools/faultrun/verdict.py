@@ -1,7 +1,8 @@
 """The promises, and what was found for each."""
 
 import collections
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 
 PROMISES = {
     "P1": "an acknowledged write is there at the end",
@@ -13,6 +14,17 @@ PROMISES = {
     "P4": "a result counts each account once, in a state that it had",
     "P4 receipt": "a receipt lists each partition once, and an epoch has one leader",
     "top-K": "a ranking is exact for the rows that its call counted",
+    "slices": "a call over any window of the ledger is exact and fresh",
+    "key lists": "so is one with a list of keys",
+    "large answer": "an answer that is stored in pieces is whole, and of one run",
+    "expiry": "no row expires by a retention that has been replaced",
+    "restore": "a restored cluster has all that was acknowledged before its backup, and answers exactly",
+    "audits": "no node finds a shortcut wrong, or breaks an assertion",
+    "change once": "a change that is repeated under its key changes nothing, and gets its first answer",
+    "not late": "a write that is not applied by its deadline never is",
+    "erased": "a result is refused everywhere once its erasure is acknowledged",
+    "purge": "after a purge, no file holds a row that was deleted before it",
+    "overload": "a call that is refused as overloaded is told so as documented",
     "write once": "a write applies once and repeats its counts; an altered one is refused",
     "artifact": "a call runs one artifact, the one that it names",
     "deploy": "a call runs the last acknowledged deploy, or a later one",
@@ -35,11 +47,20 @@ class Verdict:
         if not holds:
             self.violations[promise].append(otherwise())
 
+    @contextlib.contextmanager
+    def also_under(self, promise: str | None) -> Iterator[None]:
+        """The checks made meanwhile count as one of this promise too."""
+        before = {name: len(found) for name, found in self.violations.items()}
+        yield
+        new = [found[-1] for name, found in self.violations.items() if len(found) > before.get(name, 0)]
+        if promise:
+            self.expect(promise, not new, lambda: new[0])
+
     def __str__(self) -> str:
-        lines = [f"{'promise':<11} {'checked':>9} {'broken':>7}"]
+        lines = [f"{'promise':<12} {'checked':>9} {'broken':>7}"]
         for promise, meaning in PROMISES.items():
             lines.append(
-                f"{promise:<11} {self.checked[promise]:>9} {len(self.violations.get(promise, [])):>7}  {meaning}"
+                f"{promise:<12} {self.checked[promise]:>9} {len(self.violations.get(promise, [])):>7}  {meaning}"
             )
         for promise, found in self.violations.items():
             lines += [f"\nBROKEN {promise}: {violation[:700]}" for violation in found[:SHOWN_VIOLATIONS]]

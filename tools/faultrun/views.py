@@ -1,8 +1,9 @@
 """What a read should show of the accounts, if they are in given states."""
 
 import collections
+import itertools
 
-from .history import Fingerprint, History, Life, best_first, ranking
+from .history import Fingerprint, History, Life, Row, best_first, ranking
 from .record import IDS_A_SECOND
 
 SHOPS = [(low % 1024) >> (low // 1024) for low in range(4096)]  # By a mark's low bits, as in service/witness.h.
@@ -31,19 +32,32 @@ class Window:
         self._passing: dict[int, list[Life]] = {}
 
     def fingerprints(self, account: int, states: range) -> list[Fingerprint]:
-        lives = self._lives(account)
-        marks = ([life.row.mark for life in lives if life.born <= state < life.ended] for state in states)
-        return [(len(each), sum(each)) for each in marks]
+        lives, first, end = self._lives(account), states.start, states.stop
+        marks = [life.row.mark for life in lives if life.born <= first < life.ended]
+        counts, sums = [len(marks)] + [0] * len(states), [sum(marks)] + [0] * len(states)  # Then what each one adds.
+        for life in [life for life in lives if life.born > first or life.ended < end] if len(states) > 1 else []:
+            for state, sign in ((life.born, 1), (life.ended, -1)):
+                if first < state < end:
+                    counts[int(state) - first] += sign
+                    sums[int(state) - first] += sign * life.row.mark
+        return list(zip(itertools.accumulate(counts), itertools.accumulate(sums), strict=True))[:-1]
+
+    def extremes(self, states: dict[int, int]) -> list[int | None]:
+        amounts = [row.amount for account, state in states.items() for row in self._rows(account, state)]
+        return [min(amounts, default=None), max(amounts, default=None)]
 
     def rankings(self, states: dict[int, int]) -> Rankings:
         shops: dict[int, int] = collections.defaultdict(int)
         accounts: dict[int, int] = {}
         for account, state in states.items():
-            if rows := [life.row for life in self._lives(account) if life.born <= state < life.ended]:
+            if rows := self._rows(account, state):
                 accounts[account] = sum([row.amount for row in rows])
-            for mark, _, amount in rows:
+            for mark, _, amount, _ in rows:
                 shops[SHOPS[mark % 4096]] += amount
         return {("top", "shop"): best_first(shops.items()), ("top_accounts", "account"): best_first(accounts.items())}
+
+    def _rows(self, account: int, state: int) -> list[Row]:
+        return [life.row for life in self._lives(account) if life.born <= state < life.ended]
 
     def _lives(self, account: int) -> list[Life]:
         if account not in self._passing:

@@ -9,6 +9,7 @@ import collections
 import dataclasses
 import json
 import random
+import uuid
 
 from .client import Client
 from .record import BUCKETS, IDS_A_SECOND, Request
@@ -30,6 +31,10 @@ STYLES = (
     {"insert": 5, "replace": 3, "delete": 2},
     {"insert": 10, "replace": 5, "delete": 3, "erase": 1},
 )
+
+
+def read_rows(account: int, table: str = TABLE) -> Request:
+    return Request("rows", uuid.uuid4().hex, "GET", f"{table}/rows?key={account}&limit=100000")
 
 
 class Writer:

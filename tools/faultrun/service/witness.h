@@ -32,9 +32,10 @@ struct Census {
     std::string tag;
     Keys<std::int64_t, 10'000> accounts;
     Int<1, 1000> k = 1000;
+    Int<0, 100'000> pad = 0;
     std::optional<Time> accepted;
     std::optional<std::int64_t> handler;
-    TH_FIELDS(tag, accounts, k, accepted, handler)
+    TH_FIELDS(tag, accounts, k, pad, accepted, handler)
   };
   struct Partial {
     Tally<std::int64_t, Marks> accounts;
@@ -67,7 +68,15 @@ struct Census {
                  {"accepted", args.accepted},
                  {"versions", json_versions(args, all)},
                  {"accounts", all.accounts},
-                 {"top", table(all.top, "bucket", "sum")}});
+                 {"top", table(all.top, "bucket", "sum")},
+                 {"pad", padding(args)}});
+  }
+
+  // Counts up from the time of the call, so that a piece out of place, or of another run, shows.
+  static std::vector<std::int64_t> padding(const Args& args) {
+    std::vector<std::int64_t> numbers;
+    for (std::int64_t at = 0; at < args.pad; ++at) numbers.push_back(args.accepted->time_since_epoch().count() + at);
+    return numbers;
   }
 
   static std::vector<Json> json_versions(const Args& args, const Partial& all) {

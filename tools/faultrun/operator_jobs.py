@@ -1,0 +1,106 @@
+"""What an operator does with the command line while the nemesis is at work: backups, purges, and at last a restore."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import random
+import secrets
+import shutil
+import subprocess
+import threading
+from pathlib import Path
+
+from .client import Client
+from .ledger import LEDGER, question
+from .local_cluster import LocalCluster
+from .steward import ATTEMPTS, fresh, keyed
+from .writer import TABLE, read_rows
+
+SECRETS = "/v1/tables/faultrun_secrets"
+SECRETS_SCHEMA = {
+    "columns": [{"name": "account", "type": "int64"}, {"name": "secret", "type": "string"}],
+    "partition_by": "account",
+    "primary_key": ["account"],
+}
+PAUSE_S = 12
+COMMAND_PATIENCE_S = 300  # A restore compiles ten versions of the service.
+RESTORED_CALLS = 300
+
+
+def command(program: Path, cluster: LocalCluster, *words: str) -> str | None:
+    """Gives the cause if it fails."""
+    environment = {**os.environ, "TALLYHOST_URL": ",".join(cluster.urls()), "TALLYHOST_TOKEN": cluster.token}
+    try:
+        ended = subprocess.run(
+            [program, *words], env=environment, capture_output=True, text=True, check=False, timeout=COMMAND_PATIENCE_S
+        )
+    except subprocess.TimeoutExpired as error:
+        return str(error)
+    return ended.stderr.strip() or "it gave no cause" if ended.returncode else None
+
+
+class Operator:
+    def __init__(self, program: Path, folder: Path, cluster: LocalCluster, client: Client) -> None:
+        self._program = program
+        self._backup = folder / "backup"
+        self._cluster = cluster
+        self._client = client
+        self._record = client.record
+        self._backed_up = False
+
+    def work(self, stopping: threading.Event) -> None:
+        self._client.retry(fresh("setup", "PUT", SECRETS, json.dumps(SECRETS_SCHEMA)), ATTEMPTS)
+        while not stopping.wait(PAUSE_S):
+            account, secret = random.getrandbits(62), secrets.token_urlsafe(18)
+            row = json.dumps([{"account": account, "secret": secret}])
+            stored = self._send("POST", f"{SECRETS}/rows", row)
+            self._back_up()
+            if stored and not stopping.wait(PAUSE_S) and self._send("DELETE", f"{SECRETS}/rows?key={account}"):
+                self._purge(secret)
+
+    def restore(self, cluster: LocalCluster, accounts: list[int], ledger_accounts: list[int]) -> None:
+        """Restores the last backup into this new cluster, reads every row there, and asks about the ledger."""
+        failure = command(self._program, cluster, "restore", str(self._backup))
+        self._record.event("restore", failure=failure)
+        client = Client(cluster.urls(), cluster.token, self._record)
+        requests = [read_rows(account, TABLE) for account in accounts]
+        requests += [read_rows(account, LEDGER) for account in ledger_accounts]
+        draw = random.Random()
+        requests += [question(secrets.token_hex(), ledger_accounts, draw) for _ in range(RESTORED_CALLS)]
+        for request in [] if failure else requests:
+            if client.retry(dataclasses.replace(request, restored=True), ATTEMPTS).status != 200:
+                self._record.event("restore", failure=f"the restored cluster does not answer {request}")
+                return
+
+    def has_backup(self) -> bool:
+        """Makes one if none has succeeded."""
+        if not self._backed_up:
+            self._back_up()
+        return self._backed_up
+
+    def _send(self, method: str, path: str, body: str = "") -> bool:
+        return self._client.retry(keyed("secret", method, path, body), ATTEMPTS).status == 200
+
+    def _back_up(self) -> None:
+        staged, began = self._backup.with_suffix(".new"), self._record.now()
+        failure = command(self._program, self._cluster, "backup", str(staged))
+        self._record.event("backup", began=began, failure=failure)
+        shutil.rmtree(staged if failure else self._backup, ignore_errors=True)
+        if not failure:
+            staged.rename(self._backup)
+            self._backed_up = True
+
+    def _purge(self, secret: str) -> None:
+        before, began = self._files_with(secret), self._record.now()
+        failure = command(self._program, self._cluster, "table", "purge", SECRETS.rpartition("/")[2])
+        self._record.event("purge", began=began, failure=failure, before=before, after=self._files_with(secret))
+
+    def _files_with(self, secret: str) -> list[str]:
+        found = []
+        for node in list(self._cluster.nodes.values()):
+            for folder, _, names in os.walk(node.data):
+                for path in (Path(folder, name) for name in names):
+                    with contextlib.suppress(FileNotFoundError):  # The node is running.
+                        found += [str(path)] * (secret.encode() in path.read_bytes())
+        return found

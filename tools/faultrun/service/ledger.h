@@ -1,0 +1,107 @@
+#pragma once
+
+// The routes over the long ledger. Their answers have the same witnesses as those of witness.h.
+
+#include "witness.h"
+
+namespace ledger {
+
+using namespace tallyhost;
+
+constexpr PartitionColumn<"faultrun_ledger.account", std::int64_t> account;
+constexpr Column<"faultrun_ledger.ts", Time> ts;
+constexpr Column<"faultrun_ledger.mark", std::int64_t> mark;
+constexpr Column<"faultrun_ledger.bucket", std::int64_t> bucket;
+constexpr Column<"faultrun_ledger.amount", std::int64_t> amount;
+
+// The rows that each version counted. Unlike a minimum and a maximum, this can be subtracted from.
+using Versions = Tally<std::int64_t, Count>;
+
+// `from` and `to` are microseconds since 1970.
+template <std::int64_t Version, class Stage>
+struct Route {
+  static constexpr bool additive = true;
+  using Args = typename witness::Window<Version>::Args;
+
+  static Plan handle(const Request& request, Args args) {
+    args.accepted = accepted_at(request);
+    args.handler = Version;
+    const Time from{std::chrono::microseconds(args.from)}, to{std::chrono::microseconds(*args.to)};
+    return scan(ts.between(from, to), amount >= args.least, bucket == args.bucket)
+        .keys(args.accounts)
+        .template run<Stage>(args);
+  }
+
+  static std::vector<Json> json_versions(const Args& args, const Versions& versions) {
+    std::vector<Json> all{args.handler, Version};
+    for (const auto& [version, rows] : versions) all.emplace_back(version);
+    return all;
+  }
+};
+
+template <std::int64_t Version>
+struct Tops : Route<Version, Tops<Version>> {
+  using Args = typename witness::Window<Version>::Args;
+  struct Partial {
+    Tally<std::int64_t, witness::Marks> accounts;
+    Top<std::int64_t, Sum<>> top;
+    LocalTop<account, Sum<>> top_accounts;
+    Versions versions;
+    TH_FIELDS(accounts, top, top_accounts, versions)
+  };
+
+  static std::int64_t partition_args(const Args& args) { return args.k; }
+
+  static void partition(std::int64_t k, Rows<account, mark, amount> rows, Partial& out) {
+    out.top.keep(k);
+    out.top_accounts.keep(k);
+    for (auto [accounts, marks, amounts] : rows.chunks()) {
+      out.top_accounts.add(accounts, amounts);
+      for (std::size_t row = 0; row < marks.size(); ++row) {
+        add_to_each(out.accounts[accounts[row]], marks[row]);
+        out.top[witness::Window<Version>::shop_of(marks[row])] += amounts[row];
+        ++out.versions[Version];
+      }
+    }
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"tag", args.tag},
+                 {"accepted", args.accepted},
+                 {"versions", Tops::json_versions(args, all.versions)},
+                 {"accounts", all.accounts},
+                 {"top", table(all.top, "shop", "sum")},
+                 {"top_accounts", table(all.top_accounts, "account", "sum")}});
+  }
+};
+
+template <std::int64_t Version>
+struct Summary : Route<Version, Summary<Version>> {
+  using Args = typename witness::Window<Version>::Args;
+  struct Partial {
+    Tally<std::int64_t, witness::Marks> accounts;
+    Min<> least;
+    Max<> most;
+    Versions versions;
+    TH_FIELDS(accounts, least, most, versions)
+  };
+
+  static void partition(Rows<account, mark, amount> rows, Partial& out) {
+    for (auto [row_account, row_mark, row_amount] : rows) {
+      add_to_each(out.accounts[row_account], row_mark);
+      out.least.add(row_amount);
+      out.most.add(row_amount);
+      ++out.versions[Version];
+    }
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"tag", args.tag},
+                 {"accepted", args.accepted},
+                 {"versions", Summary::json_versions(args, all.versions)},
+                 {"accounts", all.accounts},
+                 {"extremes", std::vector<Json>{all.least, all.most}}});
+  }
+};
+
+}  // namespace ledger
