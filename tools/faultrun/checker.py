@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import math
 from typing import Any
 
 from .check_calls import CallChecker
@@ -127,8 +128,9 @@ def summary(record: Record) -> str:
     lines = [f"faults: {counted([event['fault'] for event in record.named('fault')]) or 'none recorded'}"]
     for kind in sorted({exchange.request.kind for exchange in record.exchanges} - {"setup"}):
         lines.append(f"{kind}: {counted([outcome(exchange) for exchange in record.of_kind(kind)])}")
+    end = min((event["at"] for event in record.named("faults_over")), default=math.inf)
     wide = sorted(
-        call.done
+        min(call.done, end)
         for call in record.of_kind("call")
         if call.status == 200 and "accounts" not in call.request.body and "idempotent-replayed" not in call.headers
     )

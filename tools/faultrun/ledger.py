@@ -180,4 +180,5 @@ class Analyst(Caller):
         return dataclasses.replace(request, receipt=self._random.random() < 0.15)
 
     def _other_body(self, request: Request) -> Request:
-        return dataclasses.replace(question(f"{request.op}-other", self._accounts, self._random), key=request.key)
+        other = census(f"{request.op}-other", self._accounts[:1], 1, "ledger/tops", **{"from": 0, "to": 1})
+        return dataclasses.replace(other, key=request.key)
