@@ -91,6 +91,13 @@ def summary(op, at, *rows, accounts=None):
     return dataclasses.replace(exchange, request=request, answer=json.dumps(answer))
 
 
+def fees(op, at, least, *rows):
+    exchange = summary(op, at, *rows)
+    request = dataclasses.replace(exchange.request, path=exchange.request.path.replace("summary", "fees"))
+    answer = json.loads(exchange.answer) | {"fees": [{"account": 3, "fee": least}]}
+    return dataclasses.replace(exchange, request=request, answer=json.dumps(answer))
+
+
 def booking(op, at, counts, *rows):
     return answered(dataclasses.replace(insert(op, *rows), path=f"{LEDGER}/rows"), at, counts)
 
@@ -148,6 +155,7 @@ CORRECT = {
     "one bucket": window("w-one", 19, [(992, 10)], C, **{"from": 0, "bucket": 47}),
     "booking": booking("l1", 20, {"inserted": 3}, OLD, E, F),
     "summary": summary("s1", 21, E, F),
+    "fees": fees("f1", 21, 2, E, F),
     "move": booking("l2", 22, {"replaced": 1}, MOVED),
     "summary after the move": summary("s2", 23, E),
     "summary of a list": summary("s3", 23, E, accounts=[3]),
@@ -220,6 +228,7 @@ DOCTORED = {
     "a stale slice": ("slices", {"summary after the move": summary("s2", 23, E, F)}),
     "a row past the end of a window": ("slices", {"summary after the move": summary("s2", 23, E, MOVED)}),
     "a stale maximum": ("slices", edited("summary after the move", extremes=[2, 3])),
+    "a lost fee": ("top-K", {"fees": fees("f1", 21, None, E, F)}),
     "a stale key file": ("key lists", {"summary of a list": summary("s3", 23, E, F, accounts=[3])}),
     "pieces out of order": ("large answer", edited("padded", pad=[59, 58])),
     "a row that expires unasked": ("expiry", {"before the expiry": booked(24, E, MOVED)}),

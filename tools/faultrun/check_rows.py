@@ -105,20 +105,32 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
     verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
     behind = [account for account, matching in states.items() if matching[-1] < seen[account]]
     verdict.expect("P2 order", not behind, lambda: f"{exchange}: accounts {behind} went back")
+    if is_call and not stale and not wrong:
+        check_measures(exchange, answer, view, {account: matching[0] for account, matching in states.items()}, verdict)
+    return states
+
+
+def check_measures(
+    call: Exchange, answer: dict[str, Any], view: Window | WholeAccounts, counted: dict[int, int], verdict: Verdict
+) -> None:
+    """The rest of an answer must be of the same states as its marks."""
+    arguments = json.loads(call.request.body)
     if "pad" in arguments:
         first = time_us(answer["accepted"])
         whole = answer["pad"] == list(range(first, first + arguments["pad"]))
-        verdict.expect("P4", whole, lambda: f"{exchange}: its padding is not that of one run")
-    counted = {account: matching[0] for account, matching in states.items()}
-    if isinstance(view, Window) and "extremes" in answer and not stale and not wrong:
+        verdict.expect("P4", whole, lambda: f"{call}: its padding is not that of one run")
+    if isinstance(view, Window) and call.request.path.endswith("/summary"):
         extremes = view.extremes(counted)
-        verdict.expect("P4", answer["extremes"] == extremes, lambda: f"{exchange}: {answer['extremes']} for {extremes}")
-    elif is_call and not stale and not wrong:
+        verdict.expect("P4", answer["extremes"] == extremes, lambda: f"{call}: {answer['extremes']}, not {extremes}")
+    elif isinstance(view, Window) and call.request.path.endswith("/fees"):
+        fees = [(entry["account"], entry["fee"]) for entry in answer["fees"]]
+        least = view.least_fees(counted)[: arguments["k"]]
+        verdict.expect("top-K", fees == least, lambda: f"{call}: {fees}, not {least}")
+    else:
         rankings = view.rankings(counted)
         exact = [ranked[: arguments["k"]] for ranked in rankings.values()]
         tops = [[(entry[key], entry["sum"]) for entry in answer[name]] for name, key in rankings]
-        verdict.expect("top-K", tops == exact, lambda: f"{exchange}: {tops}, not {exact}")
-    return states
+        verdict.expect("top-K", tops == exact, lambda: f"{call}: {tops}, not {exact}")
 
 
 def check_last_rows(record: Record, history: History, verdict: Verdict) -> None:

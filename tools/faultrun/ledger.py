@@ -13,7 +13,7 @@ import time
 
 from .caller import TOPS, Caller, census
 from .client import Client
-from .record import BUCKETS, DAY_US, Request, time_text
+from .record import BUCKETS, DAY_US, FEE_BUCKET, Request, time_text
 from .writer import Writer, read_rows
 
 LEDGER = "/v1/tables/faultrun_ledger"
@@ -26,8 +26,10 @@ POLL_S = 0.5
 
 
 def ledger_schema(retention_days: int) -> str:
-    columns = [{"name": name, "type": "int64"} for name in ("account", "id", "mark", "bucket", "amount")]
-    columns.append({"name": "ts", "type": "timestamp"})
+    columns: list[dict[str, object]] = [
+        {"name": name, "type": "int64"} for name in ("account", "id", "mark", "bucket", "amount")
+    ]
+    columns += [{"name": "ts", "type": "timestamp"}, {"name": "fee", "type": "int64", "nullable": True}]
     keys = {"partition_by": "account", "order_by": "ts", "primary_key": ["account", "id"]}
     return json.dumps({"columns": columns, **keys, "retention_s": retention_days * 86400})
 
@@ -91,7 +93,8 @@ class Bookkeeper(Writer):
         shop = draw.randrange(1024) if whale else int(draw.paretovariate(0.6)) % 1024
         amount = draw.randint(-(10**6), 10**6) if whale else draw.randint(-200, 1000)
         values = {"mark": draw.getrandbits(28) << 12 | shop, "bucket": draw.randrange(BUCKETS), "amount": amount}
-        return {"account": account, "id": row, "ts": time_text(self._times[account][row]), **values}
+        fee = amount if values["bucket"] == FEE_BUCKET else None
+        return {"account": account, "id": row, "ts": time_text(self._times[account][row]), "fee": fee, **values}
 
     def _write(self, method: str, path: str, rows: list[dict[str, object]]) -> bool:
         self._count += 1
@@ -154,7 +157,7 @@ def question(op: str, accounts: list[int], draw: random.Random) -> Request:
     elif kind < 0.42:
         filters["bucket"] = draw.randrange(2)
     listed = draw.sample(accounts, min(len(accounts), draw.choice((1, 1, 3, 20)))) if draw.random() < 0.25 else None
-    route = draw.choice(("ledger/tops", "ledger/summary"))
+    route = draw.choice(("ledger/tops", "ledger/tops", "ledger/summary", "ledger/summary", "ledger/fees"))
     return census(op, listed, draw.choice(TOPS), route, **filters)
 
 

@@ -4,7 +4,7 @@ import collections
 import itertools
 
 from .history import Fingerprint, History, Life, Row, best_first, ranking
-from .record import IDS_A_SECOND
+from .record import FEE_BUCKET, IDS_A_SECOND
 
 SHOPS = [(low % 1024) >> (low // 1024) for low in range(4096)]  # By a mark's low bits, as in service/witness.h.
 
@@ -45,6 +45,13 @@ class Window:
     def extremes(self, states: dict[int, int]) -> list[int | None]:
         amounts = [row.amount for account, state in states.items() for row in self._rows(account, state)]
         return [min(amounts, default=None), max(amounts, default=None)]
+
+    def least_fees(self, states: dict[int, int]) -> list[tuple[int, int | None]]:
+        """Ranked. The accounts that have rows but no fee come last."""
+        held = {account: rows for account, state in states.items() if (rows := self._rows(account, state))}
+        fees = {account: [row.amount for row in rows if row.bucket == FEE_BUCKET] for account, rows in held.items()}
+        ranked = best_first((account, min(each)) for account, each in fees.items() if each)
+        return [*ranked, *((account, None) for account in sorted(fees) if not fees[account])]
 
     def rankings(self, states: dict[int, int]) -> Rankings:
         shops: dict[int, int] = collections.defaultdict(int)

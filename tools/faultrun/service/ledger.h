@@ -13,6 +13,7 @@ constexpr Column<"faultrun_ledger.ts", Time> ts;
 constexpr Column<"faultrun_ledger.mark", std::int64_t> mark;
 constexpr Column<"faultrun_ledger.bucket", std::int64_t> bucket;
 constexpr Column<"faultrun_ledger.amount", std::int64_t> amount;
+constexpr Column<"faultrun_ledger.fee", std::optional<std::int64_t>> fee;
 
 // The rows that each version counted. Unlike a minimum and a maximum, this can be subtracted from.
 using Versions = Tally<std::int64_t, Count>;
@@ -101,6 +102,37 @@ struct Summary : Route<Version, Summary<Version>> {
                  {"versions", Summary::json_versions(args, all.versions)},
                  {"accounts", all.accounts},
                  {"extremes", std::vector<Json>{all.least, all.most}}});
+  }
+};
+
+// Ranks accounts by their least fee. Most rows have none, so some accounts have no value to rank by.
+template <std::int64_t Version>
+struct Fees : Route<Version, Fees<Version>> {
+  using Args = typename witness::Window<Version>::Args;
+  struct Partial {
+    Tally<std::int64_t, witness::Marks> accounts;
+    LocalTop<account, Min<>> fees;
+    Versions versions;
+    TH_FIELDS(accounts, fees, versions)
+  };
+
+  static std::int64_t partition_args(const Args& args) { return args.k; }
+
+  static void partition(std::int64_t k, Rows<account, mark, fee> rows, Partial& out) {
+    out.fees.keep(k);
+    for (auto [row_account, row_mark, row_fee] : rows) {
+      add_to_each(out.accounts[row_account], row_mark);
+      out.fees[row_account].add(row_fee);
+      ++out.versions[Version];
+    }
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"tag", args.tag},
+                 {"accepted", args.accepted},
+                 {"versions", Fees::json_versions(args, all.versions)},
+                 {"accounts", all.accounts},
+                 {"fees", table(all.fees, "account", "fee")}});
   }
 };
 

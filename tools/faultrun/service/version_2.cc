@@ -7,3 +7,4 @@ TH_ROUTE("POST /cached", witness::Census<2, witness::Mode::cached>);
 TH_ROUTE("POST /window", witness::Window<2>);
 TH_ROUTE("POST /ledger/tops", ledger::Tops<2>);
 TH_ROUTE("POST /ledger/summary", ledger::Summary<2>);
+TH_ROUTE("POST /ledger/fees", ledger::Fees<2>);
