@@ -141,6 +141,7 @@ def summary(record: Record) -> str:
         calls = [
             call for call in record.of_kind("call") if cut["since"] + ROUTED_AFTER_S < call.sent < call.done < cut["at"]
         ]
+        calls = [call for call in calls if not call.request.deadline_ms]  # Bursts are meant to fail.
         refused = sum(call.inconclusive() for call in calls)
         lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls failed")
     for name in ("backup", "purge"):
