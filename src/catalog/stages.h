@@ -9,7 +9,7 @@
 namespace th {
 
 // The way from the catalog's placement to the replicas of `target`, in stages that each move either partitions'
-// replicas or their leaders. A host's small slices are of the very partitions that it leads, so each change of those
+// replicas or their leaders. A host's cached partials are of the very partitions that it leads, so each change of those
 // costs it all of them, however small. Hence leaders change in at most two bursts, and never in a trickle:
 //
 //   1. Replicas move, except those that lead.

@@ -88,6 +88,9 @@ bool Cluster::ready() const { return parts_->reporter.ready(); }
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::set_stocked(bool stocked) { parts_->reporter.set_stocked(stocked); }
+void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
+  parts_->steward.on_leader_notice(std::move(prepare));
+}
 void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
   parts_->steward.on_coming_partitions(std::move(prepare));
 }

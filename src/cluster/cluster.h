@@ -59,6 +59,9 @@ class Cluster {
   void set_warm(bool warm);
   // Whether this node has stored the artifacts that others count on it to keep. It does not become ready before.
   void set_stocked(bool stocked);
+  // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
+  // a while if it returns true.
+  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);
   // `prepare` is told again and again of the partitions that this node is about to lead, and returns whether to wait.
   void on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare);
   // `fill_in` adds what higher modules know to this node's report.

@@ -24,6 +24,7 @@ class Steward {
   bool holds_its_groups() const;
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
+  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
   void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
   void step_aside(Task done);
 
@@ -44,6 +45,7 @@ class Steward {
   Warmer warmer_;
   HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
+  Fn<bool(std::vector<PartitionId>)> prepare_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.

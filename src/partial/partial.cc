@@ -104,7 +104,7 @@ struct FirstReply {
 
 }  // namespace
 
-Partial::Partial() = default;
+Partial::Partial(std::uint32_t depth) : depth_(depth) {}
 Partial::Partial(Partial&&) noexcept = default;
 Partial& Partial::operator=(Partial&&) noexcept = default;
 Partial::~Partial() = default;
@@ -120,7 +120,7 @@ Result<> Partial::add(std::shared_ptr<const Tallies> tallies, const abi::Budget&
     return Footprint::of(only_->views()).check(budget);
   }
   if (!merged_) {
-    merged_ = std::make_unique<MergedTallies>();
+    merged_ = std::make_unique<MergedTallies>(depth_);
     TH_TRY(merged_->add(std::exchange(only_, nullptr)->views(), budget));
   }
   return merged_->add(tallies->views(), budget);

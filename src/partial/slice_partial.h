@@ -12,7 +12,7 @@ namespace th {
 // A large ranked tally may be *abridged*: it then lists only the keys of a roster, exactly, and bounds all others.
 class SlicePartial {
  public:
-  // The depths (see RowSource) at which a function gives every key: tallied, or perhaps with one entry for each row.
+  // The depths (see Partial) at which a function gives every key: tallied, or perhaps with one entry for each row.
   static constexpr std::uint32_t kTallied = abi::kKeepAll;
   static constexpr std::uint32_t kListed = abi::kListRows;
 

@@ -133,6 +133,12 @@ void Predicate::test_new_codes() {
   }
 }
 
+Range Predicate::bounds() {
+  if (test_ == Test::text) test_new_codes();
+  if (test_ != Test::text && test_ != Test::listed) return range().value_or(Range::all());
+  return numbers_.empty() ? Range() : Range{numbers_.front(), numbers_.back()};
+}
+
 void Predicate::keep_texts(const ColumnView& column, Run run, std::uint64_t* mask) {
   if (column.own_codes) {
     return keep_if(run.size(), mask, [&](std::uint32_t at) { return passes(column.text_at(run.begin + at)); });

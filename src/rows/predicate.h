@@ -42,6 +42,8 @@ class Predicate {
   std::uint32_t position() const { return position_; }
   // The numbers that pass, if they form one range.
   std::optional<Range> range() const { return test_ == Test::inside ? std::optional(range_) : std::nullopt; }
+  // Contains the stored number of every row that passes, given shared codes.
+  Range bounds();
 
   // Clears the bits of the rows that fail.
   void keep(const ColumnView& column, Run run, std::uint64_t* mask);

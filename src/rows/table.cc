@@ -50,6 +50,28 @@ Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t
   return places;
 }
 
+// Ranges that contain the orders of these rows, which are sorted. Caches hold recent rows, so those are read, and the
+// others get one range.
+std::vector<Range> orders_of(const TableVersion& version, std::span<const Place> places) {
+  constexpr std::size_t kMostRead = Removals::kRemembered / 4;
+  const std::uint32_t position = version.layout->shape->order.value_or(0);
+  RowReader reader(version);
+  std::vector<Range> orders;
+  Range others;
+  for (auto place = places.rbegin(); place != places.rend(); ++place) {
+    if (orders.size() < kMostRead) {
+      if (const Result<Value> order = reader.cell(*place, position)) {
+        orders.emplace_back().include(std::get<std::int64_t>(*order));
+        continue;
+      }
+    }
+    const bool in_memory = place->segment == Place::kMemory;
+    others = others | (in_memory ? version.memory_order : version.layout->segments[place->segment].order);
+  }
+  if (!others.empty()) orders.push_back(others);
+  return orders;
+}
+
 // The merged blocks, without the rows that were deleted from their sources meanwhile. `now` are those sources.
 std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now) {
   std::vector<Segment> segments;
@@ -82,6 +104,7 @@ std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now
 Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments)
     : home_(std::move(home)),
       version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {
+  version_.history = History(version_.orders());
   version_.journal = std::make_shared<Journal>();
   if (home_->keys) version_.key_files = std::make_shared<KeyFiles>(home_, version_.layout);
 }
@@ -116,6 +139,8 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
     const std::int64_t value = std::get<std::int64_t>(row[*order]);
     version_.memory_order.include(value);
     version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, {value, value});
+    const std::uint32_t most_late_rows = std::max(std::min(most_rows, resting_rows(shape())) / 2, kLeastMemoryRows);
+    version_.history.add(version_.layout->shape, row, value, hash, most_late_rows);
   } else {
     version_.memory_order = Range::all();
     version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, Range::all());
@@ -163,6 +188,7 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
   }
   if (kept.size() < version_.layout->segments.size()) set_segments(std::move(kept));
   if (version_.live_rows() < rows_before) {
+    version_.history.expire(before);
     version_.position = version_.journal->add({.orders = {INT64_MIN, before - 1}});
   }
   return rows_before - version_.live_rows();
@@ -171,6 +197,11 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
 std::uint64_t Table::kill(std::vector<Place> places) {
   if (places.empty()) return 0;
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
+  if (shape().order && version_.history.watched()) {
+    version_.history.remove(orders_of(version_, places));
+  } else {
+    version_.history.start_epoch();
+  }
   places.erase(std::ranges::unique(places).begin(), places.end());
   for (auto place = places.begin(); place != places.end();) {
     Change change{.kind = Change::Kind::removed, .orders = version_.memory_order};
@@ -211,11 +242,13 @@ std::uint64_t Table::mark_dead(std::vector<Place> places) {
 
 void Table::reshape(std::shared_ptr<const Shape> shape) {
   seal();
+  version_.history.start_epoch();
   version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
   if (version_.key_files) version_.key_files->follow(version_.layout);
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
+  version_.history.add_unseen(image.summary.order);
   version_.position = version_.journal->add({.orders = image.summary.order});
   std::vector<Segment> segments = version_.layout->segments;
   segments.push_back({std::make_shared<const Block>(home_, version_.layout->shape, std::move(image)), std::move(dead)});
@@ -232,6 +265,7 @@ void Table::seal() {
   sealed_rows_ = version_.memory_rows;
   memory_ = nullptr;
   version_ = {.layout = std::move(version_.layout),
+              .history = std::move(version_.history),
               .journal = std::move(version_.journal),
               .position = version_.position,
               .key_files = std::move(version_.key_files)};

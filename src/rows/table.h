@@ -54,7 +54,7 @@ class Table {
   void append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come);
   // Deletes live rows, which may be listed more than once, and returns their number.
   std::uint64_t kill(std::vector<Place> places);
-  // As kill(), for a caller who tells the journal itself.
+  // As kill(), for a caller who tells the history itself.
   std::uint64_t mark_dead(std::vector<Place> places);
   void set_segments(std::vector<Segment> segments);
 

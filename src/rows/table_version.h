@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rows/block.h"
+#include "rows/history.h"
 #include "rows/journal.h"
 #include "rows/memory_table.h"
 #include "rows/row_set.h"
@@ -45,6 +46,7 @@ struct TableVersion {
   DeadRows memory_dead;
   std::uint32_t memory_rows = 0;
   Range memory_order;
+  History history;  // Of a table with an order column.
   std::shared_ptr<Journal> journal;
   std::uint64_t position = 0;           // In the journal.
   std::shared_ptr<KeyFiles> key_files;  // May be null.

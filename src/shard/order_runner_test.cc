@@ -39,10 +39,16 @@ std::string random_window(Host& host) {
   return text;
 }
 
-// Runs the job until it is served from slices, and says whether it came to that.
-bool reaches_slices(Host& host, const Job& job) {
-  for (int i = 0; i < 5; ++i) {
-    if (host.expect_same_with_runner(job, host.versions()).cached_rows > 0) return true;
+std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds != nullptr ? std::stoull(seeds) : usual;
+}
+
+// Runs the job until it is served by a copy, and says whether it came to that.
+bool reaches_copy(Host& host, const Job& job, int orders = 60) {
+  for (int i = 0; i < orders; ++i) {
+    if (host.expect_same_with_runner(job, host.versions()).on_copy) return true;
+    host.world().run_for(5ms);
   }
   return false;
 }
@@ -65,19 +71,26 @@ TEST(OrderWithKeys, GivesWhatAFilterGivesWhileRowsChange) {
   EXPECT_GT(probe_counter("partitions_joined"), 0);
 }
 
-TEST(OrderRunner, GivesWhatAScanGivesUnderEveryKindOfFilterWhileRowsChange) {
+TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
+  const std::array probes{"table_copy.page_sorted",   "table_copy.lacks_partitions", "table_copy.pages_merged",
+                          "table_copy.ended",         "table_copy.trimmed",          "copy_cache.outgrown",
+                          "running_partial.abridged", "copy_run.tallied_in_full"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
-  for (std::uint64_t seed = 1; seed <= 80 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(120) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
     Limits& limits = host.world().limits();
-    limits.slice_rows = host.random().one_of<std::uint32_t>({256, 1024, 4096});
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = host.random().one_of<std::uint32_t>({1, 4});
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 256, 24576});
     if (host.random().chance(0.2)) limits.partial_cache_bytes = 256_KiB;
     const double lateness = host.random().one_of({0.05, 0.5});
     const double unrest = host.random().one_of({0.0, 0.01, 0.04});
     const auto route = static_cast<std::uint32_t>(seed % kRoutes);
     const std::array kinds{static_cast<std::int64_t>(seed % kFilterKinds), host.below(kFilterKinds)};
+    const double churn = host.random().one_of({0.0, 0.05});
+    std::optional<std::uint32_t> absent;
     std::vector<Versions> recent;
     for (int step = 0; step < 300; ++step) {
       for (std::int64_t i = host.below(host.random().chance(0.02) ? 300 : 8); i > 0; --i)
@@ -88,16 +101,23 @@ TEST(OrderRunner, GivesWhatAScanGivesUnderEveryKindOfFilterWhileRowsChange) {
       const std::int64_t kind = host.random().pick(kinds);
       const Job job = Host::job_for(route, random_window(host) + random_filter(host, kind));
       if (host.random().chance(0.3)) recent.clear();
-      recent.push_back(host.versions());
-      const int hit = host.expect_same_with_runner(job, recent.back()).cached_rows > 0 ? 1 : 0;
+      if (host.random().chance(churn)) {
+        absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+        recent.clear();
+      }
+      recent.push_back(host.versions(absent));
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
+      const int hit = outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
       route_hits[route] += hit;
       filter_hits[kind] += hit;
-      if (host.random().chance(0.2)) host.expect_same_with_runner(job, recent.front(), recent);
+      // Beside a copy that lacks a partition, old and new versions could mix.
+      if (churn == 0 && host.random().chance(0.2)) host.expect_same_with_runner(job, recent.front(), recent);
+      EXPECT_LE(host.metric("partial_cache_bytes"), static_cast<double>(limits.partial_cache_bytes));
     }
   }
   for (const int count : route_hits) EXPECT_GT(count, 200);
-  // Two bounds that both keep changing share little.
-  for (int kind = 0; kind < kFilterKinds; ++kind) EXPECT_GT(filter_hits[kind], kind == 1 ? 50 : 200) << kind;
+  for (const int count : filter_hits) EXPECT_GT(count, 200);
+  for (const char* probe : probes) EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) {
@@ -106,7 +126,10 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
   for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    host.world().limits().slice_rows = host.random().one_of<std::uint32_t>({256, 4096});
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
     const auto end_or = [&](std::int64_t usual) {
       return host.random().chance(0.5) ? host.random().pick(kEnds) : usual;
     };
@@ -123,39 +146,201 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
         if (host.random().chance(0.5)) arguments += fmt::format(R"(,"{}":{})", name, end_or(usual));
       }
       const Job job = Host::job_for(seed % kRoutes, arguments);
-      hits += host.expect_same_with_runner(job, host.versions()).cached_rows > 0 ? 1 : 0;
+      hits += host.expect_same_with_runner(job, host.versions()).on_copy ? 1 : 0;
       if (step % 10 == 0) host.expect_same_with_keys(job, {1, 2, 3, host.below(900)});
     }
   }
   EXPECT_GT(hits, 300);
 }
 
-TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job job = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan / 2));
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (int step = 0; step < 100; ++step) {
+    for (int i = 0; i < 10; ++i) host.insert(1 + host.below(100));
+    host.expire(step);
+    ASSERT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy) << step;
+  }
+  host.expire(kSpan / 2 + 50);
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+}
+
+// Rows share orders, change twice between two orders, go before any order has seen them, and come back.
+TEST(OrderRunner, ACopyFollowsReplacesAndDeletes) {
+  int orders = 0;
+  int on_copy = 0;
+  int on_partials = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(80) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    host.world().limits().slice_rows = 4096;
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    const std::int64_t kind = host.below(kFilterKinds);
+    for (int step = 0; step < 250; ++step) {
+      for (std::int64_t i = host.below(12); i > 0; --i) host.insert(host.below(host.random().chance(0.1) ? kSpan : 3));
+      const std::int64_t reach = host.random().one_of<std::int64_t>({4, 200, host.clock()});
+      for (std::int64_t i = host.random().chance(0.15) ? 1 + host.below(4) : 0; i > 0; --i) {
+        const std::int64_t id = host.clock() - 1 - host.below(reach);
+        const std::int64_t way = host.below(10);
+        if (way < 6) host.replace(id, way < 3 ? id : host.clock() + 5 - host.below(kSpan));
+        if (way >= 6) way < 9 ? host.erase(id) : host.erase_account_of(id);
+      }
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const std::int64_t to = host.clock() + 10 - host.below(host.random().chance(0.5) ? 20 : kSpan / 4);
+      const Job job = Host::job_for(
+          seed % kRoutes, fmt::format(R"("k":2,"from":{},"to":{}{})", to - kSpan / 2 - host.below(kSpan / 2), to,
+                                      random_filter(host, kind)));
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+      ++orders;
+      on_copy += outcome.on_copy ? 1 : 0;
+      on_partials += outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(on_copy, orders / 2);
+  EXPECT_GT(on_partials, orders / 8);
+  for (const char* probe : {"table_copy.mended", "copy_cache.outdated", "table_copy.page_sorted"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+TEST(OrderRunner, ARemovalEndsOnlyThePartialsThatCoverItAndAFloodEndsTheCopy) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job older = Host::job_for(kMixed, R"("k":5,"from":100,"to":900)");
+  const Job newer = Host::job_for(kMixed, R"("k":5,"from":1000)");
+  const auto cached_rows = [&](const Job& job) {
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+    EXPECT_TRUE(outcome.on_copy);
+    return outcome.cached_rows;
+  };
+  ASSERT_TRUE(reaches_copy(host, older) && reaches_copy(host, newer));
+  host.replace(1500, 1500);
+  EXPECT_EQ(cached_rows(older), 801);
+  EXPECT_EQ(cached_rows(newer), 0);
+  host.erase(500);
+  EXPECT_EQ(cached_rows(newer), 1001);
+  EXPECT_EQ(cached_rows(older), 0);
+  EXPECT_EQ(cached_rows(older), 800);
+
+  bool on_copy = true;
+  for (int step = 0; step < 100 && on_copy; ++step) {
+    for (int i = 0; i < 20; ++i) host.erase(host.below(kSpan));
+    on_copy = host.expect_same_with_runner(newer, host.versions()).on_copy;
+  }
+  EXPECT_FALSE(on_copy);
+}
+
+TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(job, host.versions(1));
+  host.world().run_for(1s);
+  ASSERT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  for (const std::optional<std::uint32_t> absent : {std::optional<std::uint32_t>(), std::optional(1U)}) {
+    host.insert(5);
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions(absent));
+    EXPECT_TRUE(outcome.on_copy);
+    EXPECT_GT(outcome.cached_rows, kSpan / 2);
+  }
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions(0)).on_copy);
+}
+
+TEST(OrderRunner, ABurstOnAColdHostWaitsForTheCopyAndBuildsOnItself) {
+  int with_copy = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    host.world().limits().scan_slice = 60ms;
     std::vector<Job> jobs;
     for (int i = 0; i < 200; ++i) {
       const std::string window = fmt::format(R"("k":2,"from":{})", host.below(kSpan / 16));
       jobs.push_back(Host::job_for(seed % kRoutes, window + random_filter(host, 0)));
     }
     const auto outcomes = host.expect_same_in_a_burst(jobs);
-    EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& one) { return one.cached_rows > 0; }), 130);
+    if (!reaches_copy(host, jobs[0])) continue;  // It has too many labels, and the copy that they waited for failed.
+    ++with_copy;
+    EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& one) { return one.on_copy && one.cached_rows > 0; }), 130);
   }
+  EXPECT_GT(with_copy, 10);
+  EXPECT_LT(with_copy, 20);
+}
+
+TEST(OrderRunner, TheCopyOfOtherPartitionsHasTheRowsAndColumnsOfTheLast) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job rare = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  const Job usual = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan * 3 / 4));
+  ASSERT_TRUE(reaches_copy(host, rare));
+  const double copies = host.count("table_copies_total");
+  for (int i = 0; i < 60; ++i) host.expect_same_with_runner(usual, host.versions(1));
+  EXPECT_TRUE(host.expect_same_with_runner(rare, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
+TEST(OrderRunner, ACopyThatWasMadeAheadServesTheFirstOrderWithTheRowsWrittenSince) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  EXPECT_FALSE(host.prepare_for(host.versions(1))) << "no copy is in use";
+  ASSERT_TRUE(reaches_copy(host, job));
+  const double copies = host.count("table_copies_total");
+  EXPECT_TRUE(host.prepare_for(host.versions(1)));
+  EXPECT_TRUE(host.world().run_until([&] { return !host.prepare_for(host.versions(1)); }));
+  for (int row = 0; row < 20; ++row) host.insert(row % 4 == 0 ? 10 : 0);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
+TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (const std::uint64_t rows : {kSpan * 2 / 3, kSpan / 6}) {
+    job.budget.rows = rows;
+    EXPECT_FALSE(reaches_copy(host, job, 10));
+    EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).disclosure.has_value(), rows > kSpan / 2);
+  }
+  job = Host::job_for(kMixed, R"("k":5)");
+  host.world().limits().whole_tally_keys = 32;
+  job.budget.keys = 200;
+  EXPECT_FALSE(reaches_copy(host, job, 10));
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
 }
 
 TEST(OrderRunner, AReceiptCountsEachPartition) {
   Host host(1);
-  host.world().limits().slice_rows = 256;
+  host.world().limits().scan_slice = 60ms;
   Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
   job.wants_receipt = true;
-  ASSERT_TRUE(reaches_slices(host, job));
   const Versions versions = host.versions();
   const OrderRun::Outcome outcome = host.expect_same_with_runner(job, versions);
   for (std::size_t at = 0; at < versions.size(); ++at) {
     EXPECT_EQ(outcome.details[at].rows, versions[at]->stored_rows());
     EXPECT_EQ(outcome.details[at].index, versions[at]->index());
+  }
+}
+
+TEST(OrderRunner, HoldsNoCopyWhenIdleTurnedOffOrShortOfRoom) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  EXPECT_GT(host.metric("table_copy_bytes"), 0);
+  host.world().run_for(81s);
+  EXPECT_EQ(host.metric("table_copy_bytes"), 0);
+  EXPECT_EQ(host.metric("partial_cache_bytes"), 0);
+  for (const std::uint64_t bytes : {0, 20'000}) {
+    host.world().limits().table_copy_bytes = bytes;
+    EXPECT_FALSE(reaches_copy(host, job));
   }
 }
 

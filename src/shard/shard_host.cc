@@ -59,6 +59,17 @@ ReplyBox& ShardHost::box(NodeId coordinator) {
   return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
 }
 
+bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
+  const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();
+  std::vector<OrderRun::Shard> shards;
+  for (const PartitionId partition : partitions) {
+    auto version = version_of(replicas_, group_of(partition));
+    if (!version) return false;
+    shards.push_back({shards.size(), versions->emplace_back(std::move(version)).get()});
+  }
+  return !shards.empty() && runner_.copy_keeper().prepare({{std::move(partitions)}, shards, versions});
+}
+
 void ShardHost::on_wave(NodeId from, Wave wave) {
   waves_.Increment();
   ReplyBox& replies = box(from);

@@ -34,6 +34,8 @@ class ShardHost {
   };
   void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   ReplyBox& box(NodeId coordinator);
+  // For the partitions, ascending, that this host is about to lead. Returns whether it is still at work.
+  bool prepare_to_lead(std::vector<PartitionId> partitions);
   slices::Standby& standby() { return standby_; }
   KeptStore& kept() { return kept_; }
   const ReuseAudit& audit() const { return audit_; }

@@ -58,6 +58,7 @@ class Host {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
     world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
     if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
+    world_.limits().table_copy_partitions = 1;
     for (std::uint32_t i = 0; i < kPartitions; ++i) {
       replicas_.emplace_back(env_, store_, std::to_string(i));
       TH_CHECK(replicas_.back().apply(PutTable{kTable, 1, schema()}));
@@ -197,6 +198,10 @@ class Host {
       EXPECT_EQ(seen(outcomes[at], jobs[at]).partial, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
     }
     return outcomes;
+  }
+  bool prepare_for(const Versions& versions) {
+    const OrderRun::Setup setup = setup_for({}, versions);
+    return runner().copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
   }
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }

@@ -175,7 +175,7 @@ class RandomRun {
     }
   }
 
-  // A spell of calls that differ only in their filters, which hosts serve from slices and bands.
+  // A spell of calls that differ only in their filters, which hosts serve from table copies.
   void browse() {
     constexpr int kCalls = 16;
     const auto k = random_.one_of<std::size_t>({0, 1, 1});

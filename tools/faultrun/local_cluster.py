@@ -25,7 +25,9 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And slices, abridged tops and moves of leaders.
+    # And table copies, abridged tops and moves of leaders.
+    "table_copy_price": "1",
+    "whole_tally_keys": "64",
     "slice_rows": "64",
     "balance_from_rows": "1",
     "balance_above_percent": "0",

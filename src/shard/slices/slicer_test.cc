@@ -11,7 +11,10 @@ constexpr std::uint32_t kRoutes = 6;
 constexpr std::uint32_t kTotals = 0;
 constexpr std::uint32_t kSums = 1;
 
-void slice_by(Host& host, std::uint32_t slice_rows) { host.world().limits().slice_rows = slice_rows; }
+void slice_by(Host& host, std::uint32_t slice_rows) {
+  host.world().limits().table_copy_bytes = 0;
+  host.world().limits().slice_rows = slice_rows;
+}
 
 std::uint64_t seeds_or(std::uint64_t usual) {
   const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)

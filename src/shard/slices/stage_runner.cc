@@ -43,7 +43,9 @@ Result<> StageRunner::bind(const ScanSpec& input, const rows::TableVersion& tabl
 Result<bool> StageRunner::open_next() {
   for (; !readings_.empty(); readings_ = readings_.subspan(1), next_ = 0) {
     const auto& [input, members, stretches, ranges] = readings_.front();
-    if (next_ == 0 && (++next_, !stretches.empty())) {
+    const bool begins = next_ == 0;
+    if (begins) next_ = 1;
+    if (begins && !stretches.empty()) {
       TH_TRY(bind(input, *members[0].table));
       scan_->open(stretches);
       return true;

@@ -57,7 +57,7 @@ class WindowSum {
   Result<bool> add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms);
   Result<> cover(const Scope& scope, Range range, Level level, Terms& terms);
   Result<> add_slices(const Scope& scope, Range slices, Level level, Terms& terms);
-  Result<> add_slice(const Scope& scope, Range range, Level level, Terms& terms);
+  Result<> add_slice(const Scope& scope, Range range, Level level, Terms& sum);
   Result<bool> add_kept(const Scope& scope, Range range, Terms& terms);
   Result<Shared> patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch, const Rosters* rosters);
   Shared keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows);

@@ -1,4 +1,4 @@
-// Additive stages with every kind of tally, for the tests of slices.
+// Additive stages with every kind of tally, for the tests of cached partials.
 
 #include <tallyhost/service.h>
 
