@@ -106,15 +106,6 @@ bool may_pass_a_lowered_cap(const Limits& limits, const abi::Budget& budget, con
   return budget.rows < limits.default_budget.rows && sum.rows > budget.rows;
 }
 
-// Adding to whole tallies with nearly a key for each row costs more than a scan, which holds only its leaders. A band's
-// family seldom has the same inside twice, so it gains only from much smaller ones.
-bool is_cheaper_plainly(const Sizes& sizes, const SliceOrder& order) {
-  const auto bytes = static_cast<double>(order.family->slice_bytes(false, order.rows));
-  const double bytes_for_a_row = order.band ? sizes.bytes_for_a_row / 2 : 2 * sizes.bytes_for_a_row;
-  return order.rows <= sizes.turn && bytes > sizes.bytes_for_a_row * sizes.of_a_partition &&
-         bytes > bytes_for_a_row * order.rows;
-}
-
 }  // namespace
 
 Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
@@ -135,9 +126,6 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
     return job.wants_receipt ? sum_apart(sums, scope, order, details) : sum_and_remember(sums, scope, order.window);
   };
   const auto recalled = job.wants_receipt ? std::nullopt : sums.recall(scope, order.window).value_or(std::nullopt);
-  if (!recalled && !*order.abridges && is_cheaper_plainly(shelf->sizes, order) && !family.wants_lesson(expected_rows)) {
-    return Plainly{};
-  }
   Result<Slice> sum = recalled ? *recalled : add_up();
   if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
   // Bounds that would not prove this host's own top will not prove that of all hosts.
@@ -151,10 +139,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (!sum) return stall_of(sums, scope);
   if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
   if (rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
-  if (sums.rosters() == nullptr && !recalled) {
-    family.note_slice(false, rows, sum->partial.size_bytes());
-    learn_from(*shelf, family, order.window, *sum);
-  }
+  if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, *sum);
 
   Abridgement abridgement = sum->partial.abridgement(sum->rows);
   if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows);

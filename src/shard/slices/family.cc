@@ -18,8 +18,6 @@ constexpr int kMostDoubt = 4 * kDoubtOfAFailure;
 constexpr std::uint64_t kMostLearntKeysForABucket = 1;
 // A new era costs all of a family's slices, which only a window of this many leaves is worth.
 constexpr double kLeavesWorthAnEra = 16;
-// Unless the family has had no window of this many times the rows.
-constexpr double kLongerIfNotAlike = 4;
 // Each step shrinks the ceiling about as much, and multiplies a slice's size. Beyond the last, the data counts as flat.
 constexpr std::uint32_t kFinerBy = 4;
 constexpr std::uint32_t kFinest = 16;
@@ -75,7 +73,6 @@ std::size_t Family::octave(double rows) {
 bool Family::should_abridge(double rows) {
   if (rows < sizes_.abridged) return false;
   const std::lock_guard lock(mutex_);
-  most_rows_ = std::max<double>(most_rows_, rows);
   int& doubt = doubts_[octave(rows)];
   const bool trusted = doubt <= kDoubtOfAFailure;
   doubt = std::max(doubt - (trusted ? kTrustOfASuccess : 1), 0);
@@ -86,19 +83,7 @@ void Family::note_failure(double rows, Failure failure) {
   const std::lock_guard lock(mutex_);
   int& doubt = doubts_[octave(rows)];
   doubt = failure == Failure::mended ? std::min(doubt + kDoubtOfAFailure, kMostDoubt) : kMostDoubt;
-  owes_lesson_ = owes_lesson_ || teaches(rows);
-}
-
-bool Family::is_among_longest(double rows) const { return most_rows_ <= kLongerIfNotAlike * rows; }
-
-// The winners of a short window are chance to a family that has long ones.
-bool Family::teaches(double rows) const {
-  return rows >= sizes_.leaf || (rows >= sizes_.of_a_partition && is_among_longest(rows));
-}
-
-bool Family::wants_lesson(double rows) {
-  const std::lock_guard lock(mutex_);
-  return owes_lesson_ && teaches(rows);
+  owes_lesson_ = owes_lesson_ || rows >= sizes_.leaf;
 }
 
 Family::Seeding Family::rosters_for(std::span<const PartitionId> partitions) {
@@ -136,15 +121,7 @@ std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePar
     std::optional<Rosters> taught = old.taught(whole.views(), lesson);
     if (taught && taught->learnt_keys() <= kMostLearntKeysForABucket * old.buckets() && suffice(*taught)) return taught;
   }
-  const bool is_long = rows >= kLeavesWorthAnEra * sizes_.leaf;
-  if (!is_long && !is_among_longest(rows)) return std::nullopt;
-  // A host seldom proves a local top by itself, and need not. A short window's slices are cheap enough to try it out.
-  if (!is_long && old.has_local_top()) {
-    if (old.buckets() * kFinerBy <= kFinest * sizes_.buckets) {
-      return Rosters(old.era() + 1, old.buckets() * kFinerBy).seeded(whole.views());
-    }
-    return std::nullopt;
-  }
+  if (rows < kLeavesWorthAnEra * sizes_.leaf) return std::nullopt;
   for (std::uint32_t buckets = old.buckets(); buckets <= kFinest * sizes_.buckets; buckets *= kFinerBy) {
     if (Rosters fresh = Rosters(old.era() + 1, buckets).seeded(whole.views()); suffice(fresh)) return fresh;
   }
@@ -153,7 +130,7 @@ std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePar
 
 bool Family::learn(const SlicePartial& whole, double rows) {
   std::unique_lock lock(mutex_);
-  if (!teaches(rows) || !std::exchange(owes_lesson_, false)) return false;
+  if (rows < sizes_.leaf || !std::exchange(owes_lesson_, false)) return false;
   const auto old = rosters_;
   lock.unlock();
   std::optional<Rosters> better = better_rosters(*old, whole, rows);

@@ -68,8 +68,6 @@ class Family {
   Seeding rosters_for(std::span<const PartitionId> partitions);
   // The sample is of `seeding.unsampled` alone. It does nothing if the rosters have changed meanwhile.
   void seed(const Seeding& seeding, const SlicePartial& sample);
-  // Whether learn() has a use for such an order.
-  bool wants_lesson(double rows);
   // From the whole tallies of an order with this many matching rows. Returns whether the window's abridged slices lack
   // keys that it has learnt.
   bool learn(const SlicePartial& whole, double rows);
@@ -78,8 +76,6 @@ class Family {
   // Tables by size have an entry for each power of two.
   static constexpr std::size_t kOctaves = 64;
   static std::size_t octave(double rows);
-  bool is_among_longest(double rows) const;
-  bool teaches(double rows) const;
   std::optional<Rosters> better_rosters(const Rosters& old, const SlicePartial& whole, double rows) const;
 
   const std::uint64_t id_;
@@ -89,7 +85,6 @@ class Family {
   std::array<std::array<std::atomic<std::uint64_t>, kOctaves>, 2> slice_bytes_{};
   std::atomic<double> selectivity_ = 1;
   std::atomic<Instant> rests_until_;
-  std::atomic<double> most_rows_ = 0;  // That match in any order.
 
   std::mutex mutex_;  // Guards the rest.
   std::array<int, kOctaves> doubts_{};
