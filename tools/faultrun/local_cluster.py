@@ -25,7 +25,7 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And table copies, abridged tops and moves of leaders.
+    # And slices, table copies, abridged tops and moves of leaders.
     "table_copy_price": "1",
     "whole_tally_keys": "64",
     "slice_rows": "64",
@@ -37,6 +37,8 @@ LIMITS = {
     "expire_rows_interval": "2s",
     "transfer_chunk_bytes": "64KiB",
 }
+# A host here leads too few partitions for a table copy. Every other one makes copies anyway, and the rest use slices.
+LIMITS_OF_ODD_NODES = {"table_copy_partitions": "1"}
 
 
 class Node:
@@ -124,7 +126,8 @@ class LocalCluster:
         command = [str(self._program), "node", f"--id={node.id}", f"--data-dir={node.data}", "--cores=1"]
         command += [f"--listen={node.host}:{CLIENT_PORT}", f"--peer-listen={node.host}:{PEER_PORT}"]
         command += [f"--advertise={node.host}:{RELAY_PORT}", f"--seeds={seeds}", f"--secret-file={self._secret}"]
-        command += [f"--set={name}={value}" for name, value in self._limits.items()]
+        limits = (LIMITS_OF_ODD_NODES if node.id % 2 else {}) | self._limits
+        command += [f"--set={name}={value}" for name, value in limits.items()]
         environment = {**os.environ, "TALLYHOST_BOOT_DIR": str(node.boot_memory)}
         with node.log.open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
