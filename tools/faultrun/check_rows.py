@@ -7,10 +7,16 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from .forked import forked_map
 from .history import Fingerprint, History, Row, Write, by_op
 from .record import Exchange, Record, time_us
 from .verdict import Verdict
 from .views import WholeAccounts, Window
+
+READS_A_BATCH = 500  # About a second's work.
+
+# The earliest and the latest state that a read may have shown of each account. It selects the same rows of both.
+States = dict[int, tuple[int, int]]
 
 
 @dataclass
@@ -47,14 +53,32 @@ def shown(exchange: Exchange, answer: dict[str, Any], history: History) -> dict[
 
 
 def check_reads(record: Record, history: History, verdict: Verdict) -> None:
+    all_reads = list(reads(record))
+
+    def check_batch(first: int) -> tuple[Verdict, list[States]]:
+        found, states = Verdict(), []
+        for read in all_reads[first : first + READS_A_BATCH]:
+            with found.also_under(feature_of(read.exchange, history)):
+                states.append(check_read(read, history, found))
+        return found, states
+
+    shown_states: list[States] = []
+    for found, states in forked_map(check_batch, range(0, len(all_reads), READS_A_BATCH)):
+        verdict.add(found)
+        shown_states += states
     seen = dict.fromkeys(history.accounts, 0)  # The latest state that an ended read has shown.
-    ending: list[tuple[float, int, dict[int, list[int]]]] = []
-    for number, read in enumerate(reads(record)):
+    ending: list[tuple[float, int]] = []
+    for number, read in enumerate(all_reads):
         while ending and ending[0][0] < read.began:
-            for account, states in heapq.heappop(ending)[2].items():
-                seen[account] = max(seen[account], states[0])
-        with verdict.also_under(feature_of(read.exchange, history)):
-            heapq.heappush(ending, (read.ended, number, check_read(read, history, seen, verdict)))
+            for account, (earliest, _) in shown_states[heapq.heappop(ending)[1]].items():
+                seen[account] = max(seen[account], earliest)
+        check_order(read.exchange, shown_states[number], seen, verdict)
+        heapq.heappush(ending, (read.ended, number))
+
+
+def check_order(read: Exchange, states: States, seen: dict[int, int], verdict: Verdict) -> None:
+    behind = [account for account, (_, latest) in states.items() if latest < seen[account]]
+    verdict.expect("P2 order", not behind, lambda: f"{read}: accounts {behind} went back")
 
 
 def feature_of(read: Exchange, history: History) -> str | None:
@@ -74,18 +98,17 @@ def check_restore(record: Record, history: History, verdict: Verdict) -> None:
         if exchange.status == 200:
             with verdict.also_under("restore"):
                 read = Read(exchange, backups[-1]["began"], backups[-1]["at"])
-                check_read(read, history, dict.fromkeys(history.accounts, 0), verdict)
+                check_read(read, history, verdict)
 
 
-def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verdict) -> dict[int, list[int]]:
-    """Gives the states that it may have shown of each account. If several, the read selects the same rows of each."""
+def check_read(read: Read, history: History, verdict: Verdict) -> States:
     exchange = read.exchange
     answer = json.loads(exchange.answer)
     is_call = exchange.request.kind == "call"
     asked = set(asked_accounts(exchange, history) if is_call else [account_of(exchange)])
     arguments = json.loads(exchange.request.body) if is_call else {}
     view = Window(history, arguments, exchange.done) if "from" in arguments else WholeAccounts(history)
-    states: dict[int, list[int]] = {}
+    states: States = {}
     stale, wrong = [], []
     for number, fingerprint in shown(exchange, answer, history).items():
         if number not in asked:
@@ -94,7 +117,7 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
         possible = history.accounts[number].possible(read.began, read.ended)
         allowed = view.fingerprints(number, possible)
         if matching := [state for state, each in zip(possible, allowed, strict=True) if each == fingerprint]:
-            states[number] = matching
+            states[number] = matching[0], matching[-1]
             continue
         where = f"account {number} of partition {history.homes[number]}"
         if fingerprint != (0, 0) and fingerprint in (earlier := view.fingerprints(number, range(possible.start))):
@@ -103,8 +126,6 @@ def check_read(read: Read, history: History, seen: dict[int, int], verdict: Verd
             wrong.append(f"{where} shows {fingerprint}, not one of {allowed}")
     verdict.expect("P2", not stale, lambda: f"{exchange}: {stale}")
     verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
-    behind = [account for account, matching in states.items() if matching[-1] < seen[account]]
-    verdict.expect("P2 order", not behind, lambda: f"{exchange}: accounts {behind} went back")
     if is_call and not stale and not wrong:
         check_measures(exchange, answer, view, {account: matching[0] for account, matching in states.items()}, verdict)
     return states

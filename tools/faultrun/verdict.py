@@ -47,6 +47,11 @@ class Verdict:
         if not holds:
             self.violations[promise].append(otherwise())
 
+    def add(self, other: "Verdict") -> None:
+        self.checked += other.checked
+        for promise, found in other.violations.items():
+            self.violations[promise] += found
+
     @contextlib.contextmanager
     def also_under(self, promise: str | None) -> Iterator[None]:
         """The checks made meanwhile count as one of this promise too."""
