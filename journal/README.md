@@ -19,7 +19,8 @@ outline that was written before the code.
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
 | [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
 | [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost |
-| [slices.md](slices.md) | one mechanism of reuse for windows of any length, in place of the two above |
+| [slices.md](slices.md) | reuse for windows of any length, and how it stays fresh |
+| [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 
 | User code | Decides |

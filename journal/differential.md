@@ -37,6 +37,10 @@ be made: "no reachable node has the artifact". A new disk fetched the live nativ
 5 s and then once a minute. A replica of the catalog now fetches them as soon as they are listed, and is not `ready` before.
 `DeployTest.EveryVersionSurvivesNewDisksThatAreReadyInTurn` fails without that.
 
+**Two faults in [slices](slices.md#what-went-wrong), within the first six core-hours on them.** Seed 20008 got a wrong `LocalTop` by `Min`, and seeds 20001 and 260000 a 504 that no retry ended.
+Seeds 120000, 220000 and 30009 gave up waiting for a healthy cluster. In the first of them the audit had caught the same ranking and demoted the stage; the other two were not examined.
+All six pass since de5530f.
+
 ## Where the test itself was too weak
 
 | Miss | How we knew | Mended by |

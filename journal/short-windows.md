@@ -51,9 +51,19 @@ their window before they save anything, where a copy's partials build on one ano
 **Weak skew is a second reason.** A family whose abridged top fails learns nothing from windows of less than 16 leaves, and adds up whole tallies of 300,000 keys,
 which costs five times a scan. A host meets this only if it has many partitions and no copy. The run on flat data did not end in the time that we had.
 
+8dcc6b6 tried to mend that by letting short windows learn, and scanning where whole tallies are nearly as large as their rows. It helped large hosts, which have copies anyway, and
+cost the small ones that have none, so the next commit removed it. These are ms a call from `order_bench` without copies, one run each of 4,000 calls:
+
+| Hosts; skews of accounts and merchants | A scan | Slices | With 8dcc6b6 |
+|---|---|---|---|
+| 12; 0.5 and 0.8 | 19 | 38 (the run above) | 8.2 |
+| 300; 0.8 and 1.0 | 41 | 18 | 18 |
+| 300; 0.5 and 0.8 | 43 to 55 | 25 | 40 |
+| 300; flat | 51 | 24 | 47 |
+
 ## What would have to come before the copies go
 
-- Let short windows learn leaders and take more buckets, and scan where whole tallies are as large as their rows.
+- A rule for weakly skewed tops that suits both large and small hosts.
 - Make a cut's slices from those of the next cut and one band, so that a new family is cheap.
 - Drop insides that a newer one has replaced, and keep instances from growing while slices are made.
 - Measure a failover under load: a host's small slices and pages all end when its partitions change.

@@ -56,3 +56,16 @@ A roster only grows, and a slice records which edition it has. Starting a new ro
   overlaps everything, so every empty day on the way looked full and was split. The random test found it in its fourth seed. The density now counts only near the middle half of the rows.
 - **A large order waited for its stage's trial, and then skipped the audit of its first reuse.** The audit's own test caught that.
 - **We expected the merges to be the cost.** In the first profile they were 7%, and reading rows was 60%: [cold edges](cold-edges.md) and [lists of keys](long-lists.md) each decoded whole blocks.
+- **The builder made whole tallies of the entire year.** It remembered one window for each family, the hull of all that had been asked, and a short window that could not be abridged
+  thus ordered a year of whole tallies. It now keeps the wishes apart.
+- **One-off windows starved the rest.** Class I asks for a new filter over weeks 100 times a second, and each took its turn before a window that thousands of calls were waiting for.
+  Windows that are asked for again now come first.
+- **Slices that did not fit were made and evicted for ever**, and every retry got a 504. The [differential test](differential.md) found it with a small budget. Such a family is now scanned.
+- **A wrong answer, before any release:** an abridged `LocalTop` by `Min` ranked a key that had only nulls first. The ranking of whole tallies had just been mended, and the abridged one had
+  a comparison of its own. The differential test found it in seed 20008, and both now share one.
+
+## Where it stands
+
+On `share`, one core holds 1,200 calls/s, not 2,000 ([the figures](../docs/performance.md#long-windows)). A call costs the host about 0.7 ms. The repeated windows are cheap. What fills the core is the one call in twenty
+whose window and filter are new, which reads its rows once at 5 ns each, and the minute or two in which the slices are first made. The next things to try are slices on disk, and
+letting a family that starts late join the others' pass over the rows, which now decode each page three or four times.

@@ -205,6 +205,33 @@ TEST(Slices, ALoweredCapCountsTheRowsThatMatch) {
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
 }
 
+// The sum of a host's slices has more keys than any partition's top, and so may a slice.
+TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
+  for (const std::uint32_t slice_rows : {8, 256, 8192}) {
+    Host host(slice_rows);
+    slice_by(host, slice_rows);
+    Job job = Host::job_for(kSums, R"("k":5)");
+    job.budget.keys = 20;
+    for (int i = 0; i < 5; ++i) EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).disclosure);
+  }
+}
+
+TEST(Slices, StayWithinTheirBudget) {
+  constexpr std::uint64_t kBudgetBytes = 512_KiB;
+  Host host(1);
+  slice_by(host, 64);
+  host.world().limits().partial_cache_bytes = kBudgetBytes;
+  double most_bytes = 0;
+  for (int k = 1; k <= 100; ++k) {
+    const Job job = Host::job_for(k % kRoutes, fmt::format(R"("k":{})", k));
+    for (int i = 0; i < 3; ++i) rows_read(host, job);
+    host.world().run_for(2s);
+    most_bytes = std::max(most_bytes, host.metric("slice_cache_bytes"));
+  }
+  EXPECT_GT(most_bytes, kBudgetBytes / 2);
+  EXPECT_LE(most_bytes, kBudgetBytes);
+}
+
 TEST(Slices, NoneAreHeldWhenIdleOrTurnedOff) {
   Host host(1);
   slice_by(host, 256);
