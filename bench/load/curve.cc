@@ -10,6 +10,8 @@ namespace {
 constexpr int64_t kDeadlineMs = 60'000;  // the longest that a node allows by default
 constexpr size_t kMinCalls = 3;
 constexpr double kLongestS = 1800;  // the writes stop then
+constexpr double kBusyCores = 0.2;  // the write stream of one host's share takes less
+constexpr int kMostRests = 240;
 
 // A call without its window.
 struct Shape {
@@ -34,6 +36,7 @@ class Curve {
   Json measure() {
     const auto rest = [&] { std::this_thread::sleep_for(std::chrono::duration<double>(2 * point_s_)); };
     rest();
+    await_rest();
     resting_cores_ = host_cores(rest);
     Json report = {{"resting_cores", resting_cores_}, {"points", Json::array()}};
     fmt::print("{:<18}{:<10}{:>7}{:>7}{:>13}{:>10}\n", "route", "window", "days", "calls", "host CPU us", "p50 ms");
@@ -56,6 +59,14 @@ class Curve {
     work();
     usage.sample();
     return usage.report().value("/roles/hosts/cores"_json_pointer, 0.0);
+  }
+
+  // Hosts make slices and key files apart from any call. That is neither the stream's cost nor that of a later call.
+  void await_rest() const {
+    const auto rest = [] { std::this_thread::sleep_for(std::chrono::milliseconds(500)); };
+    for (int i = 0; i < kMostRests; ++i) {
+      if (host_cores(rest) < std::max(kBusyCores, 2 * resting_cores_)) return;
+    }
   }
 
   Call draw(const Shape& shape, bool sliding, int64_t length_us) {
@@ -84,6 +95,7 @@ class Curve {
       }
     };
     keep_calling();
+    await_rest();
     const double cores = std::max(0.0, host_cores(keep_calling) - resting_cores_);
     const double cpu_us = kSecondUs * cores * elapsed_s / static_cast<double>(latencies_us.size());
     const double days = static_cast<double>(length_us) / kDayUs;
