@@ -1,0 +1,61 @@
+# Checking the promises of slices, key files and late commands
+
+## The problem
+
+The fault run judged a table whose rows were a few minutes old. It had no old blocks, so it made no key files, and its one additive
+stage had a minimum and a maximum that every row held, so a removal could never be subtracted from a slice. Expiry, repeated changes, late
+writes, large answers and restores were checked only by named cases. The list of promises was made again from the docs alone, by someone who
+had written none of the product, and each got a client and a check.
+
+## How each is decided from the record
+
+| Promise | How |
+|---|---|
+| Slices, key lists, tops | A ledger of 40,000 rows over 13 months gets late rows, replaces that change a row's amount or its time, deletes and erased keys. Every answer lists each account's count and sum of marks, which name one state of that account. Rankings and extremes must be those of the same states |
+| Expiry is never early | One client's accounts have rows of 405 to 500 days. It sets the retention to 400 days until they are gone, lengthens it, writes such rows again at once, and repeats the earlier change under its key. Expiry is then one more known step of those accounts |
+| Changes apply once | Drops, deploys, tokens and changes of retention are repeated under their keys after later changes. The answers must agree, the new table must keep its row, and no call may run the earlier deploy |
+| Nothing applies late | A write with a deadline of 200 ms is sent once. A row that is absent a second after that deadline must never appear |
+| Honest refusals | Bursts of 300 calls with a deadline of 150 ms go to one node. Each refusal must have the documented form, and each answer must be exact |
+| Large answers | An answer counts up from the time of its call over as many as four pieces, so a piece of another run would show |
+| Erased results | After the `200`, neither the key nor the id may give the result |
+| Purge | A random string is written, deleted and purged during the faults. It counts only if the nodes' files held it before, and none may hold it after |
+| Restore | Backups are taken during the faults. A read of the restored cluster is judged as if it had lasted as long as the last backup |
+
+Judging `tallybench`'s own `history` mix was the other way. Its oracle checks a sample of the answers, and the fault run is meant to share no
+code with the product or the benchmark, so it stays as unjudged load (`--load`).
+
+The checker reads every row of each window. That took almost three minutes for a run of four, so the reads are now judged in forked processes.
+
+## Do the calls reach the new paths?
+
+The run prints the metrics of slices, bands, key files and table copies. Pages, subtraction and abridged tops have no metric, so a scratch build
+wrote out its probes. These are the counts of about the first 100 s.
+
+| Probe | 6 nodes, `slice_rows=64` | 9 nodes through relays, `slice_rows=1024` |
+|---|---|---|
+| `slices.patched` | 139,046 | 76,484 |
+| `slices.subtracted` | 12,536 | 10,246 |
+| `slices.abridged` | 99,447 | 58,049 |
+| `slices.band_read` | 2,511 | 22,691 |
+| `slices.page_read` | 24,032 | 78,837 |
+| `rows_key_page` | 448,592 | 237,242 |
+| `answer_in_pieces` | 37 | 63 |
+
+A host of the run leads about four partitions, too few for a table copy. So odd nodes have `table_copy_partitions=1`.
+
+## Can it fail?
+
+`TALLYHOST_PLANT_STALE_SLICE=1` makes the nodes of a `-DTH_PLANTED=ON` build use a kept slice without patching it.
+
+| Checker | Caught it in |
+|---|---|
+| Simulator | 41 of seeds 1 to 60 |
+| Differential test, 15 tables a seed | all of seeds 1 to 8: six by a wrong answer (189 of 9,747), two only by a node's own audit |
+| Fault run, half a minute | 293 of 924 wide calls over the ledger, the first 13 s after the start. The nodes also counted 46 differences and 3 broken assertions |
+
+The planted simulator had stopped compiling, and `tools/check-planted` hides the compiler's output. Nothing runs it routinely.
+
+## Slow recoveries
+
+A "recovery" lasts until every replica is in place, so after a `drain` it includes the whole drain, which makes one move at a time on busy nodes.
+The report now says what the slowest one waited for.
