@@ -49,13 +49,20 @@ A host of the run leads about four partitions, too few for a table copy. So odd 
 
 | Checker | Caught it in |
 |---|---|
-| Simulator | 41 of seeds 1 to 60 |
+| Simulator | 42 of seeds 1 to 60 |
 | Differential test, 15 tables a seed | all of seeds 1 to 8: six by a wrong answer (189 of 9,747), two only by a node's own audit |
 | Fault run, half a minute | 293 of 924 wide calls over the ledger, the first 13 s after the start. The nodes also counted 46 differences and 3 broken assertions |
 
-The planted simulator had stopped compiling, and `tools/check-planted` hides the compiler's output. Nothing runs it routinely.
+The last two rows are from before the table copies came back.
+
+The planted simulator did not compile at dd4aff7 or after, and `tools/check-planted` hides the compiler's output. Once it did, it caught seven of its eight
+bugs. `no_floor` passed over 1,000 seeds, though at dd4aff7 seeds 52, 129 and 180 catch it. Three named cases of `Deploying` still fail with it, so the random
+faults no longer seem to reach a coordinator that missed a deploy. That is open.
 
 ## Slow recoveries
 
 A "recovery" lasts until every replica is in place, so after a `drain` it includes the whole drain, which makes one move at a time on busy nodes.
 The report now says what the slowest one waited for.
+
+Drains took up to 39 s. A second cause is open: on an overloaded machine, one follower copied the same group seven times in a row and lagged for 54 s.
+The run's `scrub_interval` makes nodes cut their logs every 10 s, and it also purges, so the entries that follow a copy are probably gone before the copy is installed.
