@@ -1,4 +1,4 @@
-th_module(sim DEPS th_node th_fake)
+th_module(sim SHARDS 9 DEPS th_node th_fake)
 
 add_executable(tallysim main.cc)
 target_link_libraries(tallysim PRIVATE th_sim)
