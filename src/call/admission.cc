@@ -16,6 +16,8 @@ constexpr int kSlowCallFactor = 2;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
 // second.
 constexpr int kCuttingSlowness = 8;
+// Once half of its refusals are held, few of a storm's retries come back to the same node, so one must count for long.
+constexpr Duration kEarlyRetriesRemembered = 5s;
 constexpr std::size_t kRememberedFlows = 4096;  // Beyond this the idle ones are forgotten. Each takes a few KiB.
 
 }  // namespace
@@ -129,6 +131,13 @@ void Admission::refuse(Flow& flow) {
 void Admission::note_refusal(Key key) {
   flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target;
 }
+
+void Admission::note_early_retry(Key key) {
+  const auto found = flows_.find(key);
+  if (found != flows_.end()) found->second.retries_early_until = env_.loop.now() + kEarlyRetriesRemembered;
+}
+
+bool Admission::retries_early(Key key) const { return env_.loop.now() < flows_.at(key).retries_early_until; }
 
 bool Admission::is_refusing(FlowId flow) const {
   for (auto one = flows_.lower_bound({flow, {}}); one != flows_.end() && one->first.flow == flow; ++one) {

@@ -48,6 +48,10 @@ class Admission {
   // Whether it has lately refused calls of the flow, with any deadline.
   bool is_refusing(FlowId flow) const;
 
+  void note_early_retry(Key key);
+  // Whether the flow has lately retried before its Retry-After. Only after arrive().
+  bool retries_early(Key key) const;
+
  private:
   struct Flow {
     Window window;
@@ -55,6 +59,7 @@ class Admission {
     Instant line_since;
     bool reviewed = true;
     Instant refusing_until;
+    Instant retries_early_until;
   };
 
   Flow& flow_of(Key key, Duration time_left);

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
+// Among this many, a client that retries anywhere soon comes back to a node that has refused it: after three refusals.
+constexpr std::ptrdiff_t kFewDoors = 4;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
@@ -58,8 +60,16 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
   const Number number = ++last_number_;
-  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
+  bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
   auto verdict = Admission::Verdict::wait;
+  if (early) {
+    admission_.note_early_retry(key);
+  } else if (verdict = admission_.arrive(key, number, time_left); verdict == Admission::Verdict::refuse) {
+    early_retries_.note_refusal(request.identity(), now);
+    // Most of such a flow's calls are then retries that another node has refused, which this one cannot know.
+    early = admission_.retries_early(key) && has_many_doors() && env_.loop.random() % 2 == 0;
+    if (!early) return done(unstarted({}, Admission::refusal(), std::move(route)));
+  }
   if (early) {
     held_.Increment();
     // Held calls keep their connections, and must leave some for new calls and writes.
@@ -67,9 +77,6 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
       return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
     }
     TH_PROBE("early_retry_held");
-  } else if (verdict = admission_.arrive(key, number, time_left); verdict == Admission::Verdict::refuse) {
-    early_retries_.note_refusal(request.identity(), now);
-    return done(unstarted({}, Admission::refusal(), std::move(route)));
   }
   Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(request)}},
                                     .deadline = now + time_left,
@@ -79,6 +86,14 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
                                     .route = std::move(route),
                                     .held_until = now + EarlyRetries::kRetryAfter});
   if (verdict == Admission::Verdict::start) release(number, pending);
+}
+
+// Calls are taken to enter through the gateways, or through all nodes if there are none.
+bool Calls::has_many_doors() const {
+  const auto& nodes = cluster_.catalog()->nodes;
+  const auto gateways =
+      std::ranges::count_if(nodes, [](const auto& one) { return one.second.profile.role == NodeRole::gateway; });
+  return (gateways > 0 ? gateways : std::ssize(nodes)) > kFewDoors;
 }
 
 void Calls::read(const CallId& id, Done<StoredResult> done) {

@@ -53,6 +53,7 @@ class Calls {
   };
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
+  bool has_many_doors() const;
   GroupId group_for(const std::optional<CallKey>& key);
   Pending& enter(Number number, Pending pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);

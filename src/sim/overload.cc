@@ -15,7 +15,6 @@
 namespace th::sim {
 namespace {
 
-constexpr std::uint32_t kGateways = 3;
 constexpr std::uint32_t kPartitionsAHost = 2;
 constexpr Duration kDeadline = 800ms;
 constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a node is paused.
@@ -59,14 +58,15 @@ class Trial {
  public:
   Trial(const LoadShape& shape, Load load)
       : load_(std::move(load)),
-        stage_(shape.seed, {.nodes = shape.hosts + kGateways,
-                            .gateways = kGateways,
+        gateways_(shape.gateways),
+        stage_(shape.seed, {.nodes = shape.hosts + gateways_,
+                            .gateways = gateways_,
                             .partitions = kPartitionsAHost * shape.hosts,
                             .zones = 3}) {
     world_.limits().relay_from_hosts = 9;
     // Leaders stay where they are, so that every change of term is an election.
     world_.limits().balance_above_percent = world_.limits().balance_from_rows = 1'000'000;
-    for (const NodeId id : bed_.nodes()) bed_.host(id).pace = pace_of(id.value <= kGateways, shape.bottleneck);
+    for (const NodeId id : bed_.nodes()) bed_.host(id).pace = pace_of(id.value <= gateways_, shape.bottleneck);
     guest_meter = [](std::string_view input, bool reads_rows) {
       const bool dear = input.ends_with(static_cast<char>(kDearMark));
       fake::Cpu::spend(!reads_rows ? kHandlerCost : dear ? kDearPartitionCost : kPartitionCost);
@@ -189,7 +189,7 @@ class Trial {
 
   NodeId next_gateway(NodeId except) {
     for (;;) {
-      if (const NodeId gateway(++turn_ % kGateways + 1); gateway != except) return gateway;
+      if (const NodeId gateway(++turn_ % gateways_ + 1); gateway != except) return gateway;
     }
   }
 
@@ -237,6 +237,7 @@ class Trial {
   }
 
   const Load load_;
+  const std::uint32_t gateways_;
   LoadOutcome outcome_;
   Duration begin_{};  // Of the phases.
   Duration end_{};

@@ -17,6 +17,7 @@ struct LoadShape {
   std::uint64_t seed = 1;
   std::uint32_t hosts = 12;
   Bottleneck bottleneck = Bottleneck::scans;
+  std::uint32_t gateways = 3;
 };
 
 enum class LoadFault : std::uint8_t {

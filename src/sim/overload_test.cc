@@ -51,6 +51,17 @@ TEST_P(Overload, AGreedyPrincipalCostsAnotherNoCall) {
   EXPECT_LE(outcome.missed() * 1000, outcome.offered) << describe(outcome, kGoodputs.at(GetParam()));
 }
 
+class ManyDoors : public Overload {};
+
+TEST_F(ManyDoors, DoNotMultiplyTheRetriesOfAStorm) {
+  const double goodput = kGoodputs.at(Bottleneck::scans);
+  const LoadOutcome outcome =
+      offer({.gateways = 12}, {.calm = goodput / 2, .phases = {{3 * goodput, 4s}}, .retries = true}).value();
+  SCOPED_TRACE(describe(outcome, goodput));
+  EXPECT_LE(outcome.attempts, 2 * outcome.offered);
+  EXPECT_GE(outcome.mean_on_time(), 0.8 * goodput);
+}
+
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, Overload,
                          testing::Values(Bottleneck::scans, Bottleneck::relays, Bottleneck::gateways));
 

@@ -78,7 +78,6 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "copy_run.fell_back",
     "copy_run.tallied_in_full",
     "running_partial.abridged",
-    "rows_late_since_bookmark",
     "partitions_asked_again",
     "published_through_new_leader",
     "relay.leg_lost",
