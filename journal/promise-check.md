@@ -53,7 +53,7 @@ A host of the run leads about four partitions, too few for a table copy. So odd 
 | Differential test, 15 tables a seed | all of seeds 1 to 8: six by a wrong answer (189 of 9,747), two only by a node's own audit |
 | Fault run, half a minute | 293 of 924 wide calls over the ledger, the first 13 s after the start. The nodes also counted 46 differences and 3 broken assertions |
 
-The last two rows are from before the table copies came back.
+The last two rows are from before the table copies came back. With them, the fault run caught 203 of 878, and differential seeds 2 and 3 both failed.
 
 The planted simulator did not compile at dd4aff7 or after, and `tools/check-planted` hides the compiler's output. Once it did, it caught seven of its eight
 bugs. `no_floor` passed over 1,000 seeds, though at dd4aff7 seeds 52, 129 and 180 catch it. Three named cases of `Deploying` still fail with it, so the random
@@ -66,3 +66,16 @@ The report now says what the slowest one waited for.
 
 Drains took up to 39 s. A second cause is open: on an overloaded machine, one follower copied the same group seven times in a row and lagged for 54 s.
 The run's `scrub_interval` makes nodes cut their logs every 10 s, and it also purges, so the entries that follow a copy are probably gone before the copy is installed.
+
+## The check on f719cdb
+
+Two runs of ten minutes, side by side on a busy machine:
+
+```sh
+./dev faults --minutes 10 --seed 11
+./dev faults --minutes 10 --seed 12 --nodes 9 --set relay_from_hosts=3 --set slice_rows=1024 --load 100
+```
+
+The first was clean. The second broke `not late` once in 289. A write with a deadline of 200 ms got `503`, a read that was sent 1.2 s later lacked
+its row, and the next read, 44 s later, had it. The partition's followers were catching up, so its leader had probably taken the write in time and could
+not commit it. That is open: the docs say that such a write may apply only until its deadline.
