@@ -41,6 +41,9 @@ be made: "no reachable node has the artifact". A new disk fetched the live nativ
 Seeds 120000, 220000 and 30009 gave up waiting for a healthy cluster. In the first of them the audit had caught the same ranking and demoted the stage; the other two were not examined.
 All six pass since de5530f.
 
+**Sketches take much memory (open).** Seed 2022000 got `422 budget/memory` twice, for a `LocalTop` of 5,000 keys that each hold an `ApproxQuantiles` of floats from 1e-168 to 1e293. The refusal is
+typed and no answer was wrong, but a table of 4,200 rows should not need 256 MiB, so the seed still counts as failed.
+
 ## Where the test itself was too weak
 
 | Miss | How we knew | Mended by |
