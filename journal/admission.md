@@ -47,12 +47,28 @@ In the simulator no call misses when a gateway's link to a relay or to another g
 does not explain the lost seconds on 300 machines, and their cause is **not found**. A whole gateway that stalls would fit, as the client repeated no silent
 call, but that was not tested. One real stall was found: each doubling of the table of descriptors stops the caller for 24-36 ms, and the loop met seven as a storm's clients connected.
 
+## Twelve doors on real processes
+
+The first quiet measurement came late, and was bad. On 12 nodes that all take calls, three times the goodput with instant retries left 23%, 34% and 5% of the goodput at 840b295, where dd4aff7
+kept 83 to 87%. **The simulator had three gateways, and so hid it.** A door holds only the retries that it refused itself, so among twelve a call was refused five or six times before it was held. That was
+474,000 to 660,000 refusals in 8 s, against 123,000 to 145,000 when the driver retried at the same node, and it also swamped the driver.
+
+| Option | Outcome |
+|---|---|
+| `call_wait_target` of 80 or 100 ms | No gain in the storm, and 7,000 calls/s no longer held |
+| `wave_gap` of 0.1 ms; of 5 ms | Worse; a third better in one run, but waves would be 87 ms apart on 300 hosts |
+| Hold every refusal of a flow that has retried early | No retry then comes back to the same door, so the sign of a storm vanishes. Not built |
+| Let the key's coordinator remember refusals, as dd4aff7 did | First refusals stay quick, at a message for each. Not built, and the next thing to try |
+| **With more than four doors, hold half of such a flow's refusals** | One retry for each refused call instead of 5.6. Half of that flow's first refusals come late |
+
+[Performance](../docs/performance.md#the-recent-mix) has what is left of the gap. Even without retries, 3,000 to 5,600 admitted calls miss in a storm's first second, and the windows then undershoot for several more.
+
 ## Still missed
 
-- Nothing here was measured on separate machines, and the one machine was too busy to find a goodput on. Three hosts and three gateways there, offered 3,600
+- Nothing here was measured on separate machines. Before the runs above, the one machine was too busy to find a goodput on. Three hosts and three gateways there, offered 3,600
   calls/s for 6 s, one run each, answered on time: 2,900 a second at dd4aff7; 2,090 (800-3,200) with this controller and the same caches (03fc61b); and 980 with
   slices as well, where a partition's part in a call took 2.3 times the workers' time. Pinned to cores that compilers also used, that last build kept 4-24% of 1,200 calls/s,
-  and dd4aff7 kept 32-65%. So **the gain is not yet shown on real processes**.
+  and dd4aff7 kept 32-65%. **No gain has been shown on real processes.**
 - With six doors, 1,100 calls were admitted and missed their deadline in that storm's first second. Probably the 18 windows, each safe alone, all count on the
   whole cluster. The first size of 64 was suspected: replacing it by the first measurement left 960, and a size of 32 refused a tenth of a burst.
 - At 1.5x and 3x with full loops, over 1% of refusals come late in some seeds, and writes reach a p99 of 256 ms.
