@@ -41,8 +41,10 @@ be made: "no reachable node has the artifact". A new disk fetched the live nativ
 Seeds 120000, 220000 and 30009 gave up waiting for a healthy cluster. In the first of them the audit had caught the same ranking and demoted the stage; the other two were not examined.
 All six pass since de5530f.
 
-**Sketches take much memory (open).** Seed 2022000 got `422 budget/memory` twice, for a `LocalTop` of 5,000 keys that each hold an `ApproxQuantiles` of floats from 1e-168 to 1e293. The refusal is
-typed and no answer was wrong, but a table of 4,200 rows should not need 256 MiB, so the seed still counts as failed.
+**The long run was not clean (open).** 412 seeds at 0e5b63b and f719cdb checked 6.1 M answers in about 67 core-hours, idle tails included. Four seeds failed, and one machine's last seed had not ended.
+Seeds 2001014, 2019003, 2022000 and 2037026 got `422 budget/memory` where the model has an answer. Three of them hold an `ApproxQuantiles` of widely spread floats for each of many keys, and a table
+of 4,200 rows should not need 256 MiB for that; the fourth was not examined. Only a stage's first difference is printed, so 2001014 and 2022000 ran again printing all 130, and each was that refusal. Seed 2019003, on one core, also
+got a `504` that no retry ended. No printed difference had status 200.
 
 ## Where the test itself was too weak
 
