@@ -17,7 +17,7 @@ namespace tallyhost {
 template <>
 class Sum<double> : public detail::Addable<Sum<double>> {
  public:
-  static constexpr abi::ColumnHeader kColumn = detail::Counters::kColumn;
+  static constexpr abi::ColumnHeader kColumn = detail::Counters<abi::Wide>::kColumn;
 
   double value() const {
     Limbs limbs{};
@@ -81,7 +81,7 @@ class Sum<double> : public detail::Addable<Sum<double>> {
     return std::ldexp(static_cast<double>(leading), static_cast<int>(top - 2) * 32 - 1075);
   }
 
-  detail::Counters limbs_;
+  detail::Counters<abi::Wide> limbs_;
 };
 
 }  // namespace tallyhost

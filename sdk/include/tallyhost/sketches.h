@@ -23,7 +23,7 @@ class Histogram : public detail::Addable<Histogram<Edges...>> {
   static_assert(std::ranges::adjacent_find(kEdges, std::greater_equal<>()) == kEdges.end(), "edges must ascend");
 
  public:
-  static constexpr abi::ColumnHeader kColumn = detail::Counters::kColumn;
+  static constexpr abi::ColumnHeader kColumn = detail::Counters<std::int64_t>::kColumn;
 
   struct Bucket {
     std::optional<std::int64_t> from, to;
@@ -55,7 +55,7 @@ class Histogram : public detail::Addable<Histogram<Edges...>> {
   void set_entry(std::int32_t index, abi::Wide value) { counts_.set_entry(index, value); }
 
  private:
-  detail::Counters counts_;
+  detail::Counters<std::int64_t> counts_;
 };
 
 // Quantiles to within 0.8% of the value, from 64 buckets for each power of two. Integers up to 127 are exact.
@@ -65,7 +65,7 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   static_assert(detail::Ordered<T>);
 
  public:
-  static constexpr abi::ColumnHeader kColumn = detail::Counters::kColumn;
+  static constexpr abi::ColumnHeader kColumn = detail::Counters<std::int64_t>::kColumn;
 
   // Where the exact quantile lies: it is the `rank`-th smallest, from 1, of the values from `lowest` to `highest`.
   struct Bracket {
@@ -155,8 +155,8 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
     return index > 0 ? Bracket{near, far, rank} : Bracket{far, near, rank};
   }
 
-  detail::Counters negative_;
-  detail::Counters positive_;
+  detail::Counters<std::int64_t> negative_;
+  detail::Counters<std::int64_t> positive_;
   std::int64_t zeros_ = 0;
 };
 
