@@ -31,9 +31,6 @@ constexpr int kMostLockedRuns = 8;  // Each is a mapping, of which a process may
 // Wiping this much takes longer than closing memory and opening it again.
 constexpr std::size_t kCloseAfterWipingBytes = 16_MiB;
 constexpr std::size_t kKeptClosedBytes = 8_MiB;
-// Beyond this, memory opens by whole huge pages, which wastes an eighth at most. A guest that fills 256 MiB of small
-// pages spends four fifths of its time in their faults, and does so at every call, as no pool keeps it.
-constexpr std::size_t kSmallPagesBytes = 16_MiB;
 
 TH_IN_HANDLER std::uint64_t pages_below(std::size_t page) {
   return page >= kLockablePages ? ~std::uint64_t{0} : (std::uint64_t{1} << page) - 1;
@@ -106,15 +103,9 @@ void Instance::close_guard() {
 
 Result<> Instance::grow_to(std::size_t size_bytes) {
   TH_CHECK(size_bytes >= guard_.size_bytes);
-  std::size_t wanted_bytes = size_bytes - guard_.size_bytes;
+  const std::size_t wanted_bytes = size_bytes - guard_.size_bytes;
   if (wanted_bytes > open_bytes_) {
-    const bool large = wanted_bytes > kSmallPagesBytes;
-    if (large) wanted_bytes += -size_bytes % kHugePageBytes;
     TH_TRY(lease_.grow_to(wanted_bytes));
-    if (large && open_bytes_ <= kSmallPagesBytes) {
-      std::byte* const first = start_ + kSmallPagesBytes;
-      madvise(first, static_cast<std::size_t>(reservation_ + kReservedBytes - first), MADV_HUGEPAGE);
-    }
     if (mprotect(start_ + open_bytes_, wanted_bytes - open_bytes_, PROT_READ | PROT_WRITE) != 0) return no_memory();
     open_bytes_ = wanted_bytes;
     resident_bytes_ = std::max(resident_bytes_, wanted_bytes);
