@@ -6,6 +6,8 @@ The seed decides every request and fault and their order. It does not decide wha
 from __future__ import annotations
 
 import json
+import math
+import os
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -26,6 +28,7 @@ from .source import service_source
 from .stages import Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
+from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 
 STAGES = 8
 STEPS = 60
@@ -45,11 +48,15 @@ class Outcome:
     counts: Counter[str] = field(default_factory=Counter)
     failures: list[str] = field(default_factory=list)
     seconds: float = 0
+    cpu_s: float = 0  # Of the model, the compilers, the command line and the nodes.
 
 
 class Run:
-    def __init__(self, seed: int, folder: Path, verbose: bool) -> None:
+    def __init__(self, seed: int, folder: Path, tables: int, verbose: bool, until: float = math.inf) -> None:
+        """No step starts once time.monotonic() has passed `until`."""
         self.outcome = Outcome(seed)
+        self._tables, self._until = tables, until
+        self._watchdog = Watchdog(LONGEST_STEP_S, LONGEST_STEP_S + tables * SLOWEST_PACE_S_A_TABLE)
         self._folder, self._verbose, self._began = folder, verbose, time.monotonic()
         self._random = random = Random(seed)
         self._schema = draw_schema(random)
@@ -65,20 +72,30 @@ class Run:
         self._failed_stages: set[int] = set()
         self._bring_back: Callable[[], None] | None = None
 
-    def run(self, tables: int) -> None:
+    def run(self) -> None:
+        cpu_before_s = sum(os.times()[:4])
         try:
+            self._watchdog.next_step()
             self._target.form(self._random)
             self._note(f"formed {self._target.shape} with {self._target.limits}")
-            for number in range(tables):
-                self._try_table(number)
+            while self.outcome.counts["tables"] < self._tables and self._may_go_on():
+                self._try_table(self.outcome.counts["tables"])
+                self.outcome.counts["tables"] += 1
             self._target.inspect()
         except (Broken, AssertionError) as error:
             self._fail(str(error)[:3000])
         finally:
-            self._pool.shutdown(cancel_futures=True)
+            self._watchdog.stop()
+            self._pool.shutdown(wait=False, cancel_futures=True)
             self._target.close()
-        self.outcome.counts.update(self._target.paths)
-        self.outcome.seconds = time.monotonic() - self._began
+            self._pool.shutdown()
+            self.outcome.counts.update(self._target.paths)
+            self.outcome.seconds = time.monotonic() - self._began
+            self.outcome.cpu_s = sum(os.times()[:4]) - cpu_before_s + sum(self._target.cpu_s.values())
+
+    def _may_go_on(self) -> bool:
+        self._watchdog.next_step()
+        return time.monotonic() < self._until
 
     # ---- One table
 
@@ -98,7 +115,7 @@ class Run:
             random.choice([self._restart, self._restore])()
         enough = self.outcome.counts["rows_modelled"] + MOST_ROWS_MODELLED
         for step in range(STEPS):
-            if self.outcome.counts["rows_modelled"] > enough:
+            if self.outcome.counts["rows_modelled"] > enough or not self._may_go_on():
                 break
             weighted(random, steps)()
             if step >= STEPS // 3 and len(self._table.schema.columns) < len(self._schema.columns):

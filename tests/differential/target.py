@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import itertools
+import os
 import re
 import shutil
 import threading
@@ -55,6 +56,7 @@ class Target:
 
     def __init__(self, folder: Path, partitions: int) -> None:
         self.paths: Counter[str] = Counter()
+        self.cpu_s: dict[tuple[int, str], float] = {}  # Of each node's process, by its id and start.
         self.shape: dict[str, int] = {}
         self.limits: dict[str, object] = {}
         self.cluster: harness.Cluster
@@ -110,14 +112,19 @@ class Target:
                 raise Broken(f"node {node} reports {alarms}")
             for name, count in PATH_COUNTERS.findall(metrics):
                 self.paths[name] += int(count)
+            # The fields of proc(5) from the third on: 14 to 17 are its own and its children's times, 22 its start.
+            pid = self.cluster.pid(node)
+            stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            self.cpu_s[pid, stat[19]] = sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
 
     def close(self) -> None:
         if not hasattr(self, "cluster"):
             return
-        self._disconnect()
         with contextlib.suppress(FileNotFoundError):
             self.cluster.kill(*filter(self.cluster.running, self.cluster.ids))
         self.cluster.close()
+        self._urls = {}
+        self._disconnect()  # Only now, as it waits for any thread that is reading an answer.
 
     def request(self, method: str, path: str, body: str | bytes, headers: Mapping[str, str]) -> harness.Response:
         """Tries the nodes in turn, as docs/http.md tells a client to, until an answer is final."""
@@ -149,6 +156,8 @@ class Target:
         self, method: str, path: str, body: str | bytes, headers: Mapping[str, str]
     ) -> harness.Response | Exception:
         urls = [url for node, url in self._urls.items() if node not in self.away]
+        if not urls:
+            raise Broken("the cluster is closed")
         url = urls[next(self._serials) % len(urls)]
         headers = {"Authorization": f"Bearer {self._token}", **headers}
         slot = (threading.get_ident(), url)
