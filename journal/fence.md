@@ -55,3 +55,26 @@ request and reply, about 0.1 cores in all.
 Against that, each partial would carry its voters and each reply the terms of every group that its host follows, a call
 over few partitions does not visit the followers, and the gate would have to count majorities. The round stays. Witnesses
 are worth building if small nodes ever see several hundred waves a second.
+
+## Writes whose deadline has passed
+
+The [fault run](promise-check.md#the-check-on-f719cdb) saw a write get `503`, miss a read 1.2 s later, and then appear. The guess was that its leader had logged
+it and could not commit it. Stalling both followers' logs gave just that, for key reads, calls and witnessed calls, on all eight seeds of
+each case in `late_cases_test.cc`. Once the simulator sent some writes only once and read them at their deadline, 8 of 60 random seeds failed too.
+
+| How a write could come late | Finding |
+|---|---|
+| Its leader has it in an uncommitted tail | The cause. The read index was the commit index |
+| A later leader holds it | Safe. That leader passes no fence before an entry of its own term is committed, and with it all earlier ones |
+| A later leader lacks it, and the old one returns | Safe. After that same entry is committed, no log with the write can win |
+| A resend or a detour | Safe. Every copy carries the deadline on its receiver's clock |
+| The entry node is paused between two readings of its clock | Found by reading. The deadline became a timeout and then a deadline again, so the pause was added. It is now passed as it is |
+
+| Option | Why not, or what it costs |
+|---|---|
+| Read at the last index | Every call would wait for the syncs of the writes in flight |
+| Skip an overdue entry when it is applied | Replicas would have to agree on a time. A second entry that cancels it needs the same slow followers, and may be lost without the first |
+| **Wait for overdue entries** | Chosen. A fence makes one more comparison a group. A partition that cannot commit stops answering when its first write is overdue, which the promise demands |
+
+The deadlines are not kept with the proposals, as those are failed when a leader's machine starts again while their entries stay in the log.
+They are not stored or sent either, since they matter only in the term that logged them.

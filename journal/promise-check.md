@@ -78,7 +78,7 @@ Two runs of ten minutes, side by side on a busy machine:
 
 The first was clean. The second broke `not late` once in 289. A write with a deadline of 200 ms got `503`, a read that was sent 1.2 s later lacked
 its row, and the next read, 44 s later, had it. The partition's followers were catching up, so its leader had probably taken the write in time and could
-not commit it. That is open: the docs say that such a write may apply only until its deadline.
+not commit it. That was so, and the [fence now waits](fence.md#writes-whose-deadline-has-passed) for such a write.
 
 ## The check on a8966a8
 
@@ -89,4 +89,4 @@ One change to the holding of retries came after f719cdb, so the check ran again,
 ```
 
 None of the 28 checks broke during 36 faults, with 51,032 checks of P1, 44,778 of P2, 52,747 of P3, 48,596 of P4 and 173 of `not late`. The run barely reached the changed code, and
-it does not close the failure above. The fix for that would be a fence that waits for any logged write whose deadline has passed.
+it came before the fix of the failure above.

@@ -24,7 +24,7 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
           const LeaderHint hint = outcome ? LeaderHint{} : context_.replicas.hint(group);
           answer(from, {id, std::move(outcome), hint});
         },
-        entry.from_reserve);
+        entry.from_reserve, Instant(Duration(entry.deadline_us)));
   }
   for (const std::uint64_t id : message.overdue) {
     if (running_.contains({from.to, id})) continue;

@@ -56,9 +56,13 @@ Proposer::Proposer(cluster::Context context, Router& router)
 }
 
 void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done) {
+  submit(std::move(proposals), context_.env.loop.now() + timeout, std::move(done));
+}
+
+void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done) {
   const Limits& limits = context_.env.limits;
   const Instant now = context_.env.loop.now();
-  const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now + timeout,
+  const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, deadline,
                                              patience_for(proposals, limits), std::move(done));
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {

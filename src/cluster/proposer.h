@@ -34,6 +34,8 @@ class Proposer {
   // Gives each command's outcome, in order, or a retryable error for those not known to be applied in time. Never calls
   // `done` from inside submit().
   void submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done);
+  // The same for a deadline that a client knows of, which a pause of the process just here must not put off.
+  void submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done);
 
  private:
   struct Batch {

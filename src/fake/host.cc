@@ -67,6 +67,8 @@ void Host::freeze_clock(bool frozen) {
 
 Duration Host::clock() const { return frozen_at_.value_or(world_.elapsed() - clock_lag_); }
 
+Duration Host::time_lost() const { return world_.elapsed() - clock(); }
+
 void Host::keep_any(std::shared_ptr<void> object) {
   TH_CHECK(!processes_.empty());
   processes_.back()->keep(std::move(object));

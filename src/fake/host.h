@@ -93,6 +93,8 @@ class Host {
   // While frozen, both clocks stand and no timer fires, but messages and tasks are handled.
   void freeze_clock(bool frozen = true);
   bool clock_frozen() const { return frozen_at_.has_value(); }
+  // How long its clocks have stood, in all.
+  Duration time_lost() const;
 
  private:
   friend class Net;

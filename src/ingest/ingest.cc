@@ -126,7 +126,7 @@ void Ingest::parse(const JobPtr& job) {
 }
 
 void Ingest::claim(const JobPtr& job) {
-  cluster_.proposer().submit({job->write.claim()}, job->deadline - env_.loop.now(), [this, job](auto outcomes) {
+  cluster_.proposer().submit({job->write.claim()}, job->deadline, [this, job](auto outcomes) {
     const Result<WriteOutcome> claimed = decode_outcome(outcomes.front());
     claimed ? commit(job) : doubt_catalog(job, claimed.error());
   });
@@ -134,16 +134,14 @@ void Ingest::claim(const JobPtr& job) {
 
 void Ingest::commit(const JobPtr& job) {
   if (job->proposals->empty()) return finish(job, WriteOutcome{});
-  cluster_.proposer().submit(*std::move(job->proposals), job->deadline - env_.loop.now(),
-                             [this, job](const auto& outcomes) {
-                               const Result<WriteOutcome> total = job->write.total(outcomes);
-                               if (!total && total.error().code == Code::not_found)
-                                 return doubt_catalog(job, total.error());
-                               if (!total || total->conflicts == 0) return finish(job, total);
-                               work_on(
-                                   job, [job, total] { job->conflict = job->write.explain(*total); },
-                                   [this, job] { finish(job, std::unexpected(job->conflict)); });
-                             });
+  cluster_.proposer().submit(*std::move(job->proposals), job->deadline, [this, job](const auto& outcomes) {
+    const Result<WriteOutcome> total = job->write.total(outcomes);
+    if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
+    if (!total || total->conflicts == 0) return finish(job, total);
+    work_on(
+        job, [job, total] { job->conflict = job->write.explain(*total); },
+        [this, job] { finish(job, std::unexpected(job->conflict)); });
+  });
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {

@@ -529,6 +529,17 @@ TEST_F(Cases, AFenceWaitsForNoSyncAndAsksOnePeer) {
   EXPECT_LT(net.messages_sent() - before, 2 * 100 + 30);  // The rest are heartbeats.
 }
 
+TEST_F(Cases, AFenceWaitsForAnEntryOnlyAfterItsDeadline) {
+  for (const NodeId node : {B, C}) host(node).stall(Pool::log);
+  nodes[A].propose(kGroup, "one", [](const auto&) {}, false, nodes.now(A) + 200ms);
+  EXPECT_TRUE(nodes.fence(A).passed);
+  nodes.world.run_for(200ms);
+  EXPECT_FALSE(nodes.fence(A).passed);
+  host(B).stall(Pool::log, false);
+  EXPECT_TRUE(nodes.fence(A).passed);
+  EXPECT_TRUE(nodes.machine(A)->has("one"));
+}
+
 TEST_F(Cases, AFenceTurnsToAnotherPeerWhenTheFirstIsLate) {
   for (const NodeId node : {B, C}) {
     host(node).pause();

@@ -63,18 +63,22 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
                    Majority majority) {
   refresh_quorums();
   const std::uint64_t round = majority == Majority::witnessed ? 0 : peers_.round();
+  const Instant now = env_.loop.now();
   std::vector<Fenced> outcomes;
   outcomes.reserve(groups.size());
   for (const GroupId group : groups) {
     const Standing& standing = groups_.standing(group);
     outcomes.push_back({false, standing.hint, standing.read_index});
+    if (standing.read_index && standing.overdue_at <= now) {
+      TH_PROBE("replica.fence_awaits_overdue");
+      outcomes.back().index = std::max(standing.read_index, groups_.find(group)->deadlines.last_overdue(now));
+    }
     if (!standing.read_index || round == 0) continue;
     const Quorum& quorum = quorums_[group.value];
     for (std::size_t slot = 0; slot < std::min(quorum.needed, quorum.count); ++slot) {
       voters_[quorum.voters[slot]].wanted_round = round;
     }
   }
-  const Instant now = env_.loop.now();
   const Instant late_at = now + env_.limits.heartbeat_interval / 2;
   pending_.push_back({std::move(groups), std::move(outcomes), 0, round, late_at, now + patience, std::move(done)});
   echoes_wanted_ = true;

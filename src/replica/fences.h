@@ -11,6 +11,7 @@ namespace th::replica {
 //
 // A fence notes the next round, which no message has carried yet, and each group's term and read index. A group passes
 // once it has applied that index and enough of its voters confirm its claim in an echo of that round or a later one.
+// The read index covers what is committed, and any entry whose sender has given up on it: see Deadlines.
 // Which voters confirm which claims is worked out only when that changes, so a fence reads two short rows a group.
 class Fences {
  public:

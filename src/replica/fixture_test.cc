@@ -65,6 +65,7 @@ void Nodes::boot(NodeId node) {
   if (!host.up()) return;
   Replicas& replicas = host.keep(*std::move(opened));
   running_[node] = &replicas;
+  loops_[node] = &env.loop;
   members_[node] = replicas.self();
   replicas.on_leader_change([this, self = replicas.self()](GroupId group, LeaderHint hint) {
     if (hint.leader != self.node) return;

@@ -39,10 +39,12 @@ void Groups::touch(Replica& replica) {
   if (replica.health == Health::leaving) return;
   const raft::Raft& raft = replica.raft;
   if (std::exchange(replica.shape, raft.shape()) != raft.shape()) ++shape_;
+  raft.leading() ? replica.deadlines.forget_through(raft.commit()) : replica.deadlines.clear();
   standings_[replica.id.value] = {
       .hint = {raft.leader().node, raft.term()},
       .read_index = raft.leading() && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
-      .applied = replica.health == Health::ready ? replica.applied : LogIndex()};
+      .applied = replica.health == Health::ready ? replica.applied : LogIndex(),
+      .overdue_at = replica.deadlines.earliest()};
   if (std::exchange(replica.dirty, true)) return;
   touched_.push_back(replica.shared_from_this());
   wake();

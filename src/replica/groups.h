@@ -6,6 +6,7 @@
 
 #include "env/env.h"
 #include "raft/raft.h"
+#include "replica/deadlines.h"
 #include "replica/records.h"
 
 namespace th::replica {
@@ -34,6 +35,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   bool dirty = false;
   std::uint64_t shape = 0;
   LeaderHint announced;
+  Deadlines deadlines;  // Only of this term: a later leader commits or replaces them all before it passes a fence.
 
   // Store
   Base base;
@@ -74,8 +76,9 @@ struct Replica : std::enable_shared_from_this<Replica> {
 // What routing and fences read of a group, packed so that a walk over many stays in the cache.
 struct Standing {
   LeaderHint hint;
-  LogIndex read_index;  // Set only on a leader whose machine is sound.
-  LogIndex applied;     // Zero while the machine is not ready.
+  LogIndex read_index;                  // Set only on a leader whose machine is sound.
+  LogIndex applied;                     // Zero while the machine is not ready.
+  Instant overdue_at = Instant::max();  // From then on, a read must also look at Replica::deadlines.
 };
 
 std::string folder_of(GroupId group);

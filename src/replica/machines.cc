@@ -173,11 +173,12 @@ bool Machines::has_backlog(const Replica& replica) const {
   return replica.applied < replica.raft.commit() && (working || replica.health != Health::ready);
 }
 
-void Machines::propose(Replica& replica, Bytes command, Done<Bytes> done) {
+void Machines::propose(Replica& replica, Bytes command, Instant deadline, Done<Bytes> done) {
   const std::uint64_t weight = command.size() + raft::Log::kEntryOverheadBytes;
   proposed_weight_ += weight;
   const raft::Position position{replica.raft.term(), replica.raft.propose(std::move(command))};
   replica.proposals.push_back({position, weight, std::move(done)});
+  replica.deadlines.add(position.index, deadline);
   groups_.touch(replica);
 }
 

@@ -43,7 +43,7 @@ void Replicas::found(GroupId group, const std::vector<Member>& voters) {
   parts_->steward.schedule_first_election(replica);
 }
 
-void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve) {
+void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve, Instant deadline) {
   Parts& parts = *parts_;
   const auto refuse = [&](std::unexpected<Error> error) {
     parts.env.loop.post([error = std::move(error), done = std::move(done)]() mutable { done(std::move(error)); });
@@ -69,7 +69,7 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
     return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
   }
   parts.gauge.count_entries(kind, command.size());
-  parts.machines.propose(*replica, std::move(command), std::move(done));
+  parts.machines.propose(*replica, std::move(command), deadline, std::move(done));
 }
 
 void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,

@@ -60,12 +60,14 @@ class Replicas {
   // as do disk_full and the reason "overloaded". After any other error it may still commit. `done` is called by the
   // time leadership ends. Proposals of one turn share one sync and one message a peer.
   // A small command that may free space can be taken `from_reserve`, when the disk is too full for rows or results.
-  void propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve = false);
+  // No fence that starts after the `deadline` passes without the command, on any leader, unless it never commits.
+  void propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve = false,
+               Instant deadline = Instant::max());
 
-  // The fence. A group passes if this node has applied all that was committed when fence() was called, including an
-  // entry of its own term, and a majority of its latest voters, asked after that, knew no higher term. Fences of one
-  // turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided; groups still
-  // undecided after `patience` fail.
+  // The fence. A group passes if this node has applied all that was committed or overdue when fence() was called,
+  // including an entry of its own term, and a majority of its latest voters, asked after that, knew no higher term.
+  // Fences of one turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided;
+  // groups still undecided after `patience` fail.
   void fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
              Majority majority = Majority::asked_here);
   // This node's KnownTerms, encoded.

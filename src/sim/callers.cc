@@ -72,6 +72,17 @@ void Callers::judge(CallNumber number, const Reply& reply) {
   }
 }
 
+void Callers::read(std::int64_t account, NodeId via) {
+  bed_.send(via, read_key(account), 6s, [this, account, asked = ledger_.now()](const Reply& reply) {
+    log::debug("reading account {}: {}", account, describe(reply));
+    if (is_retryable(reply)) return;
+    const std::optional<Answer> answer = reply->status == 200 ? parse_rows(reply->body) : std::nullopt;
+    if (!answer) return bed_.verdict().violate("interface", "reading account {}: {}", account, describe(reply));
+    ++counts_["read.checked"];
+    ledger_.check({.accounts = std::vector{account}}, asked, *answer);
+  });
+}
+
 bool Callers::may_have_expired(CallNumber number) {
   return bed_.world().elapsed() - calls_[number].asked_at >= bed_.world().limits().result_retention;
 }

@@ -32,6 +32,8 @@ class Callers {
   void persist(CallNumber number, unsigned tries);
   // Goes back to a published call through a random node: replays it, reads it or its receipt, or misuses its key.
   void revisit(CallNumber number);
+  // Reads the rows of one key, once.
+  void read(std::int64_t account, NodeId via);
 
   std::size_t pending() const { return pending_; }
 

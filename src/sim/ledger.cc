@@ -77,6 +77,12 @@ void Ledger::check_row(const Question& question, RowId id, std::int64_t seen, Mo
                             id, rows_[id].account, seen, oldest_allowed->mark, kAbsent);
   }
   if (state->known == kNever) state->known = now();
+  Row& row = rows_[id];
+  row.missed |= seen == kAbsent && asked > row.deadline;
+  if (row.missed && states.back().known != kNever) {
+    verdict_.violate("not late", "row {} of account {} appeared, though it was absent after its deadline", id,
+                     row.account);
+  }
 }
 
 void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, std::int64_t Version::* key,

@@ -64,6 +64,8 @@ class Ledger {
   Version begin_put(RowId row, std::int64_t bucket, std::int64_t amount);
   void begin_delete(RowId row);
   void acknowledge(RowId row);
+  // The deadline of the row's only write has passed. If an answer to a later question lacks the row, none may have it.
+  void pass_deadline(RowId row) { rows_[row].deadline = now(); }
 
   // Judges an answer that has just arrived, to a question first sent at `asked`.
   void check(const Question& question, Moment asked, const Answer& answer);
@@ -79,6 +81,8 @@ class Ledger {
   struct Row {
     std::int64_t account;
     std::vector<State> states{{kAbsent, 0}};
+    Moment deadline = kNever;
+    bool missed = false;  // By a question that was asked after the deadline.
   };
 
   std::vector<std::int64_t> marks_by_row(const Answer& answer);

@@ -29,6 +29,18 @@ TEST_F(LedgerTest, AWriteUnderWayMayAppearButNotVanishAgain) {
   EXPECT_THAT(judge(1, 0b01), HasSubstr("row 1"));
 }
 
+TEST_F(LedgerTest, AWriteThatWasAbsentAfterItsDeadlineMustNotAppear) {
+  ledger.pass_deadline(1);
+  EXPECT_EQ(judge(1, 0b01), "");
+  EXPECT_THAT(judge(2, 0b11), HasSubstr("not late"));
+}
+
+TEST_F(LedgerTest, AWriteThatWasAbsentOnlyBeforeItsDeadlineMayAppear) {
+  EXPECT_EQ(judge(1, 0b01), "");
+  ledger.pass_deadline(1);
+  EXPECT_EQ(judge(2, 0b11), "");
+}
+
 TEST_F(LedgerTest, AnAcknowledgedWriteMustAppear) { EXPECT_THAT(judge(1, 0b10), HasSubstr("row 0")); }
 
 TEST_F(LedgerTest, ARowCountedTwiceIsCaught) { EXPECT_THAT(judge(2, 0b10), HasSubstr("twice")); }

@@ -89,6 +89,7 @@ class RandomRun {
     every(random_.one_of<Duration>({150ms, 300ms}), &RandomRun::call);
     every(random_.one_of<Duration>({3s, 1min}), &RandomRun::browse);
     every(500ms, &RandomRun::revisit);
+    every(random_.one_of<Duration>({500ms, 3s}), &RandomRun::write_once);
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
     if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
     nemesis_.start();
@@ -158,6 +159,14 @@ class RandomRun {
     if (random_.chance(0.25)) return stage_.writers.replace_some();
     if (random_.chance(0.15)) return stage_.writers.delete_some();
     stage_.writers.insert(some_accounts());
+  }
+
+  // A write that is not repeated, and a read of its key as soon as its deadline has passed.
+  void write_once() {
+    const auto account = static_cast<std::int64_t>(random_.below(Stage::kAccounts));
+    const auto deadline = random_.one_of<Duration>({2ms, 10ms, 200ms, 1s});
+    stage_.writers.insert_once(account, deadline, random_.pick(bed_.nodes()),
+                               [this, account] { stage_.callers.read(account, random_.pick(bed_.nodes())); });
   }
 
   // Sometimes a burst, so that calls share a wave, and sometimes two tries that race.

@@ -60,6 +60,10 @@ HttpRequest delete_rows(const std::vector<Ledger::Version>& keys) {
   return with_body("POST", fmt::format("/v1/tables/{}/deletions", kTable), "text/csv", std::move(csv));
 }
 
+HttpRequest read_key(std::int64_t account) {
+  return get(fmt::format("/v1/tables/{}/rows?key={}&limit=100000", kTable, account));
+}
+
 HttpRequest deploy(Bytes wasm) { return with_body("PUT", "/v1/services/audit", "application/wasm", std::move(wasm)); }
 
 HttpRequest ask(const Question& question) {
@@ -88,6 +92,17 @@ std::optional<Answer> parse_answer(std::string_view body) {
     answer.top_accounts.emplace();
     for (const json& total : all.at("top_accounts"))
       answer.top_accounts->push_back({total.at("account"), total.at("sum")});
+    return answer;
+  });
+}
+
+std::optional<Answer> parse_rows(std::string_view body) {
+  return read_json(body, [](const json& all) {
+    Answer answer;
+    for (const json& row : all.at("rows")) {
+      const std::int64_t mark = row.at("mark");
+      answer.words.push_back({mark / kMarksPerWord, 1, std::int64_t{1} << (mark % kMarksPerWord)});
+    }
     return answer;
   });
 }

@@ -18,6 +18,7 @@ HttpRequest drop_table(std::string_view name);
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table = kTable);
 // Uses only the account and the row of each.
 HttpRequest delete_rows(const std::vector<Ledger::Version>& keys);
+HttpRequest read_key(std::int64_t account);
 HttpRequest deploy(Bytes wasm);
 HttpRequest ask(const Question& question);
 
@@ -25,6 +26,8 @@ HttpRequest ask(const Question& question);
 bool is_retryable(const Reply& reply);
 std::string describe(const Reply& reply);
 std::optional<Answer> parse_answer(std::string_view body);
+// The reply to read_key(), as the answer to a question about that account.
+std::optional<Answer> parse_rows(std::string_view body);
 std::optional<std::vector<PartitionReceipt>> parse_receipt(std::string_view body);
 
 }  // namespace th::sim

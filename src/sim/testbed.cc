@@ -149,6 +149,12 @@ Reply Testbed::fetch(NodeId via, HttpRequest request, Duration patience) {
   return world_.await<Reply>([&](auto done) { send(via, std::move(request), patience, done); }, patience + 1s);
 }
 
+Duration Testbed::time_lost() {
+  Duration lost{0};
+  for (NodeId id{1}; id <= last_id_; id = id.next()) lost += host(id).time_lost();
+  return lost;
+}
+
 NodeId Testbed::leader(GroupId group) {
   LeaderHint best;
   for (const NodeId id : ids_) {

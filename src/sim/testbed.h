@@ -52,6 +52,8 @@ class Testbed {
   void send(NodeId via, HttpRequest request, Duration patience, Fn<void(Reply)> done);
   // The same, running the world until then.
   Reply fetch(NodeId via, HttpRequest request, Duration patience = 60s);
+  // How long the clocks of all nodes, retired ones too, have stood, added up.
+  Duration time_lost();
   // Of all replies so far, and their times.
   std::uint64_t digest() const { return digest_; }
 

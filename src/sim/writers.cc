@@ -19,6 +19,32 @@ void Writers::insert(const std::vector<std::int64_t>& accounts, NodeId via) {
   begin(put_rows(versions, false), std::move(rows), bed_.random().chance(0.5), via);
 }
 
+void Writers::insert_once(std::int64_t account, Duration deadline, NodeId via, Task then) {
+  const Ledger::RowId row = ledger_.add_row(account);
+  HttpRequest request = put_rows({new_version(row)}, false);
+  request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(deadline / 1ms));
+  if (bed_.random().chance(0.3)) request.headers.emplace_back("idempotency-key", fmt::format("once-{}", row));
+  log::debug("row {} is sent once through node {}, with {} ms", row, via, deadline / 1ms);
+  bed_.send(via, std::move(request), 3s, [this, row](const Reply& reply) {
+    log::debug("row {}: {}", row, describe(reply));
+    if (reply && reply->status == 200) return ledger_.acknowledge(row);
+    if (!is_retryable(reply)) return bed_.verdict().violate("interface", "row {}: {}", row, describe(reply));
+    ++counts_["write.given_up"];
+  });
+  await_deadline(row, bed_.world().elapsed() + deadline, std::move(then));
+}
+
+// The promise assumes clocks that run. One that stood, even before the write, may put the deadline off by that long.
+void Writers::await_deadline(Ledger::RowId row, Duration due, Task then) {
+  const Duration left = due + bed_.time_lost() - bed_.world().elapsed();
+  if (left < 0us) {
+    ledger_.pass_deadline(row);
+    return then();
+  }
+  bed_.world().after(left + 1ms,
+                     [this, row, due, then = std::move(then)]() mutable { await_deadline(row, due, std::move(then)); });
+}
+
 void Writers::replace_some() {
   std::vector<Ledger::RowId> rows = take_idle_rows();
   if (rows.empty()) return;

@@ -15,6 +15,8 @@ class Writers {
 
   // Inserts a row for each of these accounts, in one request. The first try goes through `via`, if given.
   void insert(const std::vector<std::int64_t>& accounts, NodeId via = {});
+  // Sends a row once, with this deadline, and calls `then` when that has passed.
+  void insert_once(std::int64_t account, Duration deadline, NodeId via, Task then);
   // Each takes rows that no other write is working on, and does nothing if there are none.
   void replace_some();
   void delete_some();
@@ -38,6 +40,7 @@ class Writers {
   Ledger::Version new_version(Ledger::RowId row);
   std::vector<Ledger::RowId> take_idle_rows();
   void begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via = {});
+  void await_deadline(Ledger::RowId row, Duration due, Task then);
   void attempt(Write write, NodeId via);
   void finish(Write write, const HttpResponse& response);
 
