@@ -37,3 +37,19 @@ before it has seen the delete.
 - An erased result keeps its record, with the status 0, and its key keeps pointing there. Deleting the key would let a retry publish a second
   answer. RocksDB keeps the old value until a compaction, so a mark in the store has each replica compact that key, also after a restart.
 - A purge refuses while replicas move, since a copy could travel from a node that is not done to one that is.
+
+## A copy that the log outran
+
+In the [fault run](promise-check.md#slow-recoveries), a follower copied one group seven times and a purge failed after 155 s. The guess was right. A cut of the log
+during a copy drops the entries that follow it, so the follower needs another. A purge fails while it waits for that follower, and each retry cuts the leader's log again.
+`copy_tails_test.cc` makes a copy take 40 s. Its follower did not catch up under timed cuts, under purges, or under more writes than the log keeps.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Keep the log's segments for the follower | A purge would wait for the copy, and the timed cut would break its bound of three intervals. One group would hold the whole node's log |
+| Fetch only the files that the last copy lacked | Result groups write all their files anew, and so does a purge for the blocks that it touches |
+| Let the follower take entries during the copy | Its log would have a gap, which the format and the rules for votes do not allow |
+| **Keep those entries in the leader's memory** | Chosen. The files are cut as before, so neither promise of erasure changes. It is bounded by half of `cached_entry_bytes` |
+
+The entries in memory may hold a deleted row, and they reach the follower's log after the leader's purge has ended. That is safe, because the follower's
+own purge begins only when it has applied them. A change of leader during the copy may still cost a second one.

@@ -64,8 +64,8 @@ faults seem to reach less often a coordinator that missed a deploy. That is open
 A "recovery" lasts until every replica is in place, so after a `drain` it includes the whole drain, which makes one move at a time on busy nodes.
 The report now says what the slowest one waited for.
 
-Drains took up to 39 s. A second cause is open: on an overloaded machine, one follower copied the same group seven times in a row and lagged for 54 s.
-The run's `scrub_interval` makes nodes cut their logs every 10 s, and it also purges, so the entries that follow a copy are probably gone before the copy is installed.
+Drains took up to 39 s. There was a second cause: on an overloaded machine, one follower copied the same group seven times in a row and lagged for 54 s.
+The run's `scrub_interval` makes nodes cut their logs every 10 s, and it also purges, so the entries that follow a copy were gone before the copy was installed. The leader [now keeps them](erasure.md#a-copy-that-the-log-outran).
 
 ## The check on f719cdb
 

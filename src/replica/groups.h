@@ -42,6 +42,10 @@ struct Replica : std::enable_shared_from_this<Replica> {
   std::uint64_t base_segment = 0;
   std::uint64_t cached_bytes = 0;
   std::uint64_t saved_in_turn = 0;
+  LogIndex cut_through;  // No file has the entries up to here. Those that the log still lists are all in memory.
+
+  // CopyTails
+  std::optional<LogIndex> tail_after;  // The entries after this one stay in memory.
 
   // Machines
   std::shared_ptr<StateMachine> machine;

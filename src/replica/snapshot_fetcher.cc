@@ -87,6 +87,7 @@ void SnapshotFetcher::tick() {
     }
     const bool paused = kind_of(group) == GroupKind::results && !(has_turn(group) && may_fetch_results());
     if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
+      if (std::exchange(need.leader_next, false)) need.tries = 0;
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
     }
     ++entry;
@@ -200,6 +201,8 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
   OpenSnapshot::Reply& snapshot = fetch->snapshot;
   log::info("group {} was copied from node {} up to entry {}", replica.id, fetch->source, snapshot.position.index);
   installed_.Increment();
+  // Only the leader keeps the entries that follow its copy, so it is asked next if this one came too late.
+  needs_[replica.id].leader_next = fetch->source != replica.raft.last_leader().node;
   snapshot.generations.erase(store_.self());
   for (const auto& [member, generation] : snapshot.generations) store_.raise_generation(member, generation);
   store_.save(replica);

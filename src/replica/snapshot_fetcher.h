@@ -26,6 +26,7 @@ class SnapshotFetcher {
     unsigned tries = 0;
     std::map<NodeId, unsigned> timeouts;  // By source, so that one that is gone does not slow the others.
     bool fetching = false;
+    bool leader_next = false;
   };
   struct Fetch {
     std::shared_ptr<Replica> replica;

@@ -19,6 +19,7 @@ SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& 
       machines_(machines),
       checkpoints_(checkpoints),
       purger_(purger),
+      tails_(env, groups),
       sent_bytes_(env.metrics.counter("snapshot_sent_bytes_total", "Bytes of snapshots that peers read.")) {
   bus.serve<OpenSnapshot>(
       [this](NodeId from, OpenSnapshot request, auto done) { open(from, request, std::move(done)); });
@@ -43,9 +44,11 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
     return done(fail(Code::unavailable, "overloaded", "node {} is sending other snapshots", env_.self));
   }
   ++preparing_;
+  tails_.begin(*replica, from);
   checkpoints_.request_offer(*replica, [this, from, replica = replica->shared_from_this(),
                                         done = std::move(done)](Result<Offer> offer) mutable {
     --preparing_;
+    tails_.prolong(replica->id, from);
     if (!offer) return done(std::unexpected(offer.error()));
     const std::uint64_t handle = env_.loop.random();
     const auto& [position, configuration, checkpoint] = offer->base;
@@ -60,6 +63,7 @@ void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {
     return done(fail(Code::unavailable, "no_copy", "node {} has closed that snapshot", env_.self));
   }
   Loan& loan = found->second;
+  tails_.prolong(loan.replica->id, loan.reader);
   const std::uint64_t file_bytes = loan.offer.base.checkpoint.files[request.file].size_bytes;
   const std::uint64_t size_bytes =
       std::min(file_bytes - std::min(file_bytes, request.offset), env_.limits.transfer_chunk_bytes);
@@ -97,6 +101,7 @@ void SnapshotServer::close(CloseSnapshot request) {
 }
 
 void SnapshotServer::tick() {
+  tails_.tick();
   const Instant stale = env_.loop.now() - kAbandonedAfter;
   std::erase_if(loans_, [&](const auto& loan) { return loan.second.used_at < stale; });
 }

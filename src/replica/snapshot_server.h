@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "replica/checkpoints.h"
+#include "replica/copy_tails.h"
 #include "replica/protocol.h"
 #include "replica/purger.h"
 
@@ -34,6 +35,7 @@ class SnapshotServer {
   Machines& machines_;
   Checkpoints& checkpoints_;
   Purger& purger_;
+  CopyTails tails_;
   std::map<std::uint64_t, Loan> loans_;
   unsigned preparing_ = 0;
   Instant next_read_at_;

@@ -217,12 +217,25 @@ bool Store::sync_delay_exceeds(Duration limit) const {
   return !syncing_.empty() && env_.loop.now() - syncing_.front().started > limit;
 }
 
+// Forgets the entries that no file has any more, but for a tail that is whole in memory.
+void Store::compact(Replica& replica) {
+  raft::Log& entries = replica.raft.log();
+  const LogIndex base = entries.base().index;
+  if (replica.cut_through <= base) return;
+  const LogIndex after = replica.tail_after.value_or(replica.cut_through);
+  const bool keeps_tail = after >= base && after < replica.cut_through && entries.cached_from(after.next());
+  if (keeps_tail) TH_PROBE("replica.tail_outlived_log");
+  entries.compact_through(keeps_tail ? after : replica.cut_through);
+}
+
 void Store::evict(Replica& replica, LogIndex needless_through) {
+  compact(replica);
   raft::Log& entries = replica.raft.log();
   const bool crowded = cached_bytes_ > env_.limits.cached_entry_bytes;
   // A follower that takes over must at once send a spare one the newest entries.
   constexpr std::uint64_t kKeptBytes = 2_KiB;
-  entries.evict(std::min(crowded ? entries.last_index() : needless_through, replica.raft.durable()), synced_end_,
+  const LogIndex through = std::min(crowded ? entries.last_index() : needless_through, replica.raft.durable());
+  entries.evict(std::min(through, replica.tail_after.value_or(through)), synced_end_,
                 crowded || replica.raft.leading() ? 0 : kKeptBytes);
   cached_bytes_ += entries.cached_bytes() - std::exchange(replica.cached_bytes, entries.cached_bytes());
 }
@@ -277,7 +290,8 @@ void Store::trim() {
     while (through < replica->base.position.index && entries.at(through.next()).place.segment < keep) {
       through = through.next();
     }
-    entries.compact_through(through);
+    replica->cut_through = through;
+    compact(*replica);
   }
   written_before_segment_.erase(written_before_segment_.begin(), written_before_segment_.lower_bound(keep));
   after_sync([this, keep] {

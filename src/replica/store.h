@@ -58,7 +58,7 @@ class Store {
   void tick();
   void end_turn();
 
-  // Drops the payloads that the replica no longer needs, and more if the node holds too many.
+  // Drops the payloads that the replica no longer needs, and more if the node holds too many, but never its tail.
   void evict(Replica& replica, LogIndex needless_through);
   Pin pin();
   void unpin(Pin pin) { pins_.erase(pin); }
@@ -108,6 +108,7 @@ class Store {
   void adopt(GroupId id, RecoveredGroup group);
   raft::Place write(const Record& record);
   void write_entries(Replica& replica, LogIndex first);
+  static void compact(Replica& replica);
   bool may_wait(const Replica& replica) const;
   void finish_sync();
   void judge_speed(Instant started);

@@ -42,6 +42,8 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "replica.resigned",
     "replica.snapshot_installed",
     "replica.spare_called",
+    "replica.tail_outlived_log",
+    "replica.tail_too_long",
     "rows_cache_eviction",
     "rows_damaged_block",
     "rows_key_page",

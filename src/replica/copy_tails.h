@@ -1,0 +1,42 @@
+#pragma once
+
+#include "replica/groups.h"
+
+namespace th::replica {
+
+// Has a leader keep in memory the entries that follow a copy, its tail, until the follower that fetches the copy has
+// them too. Loop thread only.
+//
+// Say a copy of entry 100 takes a minute, and a purge meanwhile drops the log up to entry 150. Without entries 101 to
+// 150 the follower would need another copy, and so on for as long as purges come. Keeping them in the log's files would
+// hold up the purge instead. All tails together get half of Limits::cached_entry_bytes.
+class CopyTails {
+ public:
+  CopyTails(Env& env, Groups& groups) : env_(env), groups_(groups) {}
+
+  // Call it before the copy is made. It does nothing unless the reader follows this replica.
+  void begin(Replica& replica, NodeId reader);
+  // The copy was made or has failed, or a part of it was read. A tail ends if neither this nor its follower moves on.
+  void prolong(GroupId group, NodeId reader);
+  void tick();
+
+ private:
+  using Key = std::pair<GroupId, NodeId>;
+  struct Tail {
+    std::shared_ptr<Replica> replica;
+    Member follower;
+    LogIndex after;
+    Instant abandoned_at = Instant::max();
+  };
+
+  // Returns whether the tail is still of use.
+  bool advance(Tail& tail) const;
+  void fit_in_memory();
+  void tell(Replica& replica);
+
+  Env& env_;
+  Groups& groups_;
+  std::map<Key, Tail> tails_;
+};
+
+}  // namespace th::replica
