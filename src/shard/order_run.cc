@@ -22,6 +22,8 @@ constexpr std::uint64_t kDearRows = 4'000'000;
 constexpr std::uint64_t kDearGroupedRows = 262144;
 // Longer than for handlers, as a second start loses the other partitions too, and the scan may have read from disk.
 constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
+// A dear order is likely to finish if it has this many times the last one's cost left, as a call is at the door.
+constexpr int kSlowOrderFactor = 2;
 
 // Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
 bool looks_dear(const OrderRun::Setup& setup) {
@@ -179,6 +181,7 @@ OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcom
       scheduler_(scheduler),
       setup_(std::move(setup)),
       done_(std::move(done)),
+      queued_(env.loop.now()),
       details_(setup_.shards.size()) {}
 
 void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
@@ -197,7 +200,7 @@ void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcom
 
 void OrderRun::add_worker(Scheduler::Place place, Duration expected) {
   ++slices_;
-  if (setup_.dear) place = Scheduler::Place::dear;
+  if (setup_.dear) place = Scheduler::Place::dear_front;
   scheduler_.submit(setup_.job.flow, expected, place, [run = shared_from_this()] { run->run_slice(); });
 }
 
@@ -207,11 +210,25 @@ std::size_t OrderRun::shards_left() const {
   return setup_.shards.size() - std::min(setup_.shards.size(), next_shard_.load());
 }
 
+// Every door lets at least one call in, so dear calls can queue here for longer than their deadlines. If each then ran
+// for the little time that it had left, none would finish, and neither would any retry. An order that has used less
+// than a third of its time always runs, since it may be far cheaper than the last.
+bool OrderRun::should_give_way() const {
+  if (!setup_.dear || next_shard_ != 0) return false;
+  const Instant now = env_.loop.now();
+  const Duration left = setup_.deadline - now;
+  return left > 0us && left < kSlowOrderFactor * setup_.dear_cost && left < 2 * (now - queued_) &&
+         scheduler_.has_dear_backlog(setup_.job.flow);
+}
+
 void OrderRun::run_slice() {
   if (shards_left() > 0) {
     const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
     Slice slice(*this);
-    Result<Partial> partial = slice.scan();
+    Result<Partial> partial =
+        should_give_way()
+            ? fail(Code::unavailable, "overloaded", "node {} has too many long calls of this route waiting", env_.self)
+            : slice.scan();
     if (!partial) next_shard_ = setup_.shards.size();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();
@@ -263,7 +280,7 @@ bool OrderRun::start_again() {
 void OrderRun::finish() {
   if (start_again()) return;
   const Instant start = env_.loop.now();
-  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start), cold_};
+  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start), cold_, setup_.dear};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -17,6 +17,7 @@ namespace th {
 //
 // An order with a partition that takes long runs in Scheduler::Place::dear, and starts again there if that shows only
 // on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
+// A dear order that has waited too long to be likely to finish gives way to those behind it.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
   using Shard = Feed::Shard;
@@ -33,6 +34,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool guessed = false;     // `expected` rests on no measurement.
     bool plain = false;       // Each partition gets a fresh instance and all its rows, whatever the stage allows.
     bool dear = false;
+    Duration dear_cost{};     // What the flow's last dear order took, if there was one.
     Duration memory_pause{};  // Before this run, if the last one found no memory.
   };
 
@@ -41,6 +43,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::vector<CoveredDetail> details;  // By shard.
     Duration worked{};
     bool cold = false;  // It read blocks past the row cache, or into it.
+    bool dear = false;
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
     bool on_copy = false;
@@ -59,6 +62,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
 
   void add_worker(Scheduler::Place place, Duration expected);
   void run_slice();
+  bool should_give_way() const;
   void finish();
   bool start_again();
   unsigned spare_workers() const;
@@ -69,6 +73,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   Scheduler& scheduler_;
   Setup setup_;
   Fn<void(Outcome)> done_;
+  const Instant queued_;
 
   std::atomic<std::size_t> next_shard_ = 0;
   std::atomic<std::size_t> shards_run_ = 0;

@@ -24,6 +24,7 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Version
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
+  if (dear_costs_.size() > kRememberedCosts) dear_costs_.clear();
   choose_way(std::move(setup), std::move(done));
   release_waiting();
 }
@@ -78,8 +79,11 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
   setup.expected =
       setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
+  if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
   auto on_outcome = [this, flow = setup.job.flow, way, done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    if (outcome.disclosure || outcome.disclosure.error().code != Code::deadline) {
+    const bool cut_short = !outcome.disclosure && outcome.disclosure.error().retryable();
+    if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
+    if (!cut_short) {
       CostEstimate& estimate = shard_costs_[{flow, way}];
       const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();
       outcome.cold ? estimate.add_cold(each, env_.loop.now()) : estimate.add(each);

@@ -47,6 +47,7 @@ class OrderRunner {
   std::deque<Waiting> waiting_;  // Empty unless some order runs ahead of its copy.
   unsigned ahead_of_copy_ = 0;
   std::map<std::pair<FlowId, Way>, CostEstimate> shard_costs_;
+  std::map<FlowId, Duration> dear_costs_;
   prometheus::Counter& on_copy_;
 };
 

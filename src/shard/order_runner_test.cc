@@ -1,5 +1,7 @@
 #include "shard/order_runner.h"
 
+#include "fake/cpu.h"
+#include "sandbox/meter.h"
 #include "shard/test_host.h"
 
 namespace th {
@@ -69,6 +71,53 @@ TEST(OrderWithKeys, GivesWhatAFilterGivesWhileRowsChange) {
     }
   }
   EXPECT_GT(probe_counter("partitions_joined"), 0);
+}
+
+// Cut down from seed 2019003 of the differential test. Each partition takes 100 ms.
+class DearOrders : public testing::Test {
+ protected:
+  static constexpr Duration kCost = 100ms * kPartitions;
+
+  void SetUp() override {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+    GTEST_SKIP() << "the sanitizers do not follow the simulator's switches between stacks";
+#endif
+    guest_meter = [](std::string_view /*input*/, bool /*reads_rows*/) { fake::Cpu::spend(kCost / kPartitions); };
+  }
+  void TearDown() override {
+    host_.world().run_for(1h);
+    guest_meter = nullptr;
+  }
+
+  void order(Duration time_allowed) {
+    host_.run_dear(job_, time_allowed, [this, due = host_.world().elapsed() + time_allowed](OrderRun::Outcome outcome) {
+      on_time_ += outcome.disclosure && host_.world().elapsed() <= due ? 1 : 0;
+    });
+  }
+
+  Host host_{1, /*cores=*/1};
+  const Job job_ = Host::job_for(0, R"("k":2)");
+  int on_time_ = 0;
+};
+
+TEST_F(DearOrders, StillFinishWhenMoreComeThanTheHostCanDo) {
+  for (const Duration gap : {200ms, 100ms, 30ms}) {
+    on_time_ = 0;
+    for (Duration at{}; at < 100 * kCost; at += gap) {
+      order(1s);
+      host_.world().run_for(gap);
+    }
+    EXPECT_GE(on_time_, 90) << gap;
+    host_.world().run_for(1min);
+  }
+}
+
+TEST_F(DearOrders, AreNotRefusedWhileTheyHaveTime) {
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; count < 20; ++count) order(21 * kCost);
+    host_.world().run_for(1min);
+  }
+  EXPECT_EQ(on_time_, 60);
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {

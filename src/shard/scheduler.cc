@@ -32,10 +32,11 @@ void Scheduler::note_stopped(FlowId id, Place place) {
 }
 
 void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
-  if (place == Place::dear && dear_) return dear_->submit(id, expected, place, std::move(task));
+  const bool dear = place == Place::dear || place == Place::dear_front;
+  if (dear && dear_) return dear_->submit(id, expected, place, std::move(task));
   {
     const std::lock_guard lock(mutex_);
-    const std::pair key(id, place);
+    const std::pair key(id, dear ? Place::dear : place);
     if (queues_.size() >= kRememberedQueues && !queues_.contains(key)) {
       std::erase_if(queues_, [](const auto& entry) { return entry.second.idle(); });
     }
@@ -44,7 +45,8 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     queue.served = std::max(queue.served, served_floor_);
     const Instant now = env_.loop.now();
     count_busy(now);
-    queue.tasks.insert(place == Place::front ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected});
+    const bool first = place == Place::front || place == Place::dear_front;
+    queue.tasks.insert(first ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected});
     ++queued_;
     if (!hire(now)) return;
   }
@@ -132,6 +134,13 @@ Duration Scheduler::busy() {
   const std::lock_guard lock(mutex_);
   count_busy(env_.loop.now());
   return busy_ + (dear_ ? dear_->busy() : 0us);
+}
+
+bool Scheduler::has_dear_backlog(FlowId id) const {
+  if (dear_) return dear_->has_dear_backlog(id);
+  const std::lock_guard lock(mutex_);
+  const auto found = queues_.find({id, Place::dear});
+  return found != queues_.end() && !found->second.tasks.empty();
 }
 
 unsigned Scheduler::idle_workers() const {

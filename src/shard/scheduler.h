@@ -26,7 +26,8 @@ class Scheduler {
   Scheduler(Env& env, Pool pool);
 
   // `front` is for more of a call that has started, and `dear` for a task that may keep its thread for seconds.
-  enum class Place : std::uint8_t { back, front, dear };
+  // `dear_front` is both. It goes before the flow's other dear tasks, or calls would take turns and all end late.
+  enum class Place : std::uint8_t { back, front, dear, dear_front };
   // A tenth of what calls may wait in all. Outside Place::dear, a guest is stopped after about this much CPU and
   // starts again there.
   static constexpr Duration kLongTask = 20ms;
@@ -38,6 +39,8 @@ class Scheduler {
   // Wakes a spare worker if a running task has turned out to be long.
   void check_waiting();
 
+  // Whether a dear task of the flow waits for a thread.
+  bool has_dear_backlog(FlowId id) const;
   // How many more tasks could start now without waiting for a core.
   unsigned idle_workers() const;
   // For how long there has been work, running or waiting for a core, summed over the pool's width.

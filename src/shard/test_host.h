@@ -53,8 +53,12 @@ struct Seen {
 // One host's partitions, whose orders run with and without the cache.
 class Host {
  public:
-  explicit Host(std::uint64_t seed)
-      : world_(seed), skewed_(random().chance(0.7)), refunds_(random().one_of({0.0, 0.1, 0.9})) {
+  // With `cores`, tasks take simulated time.
+  explicit Host(std::uint64_t seed, unsigned cores = 0)
+      : world_(seed),
+        env_(boot(world_, cores)),
+        skewed_(random().chance(0.7)),
+        refunds_(random().one_of({0.0, 0.1, 0.9})) {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
     world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
     if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
@@ -199,6 +203,13 @@ class Host {
     }
     return outcomes;
   }
+  // As a scan with so many rows that it is dear from the start.
+  void run_dear(const Job& job, Duration time_allowed, Fn<void(OrderRun::Outcome)> done) {
+    OrderRun::Setup setup = setup_for(job, versions());
+    setup.dear = setup.plain = true;
+    setup.deadline = env_.loop.now() + time_allowed;
+    runner().run(std::move(setup), std::move(done));
+  }
   bool prepare_for(const Versions& versions) {
     const OrderRun::Setup setup = setup_for({}, versions);
     return runner().copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
@@ -207,6 +218,11 @@ class Host {
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
  private:
+  static Env& boot(fake::World& world, unsigned cores) {
+    if (cores != 0) world.host(NodeId(1)).pace.cores = cores;
+    return world.boot(NodeId(1));
+  }
+
   // Made when it is first needed, so that a test can set the limits before.
   OrderRunner& runner() {
     const auto version = [this](PartitionId id) { return replicas_[id.value].partition().version(); };
@@ -255,7 +271,7 @@ class Host {
   }
 
   fake::World world_;
-  Env& env_ = world_.boot(NodeId(1));
+  Env& env_;
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
   std::optional<OrderRunner> runner_;
