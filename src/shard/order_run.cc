@@ -22,8 +22,9 @@ constexpr std::uint64_t kDearRows = 4'000'000;
 constexpr std::uint64_t kDearGroupedRows = 262144;
 // Longer than for handlers, as a second start loses the other partitions too, and the scan may have read from disk.
 constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
-// A dear order is likely to finish if it has this many times the last one's cost left, as a call is at the door.
-constexpr int kSlowOrderFactor = 2;
+// A dear order is likely to finish if it has this many times the last one's cost left. In the simulator, 2 cost a host
+// that was just keeping up a seventh of its answers.
+constexpr double kSlowOrderFactor = 1.5;
 
 // Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
 bool looks_dear(const OrderRun::Setup& setup) {
@@ -214,21 +215,28 @@ std::size_t OrderRun::shards_left() const {
 // for the little time that it had left, none would finish, and neither would any retry. An order that has used less
 // than a third of its time always runs, since it may be far cheaper than the last.
 bool OrderRun::should_give_way() const {
-  if (!setup_.dear || next_shard_ != 0) return false;
+  if (!setup_.dear || next_shard_ != 0 || slices_ != 1) return false;
   const Instant now = env_.loop.now();
   const Duration left = setup_.deadline - now;
   return left > 0us && left < kSlowOrderFactor * setup_.dear_cost && left < 2 * (now - queued_) &&
          scheduler_.has_dear_backlog(setup_.job.flow);
 }
 
+// An earlier refusal would bring a retry while the other hosts still held this order, and they would then run both.
+void OrderRun::wait_for_deadline() {
+  env_.loop.post([run = shared_from_this()] {
+    run->env_.loop.start_timer(std::max(run->setup_.deadline - run->env_.loop.now(), 0us), [run] {
+      run->scheduler_.submit(run->setup_.job.flow, {}, Scheduler::Place::dear_front, [run] { run->run_slice(); });
+    });
+  });
+}
+
 void OrderRun::run_slice() {
+  if (should_give_way()) return wait_for_deadline();
   if (shards_left() > 0) {
     const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
     Slice slice(*this);
-    Result<Partial> partial =
-        should_give_way()
-            ? fail(Code::unavailable, "overloaded", "node {} has too many long calls of this route waiting", env_.self)
-            : slice.scan();
+    Result<Partial> partial = slice.scan();
     if (!partial) next_shard_ = setup_.shards.size();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();

@@ -63,6 +63,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   void add_worker(Scheduler::Place place, Duration expected);
   void run_slice();
   bool should_give_way() const;
+  void wait_for_deadline();
   void finish();
   bool start_again();
   unsigned spare_workers() const;

@@ -81,7 +81,7 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
       setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
   auto on_outcome = [this, flow = setup.job.flow, way, done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    const bool cut_short = !outcome.disclosure && outcome.disclosure.error().retryable();
+    const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     if (!cut_short) {
       CostEstimate& estimate = shard_costs_[{flow, way}];

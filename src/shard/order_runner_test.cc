@@ -112,7 +112,7 @@ TEST_F(DearOrders, StillFinishWhenMoreComeThanTheHostCanDo) {
   }
 }
 
-TEST_F(DearOrders, AreNotRefusedWhileTheyHaveTime) {
+TEST_F(DearOrders, AllRunWhileTheyHaveTime) {
   for (int round = 0; round < 3; ++round) {
     for (int count = 0; count < 20; ++count) order(21 * kCost);
     host_.world().run_for(1min);
