@@ -4,7 +4,6 @@
 #include <simdjson.h>
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -121,11 +120,7 @@ Result<Value> CellReader::convert(const Column& column, std::string_view text, c
   text = trimmed(text);
   if (column.type == ColumnType::timestamp) return read_time(text, options_);
   if (column.type == ColumnType::boolean) return read_bool(text);
-  if (column.type == ColumnType::int64 || column.type == ColumnType::int32) {
-    std::int64_t plain = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), plain);
-    if (error == std::errc() && end == text.end()) return in_range(column, plain);
-  }
+  if (const auto plain = plain_integer(column, text)) return *plain;
   return convert_number(column, text, decimal_mark, line);
 }
 

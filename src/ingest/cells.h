@@ -1,5 +1,8 @@
 #pragma once
 
+#include <charconv>
+#include <utility>
+
 #include "ingest/read_options.h"
 #include "rows/schema.h"
 
@@ -21,6 +24,15 @@ struct DecimalMarks {
 // Whether the column can hold both readings of 1.234, so that other rows decide. Other columns refuse it at once.
 inline bool takes_doubtful_numbers(const Column& column) {
   return column.type == ColumnType::float64 || column.scale >= 3;
+}
+
+// The value of digits with at most a minus sign, if the column is of integers and can hold it.
+inline std::optional<std::int64_t> plain_integer(const Column& column, std::string_view text) {
+  if (column.type != ColumnType::int64 && column.type != ColumnType::int32) return std::nullopt;
+  std::int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  const bool fits = column.type == ColumnType::int64 || std::in_range<std::int32_t>(value);
+  return error == std::errc() && end == text.end() && fits ? std::optional(value) : std::nullopt;
 }
 
 // Turns the text of one body's cells into values, and keeps what they show of its decimal mark.

@@ -1,8 +1,12 @@
 #include "ingest/csv_records.h"
 
 #include <absl/strings/str_replace.h>
+#include <emmintrin.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
 
 #include "ingest/bad_input.h"
 
@@ -10,6 +14,9 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMaxFields = 16384;  // The width of a spreadsheet.
+constexpr std::size_t kMarkedBytes = 64;
+// A large body is in no cache, and this much of it is read while one line comes from memory.
+constexpr std::size_t kPrefetchBytes = 1024;
 
 }  // namespace
 
@@ -74,11 +81,33 @@ std::size_t CsvRecords::after_spaces(std::size_t at) const {
   return at;
 }
 
+void CsvRecords::mark_ends(std::size_t from) {
+  std::array<char, kMarkedBytes> last;  // NOLINT(*-member-init): filled before it is read
+  const char* bytes = text_.data() + from;
+  if (text_.size() - from < kMarkedBytes) {
+    std::fill(std::ranges::copy(text_.substr(from), last.begin()).out, last.end(), '\n');
+    bytes = last.data();
+  }
+  __builtin_prefetch(text_.data() + std::min(from + kPrefetchBytes, text_.size()));
+  std::uint64_t ends = 0;
+  for (std::size_t at = 0; at < kMarkedBytes; at += sizeof(__m128i)) {
+    const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + at));
+    const auto are = [some](char c) { return _mm_cmpeq_epi8(some, _mm_set1_epi8(c)); };
+    ends |= static_cast<std::uint64_t>(_mm_movemask_epi8(are(delimiter_) | are('\n') | are('\r'))) << at;
+  }
+  ends_ = ends;
+  marked_end_ = from + kMarkedBytes;
+}
+
 void CsvRecords::read_plain() {
-  std::size_t end = at_;
-  while (end < text_.size() && !ends_field(text_[end])) ++end;
-  fields_.push_back({text_.substr(at_, end - at_)});
-  at_ = end;
+  for (std::size_t from = at_;; from = marked_end_) {
+    if (from >= marked_end_) mark_ends(from);
+    const std::uint64_t ends = ends_ >> (from + kMarkedBytes - marked_end_);
+    if (ends == 0) continue;
+    const std::size_t start = std::exchange(at_, from + std::countr_zero(ends));
+    fields_.emplace_back().text = {text_.data() + start, at_ - start};
+    return;
+  }
 }
 
 Result<> CsvRecords::read_quoted(std::size_t quote) {

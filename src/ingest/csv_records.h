@@ -38,6 +38,7 @@ class CsvRecords {
  private:
   Result<> read_fields();
   bool swallows_rows(std::string_view record) const;
+  void mark_ends(std::size_t from);
   void read_plain();
   Result<> read_quoted(std::size_t quote);
   std::size_t after_spaces(std::size_t at) const;
@@ -47,6 +48,9 @@ class CsvRecords {
   char delimiter_;
   Quotes quotes_;
   std::size_t at_ = 0;
+  // A bit for each of the 64 bytes before `marked_end_`, set if it would end an unquoted field, as the text's end does.
+  std::uint64_t ends_ = 0;
+  std::size_t marked_end_ = 0;
   std::uint64_t line_ = 0;
   std::uint64_t next_line_;
   std::vector<CsvField> fields_;

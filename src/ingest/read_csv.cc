@@ -17,6 +17,12 @@ class CsvRows {
     if (fields.size() != header_.columns.size()) return wrong_width(records);
     for (std::size_t at = 0; at < fields.size(); ++at) {
       if (const std::optional<std::size_t> index = header_.columns[at]) {
+        // Most cells are of this kind, and are spared the layers that can explain an error.
+        if (const auto plain = plain_integer(schema_.columns[*index], fields[at].text);
+            plain && fields[at].text != options_.null_text) {
+          row_[*index].emplace<std::int64_t>(*plain);
+          continue;
+        }
         Result<Value> value = read_field(schema_.columns[*index], fields[at], records.line());
         if (!value) return at_place(records.line(), column_name(at), std::unexpected(std::move(value).error()));
         row_[*index] = *value;

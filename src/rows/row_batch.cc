@@ -11,6 +11,7 @@ namespace {
 // A batch is its format, its number of columns less one, then for each row a bitmap of nulls and the other values.
 constexpr char kFormat = 1;
 constexpr std::size_t kHeaderBytes = 2;
+constexpr std::size_t kCacheLineBytes = 64;
 static_assert(kMaxColumns <= 256);
 
 std::size_t bitmap_bytes(std::size_t columns) { return (columns + 7) / 8; }
@@ -55,16 +56,30 @@ RowBatchBuilder::RowBatchBuilder(const Schema& schema)
 
 void RowBatchBuilder::append(std::span<const Value> row) {
   TH_CHECK(row.size() == schema_->columns.size());
-  if (rows_++ == 0) bytes_.reserve(kHeaderBytes + row.size() * sizeof(std::int64_t));
-  const std::size_t nulls = bytes_.size();
-  bytes_.append(bitmap_bytes(row.size()), '\0');
-  abi::Writer writer(bytes_);
-  for (std::size_t at = 0; at < row.size(); ++at) {
-    char& flags = bytes_[nulls + at / 8];
-    std::visit(Overloaded{[&](std::monostate) { flags = static_cast<char>(flags | (1 << (at % 8))); },
-                          [&](const auto& value) { writer.put(value); }},
-               row[at]);
+  ++rows_;
+  std::size_t most_bytes = bitmap_bytes(row.size()) + row.size() * abi::kMostVarintBytes;
+  for (const Value& value : row) {
+    if (const auto* text = std::get_if<std::string_view>(&value)) most_bytes += text->size();
   }
+  const std::size_t start = bytes_.size();
+  bytes_.resize_and_overwrite(start + most_bytes, [&](char* bytes, std::size_t /*size*/) {
+    char* const nulls = bytes + start;
+    char* out = std::fill_n(nulls, bitmap_bytes(row.size()), '\0');
+    for (std::size_t at = 0; at < row.size(); ++at) {
+      if (const auto* integer = std::get_if<std::int64_t>(&row[at])) {
+        out = abi::put_varint(out, abi::zigzag(*integer));
+      } else if (const auto* text = std::get_if<std::string_view>(&row[at])) {
+        out = std::ranges::copy(*text, abi::put_varint(out, text->size())).out;
+      } else if (const auto* number = std::get_if<double>(&row[at])) {
+        out = std::ranges::copy(std::bit_cast<std::array<char, sizeof(double)>>(*number), out).out;
+      } else {
+        nulls[at / 8] = static_cast<char>(nulls[at / 8] | (1 << (at % 8)));
+      }
+    }
+    // A body goes to hundreds of builders in turn, so this one's next bytes would be in no cache.
+    __builtin_prefetch(out + kCacheLineBytes, 1);
+    return out - bytes;
+  });
 }
 
 Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view bytes, std::size_t slice_cells) {
