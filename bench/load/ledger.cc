@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include <charconv>
 #include <numeric>
 
 namespace tallybench {
@@ -22,10 +23,56 @@ Distribution kind_distribution(double refunds) {
   return {kKinds.size(), [&](double kind, double) { return shares.at(static_cast<size_t>(kind)); }};
 }
 
-template <typename Format, typename... Args>
-void append(std::string& out, const Format& format, const Args&... args) {
-  std::array<char, 96> text;  // NOLINT(*-member-init): longer than any piece of a row
-  out.append(text.data(), fmt::format_to(text.data(), format, args...));
+constexpr size_t kMostRowBytes = 128;
+
+// Writes times in RFC 3339. Most rows have the second of the row before, so it keeps that text.
+class TimeWriter {
+ public:
+  char* write(char* out, int64_t time_us) {
+    const std::chrono::sys_time<std::chrono::microseconds> time{std::chrono::microseconds(time_us)};
+    if (const auto second = std::chrono::floor<std::chrono::seconds>(time); second != second_) start(second);
+    out = std::copy_n(text_.data(), text_.size(), out);
+    // The leading 1 keeps the zeros, and gives way to the point.
+    char* end = fmt::format_to(out, FMT_COMPILE("{}Z"), kSecondUs + (time - second_).count());
+    *out = '.';
+    return end;
+  }
+
+ private:
+  void start(std::chrono::sys_seconds second) {
+    second_ = second;
+    const auto midnight = std::chrono::floor<std::chrono::days>(second);
+    const std::chrono::year_month_day date(midnight);
+    const int64_t s = (second - midnight).count();
+    fmt::format_to_n(text_.data(), text_.size(), "{:04}-{:02}-{:02}T{:02}:{:02}:{:02}", static_cast<int>(date.year()),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()), s / 3600, s / 60 % 60,
+                     s % 60);
+  }
+
+  std::chrono::sys_seconds second_ = std::chrono::sys_seconds::min();
+  std::array<char, sizeof "2026-01-01T00:00:00" - 1> text_{};
+};
+
+void append_row(std::string& out, const Ledger& ledger, TimeWriter& times, int64_t number, const Row& row) {
+  std::array<char, kMostRowBytes> text;  // NOLINT(*-member-init): written before it is read
+  char* end = text.data();
+  const auto put = [&](auto value) {
+    end = std::to_chars(end, text.end(), value).ptr;
+    *end++ = ',';
+  };
+  put(ledger.txn_id(number));
+  put(ledger.account_id(row.account));
+  end = times.write(end, row.ts);
+  *end++ = ',';
+  put(row.merchant_id);
+  put(row.amount);
+  for (const std::string_view name : {kKinds.at(row.kind), country_name(row.country)}) {
+    end = std::ranges::copy(name, end).out;
+    *end++ = ',';
+  }
+  put(row.risk_score);
+  end[-1] = '\n';
+  out.append(text.data(), static_cast<size_t>(end - text.data()));
 }
 
 // Each step permutes the 63-bit numbers, so no two numbers share a result.
@@ -103,26 +150,27 @@ std::vector<Replacement> Ledger::replacements(int64_t first, int64_t end) const 
   return found;
 }
 
-void Ledger::append_row(std::string& out, int64_t number, const Row& row) const {
-  append(out, FMT_COMPILE("{},{},"), txn_id(number), account_id(row.account));
-  append_rfc3339(out, row.ts);
-  append(out, FMT_COMPILE(",{},{},{},{},{}\n"), row.merchant_id, row.amount, kKinds.at(row.kind),
-         country_name(row.country), row.risk_score);
-}
-
 std::string Ledger::csv(int64_t first, int64_t end) const {
   std::string out(kHeader);
   out.reserve((end - first + 1) * 100);
-  for (int64_t number = first; number < end; ++number) append_row(out, number, row(number));
+  TimeWriter times;
+  // Rows that are drawn together wait for memory together.
+  std::array<Row, 64> rows{};
+  for (int64_t begin = first; begin < end; begin += std::ssize(rows)) {
+    const int64_t count = std::min(std::ssize(rows), end - begin);
+    for (int64_t at = 0; at < count; ++at) rows[at] = row(begin + at);
+    for (int64_t at = 0; at < count; ++at) append_row(out, *this, times, begin + at, rows[at]);
+  }
   return out;
 }
 
 std::string Ledger::csv(std::span<const Replacement> replacements) const {
   std::string out(kHeader);
+  TimeWriter times;
   for (const Replacement& replacement : replacements) {
     Row changed = row(replacement.target);
     changed.amount = replacement.amount;
-    append_row(out, replacement.target, changed);
+    append_row(out, *this, times, replacement.target, changed);
   }
   return out;
 }
@@ -135,13 +183,8 @@ std::string_view country_name(uint32_t country) {
 }
 
 void append_rfc3339(std::string& out, int64_t time_us) {
-  const std::chrono::sys_time<std::chrono::microseconds> time{std::chrono::microseconds(time_us)};
-  const auto midnight = std::chrono::floor<std::chrono::days>(time);
-  const std::chrono::year_month_day date(midnight);
-  const int64_t us = (time - midnight).count();
-  append(out, FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}Z"), static_cast<int>(date.year()),
-         static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()), us / kHourUs, us / kMinuteUs % 60,
-         us / kSecondUs % 60, us % kSecondUs);
+  std::array<char, kMostRowBytes> text{};
+  out.append(text.data(), TimeWriter().write(text.data(), time_us));
 }
 
 }  // namespace tallybench

@@ -90,7 +90,6 @@ class Ledger {
   uint64_t bits(int64_t number, Field field) const {
     return mix(key_ + ((static_cast<uint64_t>(number) * 8 + static_cast<uint64_t>(field)) * kGoldenRatio));
   }
-  void append_row(std::string& out, int64_t number, const Row& row) const;
 
   LedgerShape shape_;
   uint64_t key_;

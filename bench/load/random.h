@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <functional>
@@ -53,7 +54,8 @@ class Distribution {
 
   uint32_t draw(uint64_t bits) const {
     const auto column = static_cast<uint32_t>(((bits >> 32) * buckets_.size()) >> 32);
-    const Bucket& bucket = buckets_[(bits & (kFull - 1)) < buckets_[column].keep ? column : buckets_[column].alias];
+    const std::array choices = {buckets_[column].alias, column};  // A branch would be mispredicted half of the time.
+    const Bucket& bucket = buckets_[choices[(bits & (kFull - 1)) < buckets_[column].keep ? 1 : 0]];
     return bucket.first + static_cast<uint32_t>(scale(mix(bits), bucket.width));
   }
 
