@@ -71,6 +71,8 @@ Json measure(Setup& setup, const RunOptions& options);
 Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options);
 // The hosts' processor time for one call, by route and window. Each point gets `point_s` to warm up and as much again.
 Json measure_curve(Setup& setup, const RunOptions& options, double point_s);
+// The hosts' processor time for a new row and for the replace of a row of any age, in bodies of 1 and of 100.
+Json measure_write_costs(Setup& setup, int64_t bodies, size_t parallel);
 Json measure_idle(Setup& setup, const RunOptions& options, int calls);
 Json export_ledger(const State& state, const RunOptions& options, const std::filesystem::path& folder, size_t calls,
                    size_t answers);

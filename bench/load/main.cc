@@ -30,6 +30,8 @@ struct Arguments {
   std::string only_class = "mix";
   std::vector<int> through;
   double point_s = 1;
+  int64_t write_bodies = 1000;
+  size_t write_parallel = 1;
   int idle_calls = 100;
   size_t export_calls = 10'000;
   size_t export_answers = 100;
@@ -226,6 +228,18 @@ void add_curve(CLI::App& app, Arguments& args, Json& result) {
   });
 }
 
+void add_writes(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = *app.add_subcommand("writes", "Measure the hosts' CPU for a new row and for a replaced one");
+  add_target_options(command, args);
+  command.add_option("--bodies", args.write_bodies, "Of 100 rows; five times as many have one")
+      ->check(CLI::Range(1, 100'000));
+  command.add_option("--parallel", args.write_parallel, "Bodies in flight")->check(CLI::Range(1, 1024));
+  command.callback([&] {
+    open_loaded_cluster(args);
+    result = measure_write_costs(args.setup, args.write_bodies, args.write_parallel);
+  });
+}
+
 void add_idle(CLI::App& app, Arguments& args, Json& result) {
   CLI::App& command = add_measurement(app, args, "idle", "Time single calls on an idle cluster");
   command.add_option("--calls", args.idle_calls, "Calls of each sort")->check(CLI::Range(1, 1'000'000));
@@ -266,7 +280,7 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1)->option_defaults()->always_capture_default();
   Arguments args;
   Json result;
-  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_idle, add_export}) add(app, args, result);
+  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_export}) add(app, args, result);
   prepare_process();
   CLI11_PARSE(app, argc, argv);
   if (!args.json_file.empty()) write_json(args.json_file, result);
