@@ -10,6 +10,10 @@ namespace {
 constexpr std::uint64_t kMergeBytes = 32_MiB;
 constexpr std::size_t kLeastOverlapping = 4;
 constexpr std::size_t kMostOverlapping = 8;
+// A block with more than this part of block_rows, which is the least that has a filter by default, is not merged into
+// a range of more than kMostStretch times its own.
+constexpr std::uint32_t kSmallOneIn = 16;
+constexpr std::uint64_t kMostStretch = 8;
 
 // The most segments from the end of `open` whose oldest is small enough, beside the newer ones, to be worth rewriting.
 std::span<const Segment> choose_among(std::span<const Segment> open, Effort effort, std::uint32_t block_rows) {
@@ -48,7 +52,8 @@ std::span<const Segment> choose_neighbours(const Segment* before, std::span<cons
 }
 
 // Blocks of stragglers lie between full ones, so they are merged not with their neighbours but with those that they
-// overlap. Once full, they are sorted apart like any others.
+// overlap. Once full, they are sorted apart like any others. A load also leaves blocks that are not full between full
+// ones. Those keep their narrow ranges, or every scan and every search for a key would have to look into them.
 std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::uint32_t block_rows) {
   const auto full = [&](const Segment& segment) { return is_full(segment, block_rows); };
   const auto last_full = std::find_if(layout.segments.rbegin(), layout.segments.rend(), full);
@@ -56,10 +61,14 @@ std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::u
   std::remove_copy_if(last_full, layout.segments.rend(), std::back_inserter(stranded), full);
   std::ranges::stable_sort(stranded, {}, [](const Segment& segment) { return segment.order.min; });
   for (auto begin = stranded.begin(), end = begin; begin != stranded.end(); begin = end) {
-    for (Range joint = begin->order; end != stranded.end() && end->order.overlaps(joint); ++end)
-      joint = joint | end->order;
-    std::ranges::stable_sort(begin, end, std::greater(), &Segment::live_rows);
-    const auto chosen = choose_among({begin, end}, effort, block_rows);
+    Range joint = begin->order;
+    for (; end != stranded.end() && end->order.overlaps(joint); ++end) joint = joint | end->order;
+    std::vector<Segment> alike;
+    std::remove_copy_if(begin, end, std::back_inserter(alike), [&](const Segment& segment) {
+      return segment.live_rows() > block_rows / kSmallOneIn && segment.order.spread() < joint.spread() / kMostStretch;
+    });
+    std::ranges::stable_sort(alike, std::greater(), &Segment::live_rows);
+    const auto chosen = choose_among(alike, effort, block_rows);
     if (chosen.size() > 1) return {chosen.begin(), chosen.end()};
   }
   return {};

@@ -115,6 +115,23 @@ TEST_F(TableTest, StragglersAndWildTimesLeaveFewBlocksOverAnyTime) {
   }
 }
 
+TEST_F(TableTest, CorrectionsDoNotWidenTheSmallerBlocksThatALoadLeftBetweenFullOnes) {
+  for (int pair = 0; pair < 40; ++pair) {
+    add_block(kBlockRows / 3);
+    add_block(kBlockRows);
+  }
+  const std::int64_t loaded = next_key;
+  for (int correction = 0; correction < 50; ++correction)
+    table.add_new(std::array<Value, 2>{next_key++, -static_cast<std::int64_t>(world.random().below(loaded))});
+  table.seal();
+  add_block(kBlockRows);
+  compact(Effort::tidy);
+  std::uint64_t wide_rows = 0;
+  for (const Segment& segment : layout().segments)
+    wide_rows += segment.order.spread() > 2 * kBlockRows ? segment.rows : 0;
+  EXPECT_EQ(wide_rows, 50);
+}
+
 TEST_F(TableTest, AMergeIsDroppedIfASourceHasGone) {
   add_block(10);
   add_block(10);
