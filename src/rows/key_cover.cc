@@ -1,25 +1,6 @@
 #include "rows/key_cover.h"
 
 namespace th::rows {
-namespace {
-
-std::shared_ptr<const DeadInFile> list_dead(const KeyCover::Entry& entry) {
-  auto listed = std::make_shared<DeadInFile>();
-  auto dead = entry.dead_by_part.begin();
-  for (std::uint32_t first = 0; const KeyFile::Part& part : entry.file->parts()) {
-    std::uint32_t row = std::exchange(first, first + part.rows);
-    const DeadRows& rows = *dead++;
-    if (!rows) continue;
-    const std::vector<std::uint32_t> lengths = rows->stretches();
-    for (std::size_t at = 0; at < lengths.size(); at += 2) {
-      row += lengths[at];
-      for (std::uint32_t left = lengths[at + 1]; left > 0; --left) listed->add(row++);
-    }
-  }
-  return listed;
-}
-
-}  // namespace
 
 KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files,
                    const KeyCover* earlier) {
@@ -31,10 +12,11 @@ KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const K
 
   for (const auto& file : files) {
     Entry& entry = entries.emplace_back(file);
+    std::vector<DeadInFile::Part> dead_parts;
     for (std::uint32_t first = 0; const KeyFile::Part& part : file->parts()) {
       const Run rows{first, first + part.rows};
       first = rows.end;
-      DeadRows& dead = entry.dead_by_part.emplace_back();
+      DeadRows& dead = dead_parts.emplace_back(rows).dead;
       // Of blocks with the same content, any will do.
       const auto same = std::ranges::equal_range(by_content, part, {}, [](const auto& each) { return each.first; });
       const auto free = std::ranges::find_if(same, [&](const auto& each) { return !held[each.second]; });
@@ -46,9 +28,10 @@ KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const K
       dead = segment.dead;
     }
     const std::size_t at = entries.size() - 1;
-    const Entry* before = earlier != nullptr && at < earlier->entries.size() ? &earlier->entries[at] : nullptr;
-    const bool unchanged = before != nullptr && before->file == file && before->dead_by_part == entry.dead_by_part;
-    entry.dead = unchanged ? before->dead : list_dead(entry);
+    const bool known = earlier != nullptr && at < earlier->entries.size() && earlier->entries[at].file == file;
+    if (known) entry.dead = earlier->entries[at].dead;
+    if (!known || !std::ranges::equal(entry.dead->parts(), dead_parts))
+      entry.dead = std::make_shared<const DeadInFile>(std::move(dead_parts), entry.dead.get());
   }
   for (std::uint32_t segment = 0; segment < held.size(); ++segment) {
     if (!held[segment]) loose.push_back(segment);

@@ -17,9 +17,7 @@ struct KeyCover {
     std::shared_ptr<const KeyFile> file;
     std::vector<Part> parts;  // Ascending by row.
     Range orders;             // Of those.
-    // The dead rows of those, by the file's numbers, and the sets that they come from.
     std::shared_ptr<const DeadInFile> dead;
-    std::vector<DeadRows> dead_by_part;
 
     bool has_every_block() const { return parts.size() == file->parts().size(); }
   };

@@ -76,9 +76,21 @@ void add_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page) {
   abi::Writer(page).put(encoded);
 }
 
-void DeadInFile::add(std::uint32_t row) {
-  all_.add(row);
-  if (listed_.size() < kMostListedDead) listed_.push_back(row);
+DeadInFile::DeadInFile(std::vector<Part> parts, const DeadInFile* earlier) : parts_(std::move(parts)) {
+  std::size_t count = 0;
+  for (const Part& part : parts_) count += count_dead(part.dead);
+  if (count > kMostListedDead) return;
+  std::vector<std::uint32_t>& listed = listed_.emplace();
+  listed.reserve(count);
+  for (std::size_t at = 0; at < parts_.size(); ++at) {
+    const auto& [rows, dead] = parts_[at];
+    if (earlier != nullptr && earlier->listed_ && earlier->parts_[at] == parts_[at]) {
+      listed.insert(listed.end(), std::ranges::lower_bound(*earlier->listed_, rows.begin),
+                    std::ranges::lower_bound(*earlier->listed_, rows.end));
+    } else if (dead) {
+      dead->list(rows.begin, listed);
+    }
+  }
 }
 
 Result<> KeyPage::read_keys(std::string_view& bytes, std::uint32_t file_rows) {
@@ -146,11 +158,17 @@ void KeyPage::keep_keys(Run places, const abi::Values& keys, std::uint64_t* mask
 
 void KeyPage::clear_dead(Run places, const DeadInFile& dead, std::uint64_t* mask) const {
   const Range rows{rows_[places.begin], rows_[places.end - 1]};
-  const std::span<const std::uint32_t> near(std::ranges::lower_bound(dead.listed_, rows.min),
-                                            std::ranges::upper_bound(dead.listed_, rows.max));
-  if (dead.listed_.size() < dead.all_.size() || near.size() * kTestsLikeASearch > places.size()) {
-    return dead.all_.clear_from(places, mask,
-                                [this](std::uint32_t at) { return static_cast<std::uint32_t>(rows_[at]); });
+  std::span<const std::uint32_t> near;
+  if (dead.listed_)
+    near = {std::ranges::lower_bound(*dead.listed_, rows.min), std::ranges::upper_bound(*dead.listed_, rows.max)};
+  if (!dead.listed_ || near.size() * kTestsLikeASearch > places.size()) {
+    auto part = dead.parts_.begin();
+    for (std::uint32_t at = 0; at < places.size(); ++at) {
+      const auto row = static_cast<std::uint32_t>(rows_[places.begin + at]);
+      while (row >= part->rows.end) ++part;
+      mask[at / 64] &= ~(std::uint64_t{is_dead(part->dead, row - part->rows.begin)} << (at % 64));
+    }
+    return;
   }
   for (const std::uint32_t row : near) {
     const std::uint32_t place = row == rows.min ? places.begin : Search{places, rows, row}.finish(rows_);

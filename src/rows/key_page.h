@@ -24,15 +24,22 @@ void add_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page);
 // The dead rows of a key file's blocks. A few, as replaces leave them, are quicker to find from a list.
 class DeadInFile {
  public:
-  // In ascending order.
-  void add(std::uint32_t row);
-  bool empty() const { return all_.size() == 0; }
+  struct Part {
+    Run rows;       // Of one block, by the file's numbers.
+    DeadRows dead;  // By the block's.
+    bool operator==(const Part& other) const { return rows.begin == other.rows.begin && dead == other.dead; }
+  };
+
+  // The parts follow each other from row 0. `earlier` is null or of the same file, and spares listing what it shares.
+  DeadInFile(std::vector<Part> parts, const DeadInFile* earlier);
+  std::span<const Part> parts() const { return parts_; }
+  bool empty() const { return listed_ && listed_->empty(); }
 
  private:
   friend class KeyPage;
 
-  RowSet all_;
-  std::vector<std::uint32_t> listed_;  // The first of them.
+  std::vector<Part> parts_;
+  std::optional<std::vector<std::uint32_t>> listed_;  // Ascending. Nothing if they are too many.
 };
 
 // The rows of some neighbouring tokens, or a part of those of one, decoded. A *place* is a row's position in the page.

@@ -41,12 +41,24 @@ TEST(KeyPage, ClearsJustTheDeadRowsAtAnyDensity) {
     const double dead_share = random.one_of({0.0, 0.01, 0.3, 1.0});
     Numbers rows;
     std::vector<std::uint32_t> dead;
-    DeadInFile dead_in_file;
     for (std::uint32_t row = 0; row < kRows; ++row) {
       if (random.chance(listed_share) || row == kRows / 2) rows.push_back(row);
       if (random.chance(dead_share)) dead.push_back(row);
     }
-    for (const std::uint32_t row : dead) dead_in_file.add(row);
+    std::vector<DeadInFile::Part> parts;
+    std::vector<DeadInFile::Part> earlier_parts;
+    for (rows::Run rest{0, kRows}; rest.size() > 0; rest.begin = parts.back().rows.end) {
+      const rows::Run block = rest.first(static_cast<std::uint32_t>(1 + random.below(kRows / 2)));
+      const auto set = std::make_shared<RowSet>();
+      for (const std::uint32_t row : dead) {
+        if (row >= block.begin && row < block.end) set->add(row - block.begin);
+      }
+      parts.push_back({block, set->size() > 0 ? set : nullptr});
+      earlier_parts.push_back({block, random.chance(0.5) ? parts.back().dead : nullptr});
+    }
+    const DeadInFile earlier(earlier_parts, nullptr);
+    const DeadInFile dead_in_file(parts, random.chance(0.5) ? &earlier : nullptr);
+    ASSERT_EQ(dead_in_file.empty(), dead.empty());
     const auto page = KeyPage::decode(begin_key_page(Numbers{7}, Numbers{std::ssize(rows)}, rows), *shape, {}, kRows);
     const auto places = static_cast<std::uint32_t>(rows.size());
     const rows::Run run = rows::Run{static_cast<std::uint32_t>(random.below(places)), places}.first(kMaskRows);

@@ -19,6 +19,11 @@ void RowSet::clear_from(Run run, std::uint64_t* mask) const {
   }
 }
 
+void RowSet::list(std::uint32_t first, std::vector<std::uint32_t>& rows) const {
+  for_each_set(static_cast<std::uint32_t>(words_.size() * 64), words_.data(),
+               [&](std::uint32_t row) { rows.push_back(first + row); });
+}
+
 std::vector<std::uint32_t> RowSet::stretches() const {
   std::vector<std::uint32_t> lengths;
   std::uint32_t end = 0;

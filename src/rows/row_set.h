@@ -27,6 +27,8 @@ class RowSet {
     }
   }
 
+  // Appends `first` plus each member.
+  void list(std::uint32_t first, std::vector<std::uint32_t>& rows) const;
   // The lengths of the gaps between members and of the stretches of members, in turn.
   std::vector<std::uint32_t> stretches() const;
   // The reverse. False if they pass `rows`.
