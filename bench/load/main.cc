@@ -280,7 +280,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1)->option_defaults()->always_capture_default();
   Arguments args;
   Json result;
-  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_export}) add(app, args, result);
+  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_export})
+    add(app, args, result);
   prepare_process();
   CLI11_PARSE(app, argc, argv);
   if (!args.json_file.empty()) write_json(args.json_file, result);

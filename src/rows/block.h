@@ -69,8 +69,9 @@ class Block : public std::enable_shared_from_this<Block> {
   void evict() const;
   // Counts a scan that found no key index, and returns how many there were since the last eviction.
   std::uint32_t count_key_miss() const { return ++key_misses_; }
-  // The same for a write that found no key filter.
-  std::uint32_t count_filter_miss() const { return ++filter_misses_; }
+  // The same for a write that found no key filter, and read a line of it to rule a key out.
+  void count_filter_miss() const { ++filter_misses_; }
+  std::uint32_t filter_misses() const { return filter_misses_; }
   // Hints to the CPU, ahead of pin(). The second reads what the first fetches.
   void prefetch() const { rows::prefetch(&mutex_, sizeof mutex_ + sizeof cached_ + sizeof cached_hint_); }
   void prefetch_cached() const;

@@ -85,8 +85,7 @@ void BlockCache::admit(std::weak_ptr<const Block> block) {
 
 void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  (part.kind == PartKind::map || part.kind == PartKind::key_ranks ? maps_ : on_trial_)
-      .push({block.weak_from_this(), part, size_bytes});
+  (part.kind == PartKind::map ? maps_ : on_trial_).push({block.weak_from_this(), part, size_bytes});
 }
 
 BlockCache::Queue& BlockCache::choose_queue(bool last_resort) {

@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint32_t kMostPageFrames = 31;
 // A block that is not full has about this many pages.
 constexpr std::uint32_t kUsualPages = 16;
+// A strip of a ledger's column takes 1-4 KiB, which costs about as much to copy as the system call that reads it. A map
+// of strips takes 6 KiB for each column of a full block.
+constexpr std::uint32_t kMostStripRows = 4 * kFrameRows;
 // An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
 constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 
@@ -31,6 +34,11 @@ Frames page_among(const Frames& all, std::span<const Extent> extents, std::uint3
 
 std::uint32_t page_rows_of(std::uint32_t block_rows) {
   return std::clamp(block_rows / kUsualPages / kFrameRows, 1U, kMostPageFrames) * kFrameRows;
+}
+
+BlockReader::BlockReader(const Block& block, Grain grain)
+    : block_(block), grain_(grain), page_rows_(page_rows_of(block.summary().rows)) {
+  if (grain == Grain::strips) page_rows_ = std::min(page_rows_, kMostStripRows);
 }
 
 template <class T>
@@ -71,7 +79,8 @@ Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t o
   return rows.begin + Search{{0, rows.size()}, bounds, order}.finish(page->view().values);
 }
 
-Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages, bool keep) {
+Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {
+  TH_CHECK(grain_ == Grain::pages);
   const auto end = static_cast<std::uint32_t>(first + pages.size());
   for (std::uint32_t page = first; page < end; ++page)
     pages[page - first] = block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
@@ -88,8 +97,7 @@ Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, st
         one.nulls = page_among(all.nulls, map->nulls, missing.begin, page);
         OwnedColumn decoded = TH_TRY(blamed(decode_page(one, block_.shape().type(position))));
         const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-        pages[page - first] = keep ? block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes)
-                                   : std::make_shared<const OwnedColumn>(std::move(decoded));
+        pages[page - first] = block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes);
       }
     }
     ++page;
@@ -113,6 +121,11 @@ Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<co
     column.append(TH_TRY(blamed(decode_rows(encoded, block_.shape().type(position), near))));
   }
   return column;
+}
+
+Result<OwnedColumn> BlockReader::read_page(std::uint32_t position, std::uint32_t page) {
+  const auto map = TH_TRY(map_of(position));
+  return blamed(decode_page(TH_TRY(read_pages(position, *map, {page, page + 1})), block_.shape().type(position)));
 }
 
 Result<ColumnValues> BlockReader::read_values(std::uint32_t position) {
@@ -152,7 +165,7 @@ Run BlockReader::rows_of(Run pages) const {
 }
 
 Result<std::shared_ptr<const PageMap>> BlockReader::map_of(std::uint32_t position) {
-  const PartId id{PartKind::map, position};
+  const PartId id{grain_ == Grain::pages ? PartKind::map : PartKind::strip_map, position};
   if (auto map = block_.find<PageMap>(id)) return map;
   const std::uint32_t rows = block_.summary().rows;
   const std::uint64_t offset = TH_TRY(section_of(position)).offset;
@@ -162,7 +175,7 @@ Result<std::shared_ptr<const PageMap>> BlockReader::map_of(std::uint32_t positio
   for (const std::span extents : {std::span(&map.dictionary, 1), std::span(map.nulls), std::span(map.values)}) {
     for (Extent& extent : extents) extent.sum = checksum(extent.in(bytes));
   }
-  if (position == block_.shape().order) {
+  if (position == block_.shape().order && grain_ == Grain::pages) {
     std::vector<std::uint32_t> first_rows;
     for (std::uint32_t row = 0; row < rows; row += page_rows_) first_rows.push_back(row);
     map.firsts = TH_TRY(blamed(decode_column(bytes, rows, type, first_rows))).numbers;

@@ -17,23 +17,26 @@ using Page = std::shared_ptr<const OwnedColumn>;
 // The rows of each page of a block but the last.
 std::uint32_t page_rows_of(std::uint32_t block_rows);
 
+// Scans read pages. Writes want single rows, and read *strips*: pages of a few frames, which are never cached.
+enum class Grain : std::uint8_t { pages, strips };
+
 // Reads one block, and checks all that it reads. It opens the file when it first has to, and keeps it open. Positions
 // are those of columns that the block has. The block outlives it. One thread.
 class BlockReader {
  public:
-  explicit BlockReader(const Block& block) : block_(block), page_rows_(page_rows_of(block.summary().rows)) {}
+  explicit BlockReader(const Block& block, Grain grain = Grain::pages);
 
   std::uint32_t page_rows() const { return page_rows_; }
 
   // The rows whose order is in the window. It looks into one page for each end that lies inside the block. If the
   // window has more than a few pages, the reader then belongs to a long scan, and marks no page as used.
   Result<Run> rows_within(Range window);
-  // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept
-  // unless the caller says otherwise.
-  Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages, bool keep = true);
+  // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
+  Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
 
   // The rest put no rows into the cache. This one reads only the pages that hold the rows, which ascend.
   Result<ColumnValues> read_rows(std::uint32_t position, std::span<const std::uint32_t> rows);
+  Result<OwnedColumn> read_page(std::uint32_t position, std::uint32_t page);
   Result<ColumnValues> read_values(std::uint32_t position);
   Result<OwnedColumn> read_whole(std::uint32_t position);
   Result<CodedTokens> read_partition_keys();
@@ -62,6 +65,7 @@ class BlockReader {
   std::unexpected<Error> damaged(std::string_view what) const;
 
   const Block& block_;
+  Grain grain_;
   std::uint32_t page_rows_;
   Use use_ = Use::marking;
   Block::Source source_;

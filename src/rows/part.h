@@ -12,7 +12,8 @@ enum class PartKind : std::uint8_t {
   map,         // A PageMap.
   dictionary,  // An OwnedColumn, like the next.
   page,
-  key_ranks,  // A Range for each page of a column of the primary key.
+  strip_map,  // A PageMap of strips.
+  key_ranks,  // A Range for each strip of a column of the primary key.
 };
 
 // Whether finding a part marks it as used.

@@ -22,11 +22,12 @@ using KeyColumns = absl::InlinedVector<const ColumnView*, 4>;
 
 class Finder {
  public:
-  Finder(const TableVersion& version, Locators& locators, const RowBatch& batch)
+  Finder(const TableVersion& version, Locators& locators, const RowBatch& batch, Comparing comparing)
       : version_(version),
         locators_(locators),
         shape_(*version.layout->shape),
         batch_(batch),
+        comparing_(comparing),
         key_columns_(shape_.primary_key.size()),
         matches_(batch.rows()) {}
 
@@ -111,9 +112,9 @@ class Finder {
     std::ranges::sort(leads, {}, &Locators::Lead::segment);
     for (auto lead = leads.begin(); lead != leads.end();) {
       const std::uint32_t at = lead->segment;
-      BlockSearch block(*version_.layout->segments[at].block);
+      BlockSearch& block = reader_.open(at);
       for (; lead != leads.end() && lead->segment == at; ++lead)
-        block.plan_rows(batch_.row(sought_[lead->key]), lead->rows);
+        block.plan_rows(batch_, sought_[lead->key], lead->rows);
       TH_TRY(search_planned(at, block));
     }
     if (!leads.empty()) drop_found();
@@ -121,9 +122,15 @@ class Finder {
   }
 
   Result<> search_planned(std::uint32_t segment, BlockSearch& block) {
-    return block.find([&](std::uint32_t stored, BlockSearch::Key key) {
-      if (is_dead(version_.layout->segments[segment].dead, stored)) return;
-      if (const auto row = first_with(key)) matches_[*row].stored = Place{segment, stored};
+    const auto sought = [&](std::uint32_t row) { return !matches_[row].stored; };
+    return block.find(sought, [&](std::uint32_t stored, BlockSearch::Key key) -> Result<> {
+      if (is_dead(version_.layout->segments[segment].dead, stored)) return {};
+      const auto row = first_with(key);
+      if (!row) return {};
+      const Place place{segment, stored};
+      matches_[*row].stored = place;
+      if (comparing_ == Comparing::values) matches_[*row].equal = TH_TRY(reader_.equals(place, batch_.row(*row)));
+      return {};
     });
   }
 
@@ -135,7 +142,6 @@ class Finder {
     const std::size_t crowd = kCrowdedBlocks * sought_.size();
     std::size_t full_tests = 0;
     absl::InlinedVector<std::uint32_t, kCrowdedBlocks> full_blocks;
-    bool dear = false;
     for (std::size_t at = locators_.loose().size(); at-- > 0 && !sought_.empty();) {
       const auto ranks = locators_.loose_ranks().subspan(at * key_columns_, key_columns_);
       if (!std::ranges::equal(all, ranks, [](Range left, Range right) { return left.overlaps(right); })) continue;
@@ -149,9 +155,9 @@ class Finder {
         full_tests += candidates_.size();
         full_blocks.push_back(segment);
       }
-      dear = TH_TRY(search_block(segment, full)) || dear;
+      if (TH_TRY(search_block(segment, full))) locators_.want(version_.layout->segments[segment]);
     }
-    if (dear || full_tests >= crowd) {
+    if (full_tests >= crowd) {
       for (const std::uint32_t segment : full_blocks) locators_.want(version_.layout->segments[segment]);
     }
     return {};
@@ -175,7 +181,7 @@ class Finder {
     const Segment& segment = version_.layout->segments[at];
     const auto cached = segment.block->cached();
     const bool many = candidates_.size() > kMostLineReads;
-    BlockSearch block(*segment.block);
+    BlockSearch& block = reader_.open(at);
     const bool indexed = segment.block->summary().filter_lines == 0 || (cached && cached->has_primary_index());
     if (!indexed) TH_TRY(filter_candidates(*segment.block, cached, block.reader()));
     if (candidates_.empty()) return false;
@@ -183,9 +189,7 @@ class Finder {
       TH_TRY(search_indexed(at));
       return false;
     }
-    std::vector<BlockSearch::Key> keys;
-    for (const std::uint32_t row : candidates_) keys.push_back(batch_.row(row));
-    const bool dear = TH_TRY(block.plan_pages(keys)) > segment.rows / 2 && full;
+    const bool dear = TH_TRY(block.plan_strips(batch_, candidates_)) > segment.rows / 2 && full;
     TH_TRY(search_planned(at, block));
     drop_found();
     return dear;
@@ -194,7 +198,7 @@ class Finder {
   Result<> filter_candidates(const Block& block, std::shared_ptr<CachedBlock> cached, BlockReader& reader) {
     const Bytes* filter = nullptr;
     if (candidates_.size() > kMostLineReads || (cached && cached->has_key_filter()) ||
-        (block.cache().roomy() && block.count_filter_miss() > kLineReadsForAFilter)) {
+        (block.cache().roomy() && block.filter_misses() > kLineReadsForAFilter)) {
       if (!cached) cached = block.pin();
       cached->mark_used();
       filter = TH_TRY(cached->key_filter());
@@ -207,6 +211,8 @@ class Finder {
       const char* bits = filter != nullptr ? filter->data() + line * key_filter::kLineBytes : lone_line.data();
       if (key_filter::may_hold(bits, matches_[row].hash)) candidates_[kept++] = row;
     }
+    // Beside the reads for a key that passes, one more hardly counts.
+    if (filter == nullptr && kept < candidates_.size()) block.count_filter_miss();
     candidates_.resize(kept);
     return {};
   }
@@ -215,6 +221,8 @@ class Finder {
   Locators& locators_;
   const Shape& shape_;
   const RowBatch& batch_;
+  const Comparing comparing_;
+  RowReader reader_{version_};
   const std::size_t key_columns_;
   std::vector<Match> matches_;
   std::optional<HashIndex> firsts_;             // Unless the batch has only one row.
@@ -225,24 +233,29 @@ class Finder {
 
 }  // namespace
 
-Result<std::vector<Match>> find_rows(const TableVersion& version, Locators& locators, const RowBatch& batch) {
-  return Finder(version, locators, batch).run();
+Result<std::vector<Match>> find_rows(const TableVersion& version, Locators& locators, const RowBatch& batch,
+                                     Comparing comparing) {
+  return Finder(version, locators, batch, comparing).run();
+}
+
+BlockSearch& RowReader::open(std::uint32_t segment) {
+  if (std::exchange(open_segment_, segment) != segment) block_.emplace(*version_.layout->segments[segment].block);
+  return *block_;
 }
 
 Result<Value> RowReader::cell(Place place, std::uint32_t position) {
   const ColumnType type = version_.layout->shape->type(position);
   if (place.segment == Place::kMemory) return version_.memory->column(position).value_at(place.row, type);
-  if (place.segment != open_segment_) {
-    block_.emplace(*version_.layout->segments[place.segment].block);
-    open_segment_ = place.segment;
-  }
-  return block_->cell(place.row, position, type);
+  return open(place.segment).cell(place.row, position, type);
 }
 
 Result<bool> RowReader::equals(Place place, std::span<const Value> row) {
-  for (std::uint32_t position = 0; position < row.size(); ++position) {
+  for (std::uint32_t step = 0; step < row.size(); ++step) {
+    const auto position = static_cast<std::uint32_t>((differed_ + step) % row.size());
     if (contains(version_.layout->shape->primary_key, position)) continue;
-    if (!same_value(TH_TRY(cell(place, position)), row[position])) return false;
+    if (same_value(TH_TRY(cell(place, position)), row[position])) continue;
+    differed_ = position;
+    return false;
   }
   return true;
 }

@@ -18,11 +18,15 @@ struct Rival {
 Result<std::vector<bool>> compare_with_stored(const TableVersion& version, const RowBatch& slice,
                                               std::span<const Match> matches) {
   std::vector<Rival> all;
+  std::vector<bool> equal(matches.size());
   for (std::uint32_t row = 0; row < matches.size(); ++row) {
-    if (const auto& stored = matches[matches[row].first].stored) all.push_back({*stored, row});
+    if (const auto& known = matches[row].equal) {
+      equal[row] = *known;
+    } else if (const auto& stored = matches[matches[row].first].stored) {
+      all.push_back({*stored, row});
+    }
   }
   std::ranges::sort(all);
-  std::vector<bool> equal(all.empty() ? 0 : matches.size());
   RowReader reader(version);
   for (const auto& [stored, row] : all) equal[row] = TH_TRY(reader.equals(stored, slice.row(row)));
   return equal;
@@ -49,7 +53,7 @@ class Planner {
       TH_PROBE("rows_write_in_slices");
       winners_by_key_.emplace(rows_.rows());
     }
-    const std::vector<Match> matches = TH_TRY(find_rows(version_, locators_, slice));
+    const std::vector<Match> matches = TH_TRY(find_rows(version_, locators_, slice, Comparing::values));
     const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches));
     std::vector<Winner> winners(matches.size());  // For the slice's first row of each key.
     for (std::uint32_t row = 0; row < matches.size(); ++row) {
