@@ -38,6 +38,12 @@ bool looks_dear(const OrderRun::Setup& setup) {
   });
 }
 
+// Then its trial would be wasted, at a higher priority than the dear orders that it holds up.
+bool is_usually_dear(Scheduler& scheduler, const OrderRun::Setup& setup) {
+  using enum Scheduler::Place;
+  return setup.dear_cost != 0us && scheduler.likely_place(setup.job.flow, back) == dear;
+}
+
 }  // namespace
 
 // One worker's turn: as many partitions as it gets through in Limits::scan_slice.
@@ -186,7 +192,7 @@ OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcom
       details_(setup_.shards.size()) {}
 
 void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
-  setup.dear = setup.dear || looks_dear(setup);
+  setup.dear = setup.dear || looks_dear(setup) || is_usually_dear(scheduler, setup);
   const auto run = std::make_shared<OrderRun>(env, scheduler, std::move(setup), std::move(done));
   const Duration expected = run->setup_.expected;
   std::size_t workers = std::min<std::size_t>(expected / run->setup_.worth_a_worker, run->setup_.shards.size());
@@ -272,6 +278,8 @@ bool OrderRun::start_again() {
     if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
   } else if (setup_.dear) {
     return false;
+  } else {
+    scheduler_.note_stopped(setup_.job.flow, Scheduler::Place::back);
   }
   setup_.dear = true;
   Env& env = env_;
