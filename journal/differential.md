@@ -41,10 +41,72 @@ be made: "no reachable node has the artifact". A new disk fetched the live nativ
 Seeds 120000, 220000 and 30009 gave up waiting for a healthy cluster. In the first of them the audit had caught the same ranking and demoted the stage; the other two were not examined.
 All six pass since de5530f.
 
-**The long run was not clean (open).** 412 seeds at 0e5b63b and f719cdb checked 6.1 M answers in about 67 core-hours, idle tails included. Four seeds failed, and one machine's last seed had not ended.
-Seeds 2001014, 2019003, 2022000 and 2037026 got `422 budget/memory` where the model has an answer. Three of them hold an `ApproxQuantiles` of widely spread floats for each of many keys, and a table
-of 4,200 rows should not need 256 MiB for that; the fourth was not examined. Only a stage's first difference is printed, so 2001014 and 2022000 ran again printing all 130, and each was that refusal. Seed 2019003, on one core, also
-got a `504` that no retry ended. No printed difference had status 200.
+## What the first long run found
+
+412 seeds at 0e5b63b and f719cdb checked 6.1 M answers in about 67 core-hours, idle tails included. No answer with status 200 was wrong. Four seeds failed, and one machine never reported.
+
+### Sketches took memory for the distance between their values
+
+Seeds 2001014, 2019003, 2022000 and 2037026 got `422 budget/memory`, each with an `ApproxQuantiles<double>` for each of many keys. The SDK's counters held every bucket from the lowest
+that was touched to the highest, so 1e-300 and 1e300 took 2 MiB. `Sum<double>` and `Histogram` use the same counters. The hosts' partials and `ApproxDistinct` were sparse already, and an array is as large as its author declares.
+
+A sum outside the dense run is now listed, until enough additions have paid for a run that reaches it. A hash table and pages of buckets were not built: both add a step to every ordinary addition.
+These are nanoseconds a value in the sandbox, with reading the entries once, as the best of nine on a busy machine. Ordinary values are log-normal over ten powers of two.
+
+| Measure | Keys | Values | Before | After |
+|---|---|---|---|---|
+| Quantiles of integers | 1 | 4 M | 4.5 | 4.1 |
+| Quantiles of doubles | 1 | 4 M | 5.1 | 4.6 |
+| | 256 | 65,536 | 29 | 27 |
+| | 4,096 | 16,384 | 254 | 48 |
+| The same, spread over 520 powers of ten | 1 | 1,000 | 320 | 76 |
+| | 1 | 4 M | 7.1 | 9.6 |
+| `Sum<double>` | 1 | 4 M | 8.0 | 7.7 |
+| | 4,096 | 16,384 | 19 | 21 |
+| `Histogram` | 1 | 4 M | 4.3 | 4.0 |
+| | 4,096 | 16,384 | 22 | 25 |
+
+A first version passed the amount to the slow path, and `Sum<double>` measured about 10% slower. The slow path now returns the cell. All four seeds pass since 4d2a377.
+
+### Dear calls kept one another from finishing
+
+Seed 2019003 also got a `504` that no retry ended, on five nodes that shared one core. Each call took 1.4 s to fill its memory, and six were sent at once with deadlines of 5 s.
+That was a fault of its own, for any function that runs long. Every door lets one call in, the partitions of dear orders took turns on a host, and an order ran for whatever time its wait had left it.
+
+The table has the share of the hosts' time that went into answers, in the simulator with every order made dear. It had six hosts and five doors. An order took 200 ms on each host, give or take 15% a partition, and the deadline was 800 ms.
+
+| Host's rule | 3 clients | 6 clients | 12 clients | 8 calls/s | 20 calls/s |
+|---|---|---|---|---|---|
+| As it was | 95% | 6% | 0% | 33% | 6% |
+| A started order goes first | 97% | 29% | 12% | 49% | 26% |
+| That, and the newest order goes next | 86% | 60% | 42% | 65% | 37% |
+| That, and an order with less than twice the last one's cost left is refused at once (cd5a6ec) | 73% | 39% | 19% | 54% | 25% |
+| The same, but it waits for its deadline | 82% | 50% | 37% | 61% | 42% |
+| **The same, with 1.5 times the cost** | 97% | 62% | 38% | 67% | 47% |
+
+Refusing at once passed the test of one host, and gave one answer in 32 s on five real ones. The retry came while the other hosts still held the first order, and nothing cancels an order.
+
+Real orders also spend 60 ms on a trial before they become dear, at a higher priority than the dear ones. A flow whose orders are all dear now mostly skips it, as handlers do.
+Five real nodes, each on its own core of a busy machine, gave these answers in two runs of 16 s. A lone call took about 0.6 s, and the deadline was 2 s.
+
+| | 6 clients | 12 clients |
+|---|---|---|
+| As it was | 0, 0 | 1, 0 |
+| With the last rule above | 10, 20 | 10, 15 |
+| And without the trials | 30, 28 | 30, 29 |
+
+Five nodes that are each told of two cores and share one, with a service of the earlier SDK, are still at the edge: six calls ended within 18 s in two runs of the last code, but not within 40 s
+in a run before the trials were skipped.
+Hosts still choose apart, so some of their work is for calls that another has passed over. A rank that all hosts share would mend that, but orders carry none.
+
+Four fifths of that seed's time went into page faults, so large instances were grown by huge pages (d889bae). On five nodes a warm call fell from 1.35 s to 0.4 s, but the first rose from 2.3 s to 4.3 s, and a lone guest
+of 200 MiB took 0.23 s either way. The virtual machine probably hands free huge pages back to its host. A first call could then pass `cpu_ms` where it had not before, so this was removed.
+
+### The machine that never reported
+
+It ran seeds from 2020000 one at a time, and the test printed nothing before its end. On one core, the first five pass in 554, 583, 878, 716 and 608 s, and no step of the two slowest took over 65 s. So it was
+probably only slow, though its own state was not kept. Each seed's outcome is now printed at once, a timed run ends its seeds after their current step, and a seed that is overdue fails with what it waits for.
+A run of 14 minutes on six busy cores ended 26 s after its time.
 
 ## Where the test itself was too weak
 

@@ -16,6 +16,9 @@ sys.path.insert(0, str(ROOT))
 from tests.differential.target import Broken
 from tests.differential.watchdog import Watchdog
 
+# The watchdog takes the alarm signal.
+pytestmark = pytest.mark.timeout(method="thread")
+
 
 @pytest.fixture
 def never() -> Iterator[threading.Event]:

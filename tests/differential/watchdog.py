@@ -15,7 +15,7 @@ from tests import harness
 from .target import Broken
 
 TESTS = str(Path(harness.__file__).parent)
-# Longer than any one wait of the harness, whose own message says more. The slowest step, a restore, takes under
+# Longer than any one wait of the harness, whose own message says more. The slowest step, a restore, takes about
 # a minute on one core.
 LONGEST_STEP_S = 4 * harness.PATIENCE_S
 # A table takes 10 to 20 s on one core, on average.
