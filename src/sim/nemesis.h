@@ -36,6 +36,8 @@ class Nemesis {
   NodeId victim();
   GroupId any_group();
   Duration any_span();
+  // Up to more than a write's deadline and a lease on the tokens.
+  Duration long_span() { return random_.between(5s, random_.one_of<Duration>({20s, 55s})); }
   // Runs `undo` after `span`, or at stop().
   void undo_after(Duration span, Task undo);
   void keep_down(NodeId node, Duration span);
@@ -48,6 +50,7 @@ class Nemesis {
   void reset_connections();
   void hold_messages();
   void strand_leader();
+  void keep_in_the_dark();
 
   // nemesis_machines.cc
   void crash();
@@ -56,6 +59,7 @@ class Nemesis {
   void black_out();
   void black_out_at_acknowledgement() { black_out_armed_ = true; }
   void pause();
+  void stay_away();
   void slow_down();
   void step_clock();
   void freeze_clock();
@@ -90,6 +94,7 @@ class Nemesis {
   bool stopped_ = false;
   bool black_out_armed_ = false;
   bool filtering_ = false;
+  bool one_away_ = false;
   std::uint64_t last_undo_ = 0;
   std::map<std::uint64_t, Task> undos_;
   std::map<NodeId, Duration> down_until_;

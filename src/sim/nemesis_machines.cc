@@ -35,6 +35,24 @@ void Nemesis::pause() {
   undo_after(any_span(), [&host] { host.resume(); });
 }
 
+// One node at a time, or most groups would have no majority for most of the run.
+void Nemesis::stay_away() {
+  if (std::exchange(one_away_, true)) return;
+  const NodeId node = victim();
+  const Duration span = long_span();
+  fake::Host& host = bed_.host(node);
+  if (random_.chance(0.5)) {
+    host.pause();
+  } else {
+    host.crash();
+    keep_down(node, span);
+  }
+  undo_after(span, [this, &host] {
+    one_away_ = false;
+    host.resume();
+  });
+}
+
 void Nemesis::slow_down() {
   fake::Host& host = bed_.host(victim());
   if (random_.chance(0.5)) {

@@ -1,3 +1,5 @@
+#include "cluster/detour.h"
+#include "cluster/protocol.h"
 #include "sim/nemesis.h"
 
 namespace th::sim {
@@ -82,6 +84,25 @@ void Nemesis::strand_leader() {
     filtering_ = false;
     bed_.net().intercept(nullptr);
     bed_.host(node).freeze_clock(false);
+  });
+}
+
+// A coordinator is told of no change of the catalog, and may be unable to ask, but keeps its groups and takes calls.
+void Nemesis::keep_in_the_dark() {
+  if (std::exchange(filtering_, true)) return;
+  const NodeId node = bed_.leader(result_group(static_cast<std::uint32_t>(random_.below(kResultGroups))));
+  const bool may_ask = random_.chance(0.5);
+  log::info("  on node {}, which {} ask", node, may_ask ? "may" : "cannot");
+  bed_.net().intercept([=](const fake::Packet& packet) {
+    const bool tells = packet.to == node && packet.kind() == cluster::Sweep::kKind.number;
+    const bool asks = packet.from == node && (packet.kind() == cluster::FetchCatalog::kKind.number ||
+                                              packet.kind() == detour::Asked<cluster::FetchCatalog>::kKind.number);
+    const bool lost = packet.from != packet.to && (tells || (asks && !may_ask));
+    return lost ? fake::Verdict::drop : fake::Verdict::deliver;
+  });
+  undo_after(long_span(), [this] {
+    filtering_ = false;
+    bed_.net().intercept(nullptr);
   });
 }
 
