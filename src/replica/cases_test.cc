@@ -360,6 +360,21 @@ TEST_F(Cases, R9_DisksWithNoRoomAtAllAcknowledgeNothing) {
   EXPECT_TRUE(nodes.write("one"));
 }
 
+TEST_F(Cases, R9_ASourceThatStoodStillAndThenHadNoRoomDelaysTheNextCopyLittle) {
+  const GroupId results = result_group(0);
+  nodes.found(results, {A, B, C});
+  ASSERT_TRUE(nodes.write(Bytes(5000, 'x'), results));
+  host(A).stall(Pool::spare);
+  nodes.machine(C, results)->host().report_damage({Code::corrupt, "checksum", "a flipped bit"});
+  nodes.world.run_for(4500ms);
+  host(A).disk().set_free_bytes(0);
+  host(A).stall(Pool::spare, false);
+  nodes.world.run_for(100ms);
+  host(A).disk().set_free_bytes(std::nullopt);
+  ASSERT_FALSE(nodes.machine(C, results));
+  EXPECT_TRUE(nodes.world.run_until([&] { return nodes.machine(C, results) != nullptr; }, 15s));
+}
+
 TEST_F(Cases, R9_AFailedSyncHaltsTheNode) {
   net.isolate(C);
   host(B).disk().fail_next_sync("log/");

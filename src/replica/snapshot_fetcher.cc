@@ -14,6 +14,7 @@ constexpr unsigned kMostResultCopies = 2;
 constexpr Duration kOpenTimeout = 5s;  // Doubled for each timeout: a large checkpoint takes long to write.
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kPauseWithoutRoom = 5s;
+constexpr Duration kUsualRefusal = 1s;  // So the first pause of all copies is at most twice kPauseWithoutRoom.
 constexpr Duration kRetryDelay = 200ms;
 
 bool needs_snapshot(const Replica& replica) {
@@ -222,8 +223,10 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     log::info("group {} was not copied from node {}: {}", group, fetch->source, outcome.error().detail);
   if (!outcome && outcome.error().code == Code::disk_full && kind_of(group) == GroupKind::results) {
     // Each attempt has its source write a whole copy, so they may take a tenth of the time.
+    // A source that stood still once did no such work, so a long attempt counts only if the last was long too.
     refused_ = group;
-    results_resume_at_ = env_.loop.now() + 10 * (env_.loop.now() - fetch->started);
+    refusal_took_ = std::min(env_.loop.now() - fetch->started, std::max(2 * refusal_took_, kUsualRefusal));
+    results_resume_at_ = env_.loop.now() + 10 * refusal_took_;
     needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;
   }
   if (fetch->snapshot.handle) {

@@ -67,6 +67,7 @@ class SnapshotFetcher {
   GroupId refused_;
   Instant results_resume_at_;
   Duration last_dump_took_{};
+  Duration refusal_took_{};  // Of the last copy of results that found no room.
   prometheus::Counter& installed_;
 };
 
