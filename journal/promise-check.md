@@ -55,9 +55,9 @@ A host of the run leads about four partitions, too few for a table copy. So odd 
 
 The last two rows are from before the table copies came back. With them, the fault run caught 203 of 878, and differential seeds 2 and 3 both failed.
 
-The planted simulator did not compile at dd4aff7 or after, and `tools/check-planted` hides the compiler's output. Once it did, it readily caught seven of its eight
+The planted simulator did not compile at dd4aff7 or after, and `tools/check-planted` hid the compiler's output. Once it did, it readily caught seven of its eight
 bugs. `no_floor` passed about the first 650 seeds, though at dd4aff7 seeds 52, 129 and 180 catch it. Three named cases of `Deploying` still fail with it, so the random
-faults seem to reach less often a coordinator that missed a deploy. That is open.
+faults reached less often a coordinator that missed a deploy. That [now has its own fault](simulation.md).
 
 ## Slow recoveries
 

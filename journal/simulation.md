@@ -17,6 +17,22 @@ from the same memory whatever ran before it.
 them: a leader that loses consensus traffic and its clock while calls still reach it, and a follower that forgets writes
 which only it and the leader had.
 
+**A rare schedule needs a fault of its own.** `tools/check-planted` seemed to have lost the bug `no_floor`. It had always caught it by luck: a coordinator must miss a deploy's
+sweeps, keep its result group, and take a call before the next sweep. Most faults that hide a sweep also cost the node its groups, and none lasted over 16 s.
+
+| Simulator | Seeds that catch `no_floor` |
+|---|---|
+| dd4aff7 | 8 of the first 567 |
+| 50e48d5, with the same faults | 6 of the first 1,656 |
+| With `keep_in_the_dark`, which drops only a coordinator's news of the catalog | 20 of the first 200 |
+
+The drop between the first two rows was not traced. The likely cause is the lease on tokens, for which a node that has just started fetches the catalog at once.
+`stay_away` was added at the same time, since no fault had outlasted a write's default deadline or that lease. The script also waited for ten failures of each bug, and did not get through `no_fence` in six minutes. It now stops at the first,
+and takes two minutes on six busy cores.
+
+The wider faults found one bug, at seed 1230. A source of results stood still for 8 s and then had no room for its copy. The follower pauses all such copies for ten times
+as long as a refused one took, so it lagged for 85 s after the disk had room again. A long attempt now counts only as far as twice the one before.
+
 **Progress found the bugs.** The first sweeps showed no wrong answer, and failed over half of the seeds on the check that
 the cluster heals. Most of those were the harness waiting for a lost node to become `removed`, a state that only a
 drained node reaches; the rest are in `bugs-simulation.md`.
