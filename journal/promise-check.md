@@ -90,3 +90,13 @@ One change to the holding of retries came after f719cdb, so the check ran again,
 
 None of the 28 checks broke during 36 faults, with 51,032 checks of P1, 44,778 of P2, 52,747 of P3, 48,596 of P4 and 173 of `not late`. The run barely reached the changed code, and
 it came before the fix of the failure above.
+
+## The failing run again, after the fixes of the fence and of copies
+
+The second run of f719cdb was repeated once with the same command, on 20 cores that other work kept at a load of 55 to 78. It was run by the author of the fixes.
+
+`not late` held in 383 checks. Of 331 times that a follower fetched a group, 328 took one copy and 3 took two. Six of seven purges ended, in 6 to 17 s. The other failed
+after 88 s, in which replicas were moving and then a node was killed.
+
+`detour` broke in 39 of 2,408 checks, all of them calls during one long cut. Those that were looked at were refused as `overloaded` or ran out of time. In the seconds before
+the cut, a write already took 130 to 200 ms, and about a third of the calls through every node did not get `200`. So the machine was probably just too busy, but that is not shown, and the failure is open.
