@@ -17,25 +17,20 @@ namespace {
 // little.
 struct Caution {
   Leveling leveling;
-  double least_over_fair;
   double least_gain;
 };
-constexpr Caution kGuessed{{}, 1.06, 0.03};
-constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 1.15, 0.08};
+constexpr Caution kGuessed{{}, 0.03};
+constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
-constexpr double kLearnFrom =
-    1.0 / 8;  // Of the load that is worth balancing. So the model is ready before it is needed.
-// Each recent move raises the gain that the next must show, since an error of 5% in one weight would repeat for ever.
-constexpr double kExtraGain = 0.06;
-constexpr unsigned kMostRecentMoves = 3;
-constexpr Duration kRecent = 30min;  // Twice the longest rest.
-// After leaders have moved, only a host in dire need moves any during a rest, which lasts for 1, 4 and 16 minutes.
-constexpr int kFirstRestWindows = 15;
-constexpr int kRestGrowth = 4;
-constexpr double kExtraGainAtRest = 0.45;  // With the least gain, over half.
+// Of the load that is worth balancing. So the model is ready before it is needed.
+constexpr double kLearnFrom = 1.0 / 8;
+// After a move, the next must gain this much more, or the leaders would chase the machines' wandering. With 0.18 those
+// of 100 hosts did, and from 0.22 to 0.40 none.
+constexpr double kExtraGain = 0.25;
+constexpr Duration kRecent = 30min;  // Six times what the model averages over, so that its errors have changed.
 
 }  // namespace
 
@@ -46,8 +41,7 @@ Moves LeaderReview::run() const {
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
   const Caution& caution = measured ? kMeasured : kGuessed;
   const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
-  const bool in_need = before >= least_load && before >= caution.least_over_fair * fair;
-  if (!in_need || after >= (1 - caution.least_gain - extra_gain) * before) return {};
+  if (before < least_load || after >= (1 - caution.least_gain - extra_gain) * before) return {};
   Moves moves;
   for (PartitionId id; id.value < partitions.size(); id = id.next()) {
     const std::vector<NodeId>& members = partitions[id.value];
@@ -95,8 +89,8 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   std::optional<Loads> known = measured() ? model_.loads() : loads();
   if (!known) return std::nullopt;
 
-  if (now > moved_at_ + kRecent) recent_moves_ = 0;
-  LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, extra_gain(now)};
+  const double extra_gain = moved_at_ != Instant() && now < moved_at_ + kRecent ? kExtraGain : 0;
+  LeaderReview review{catalog, *std::move(known), measured(), measured() ? least_load : 0, extra_gain};
   for (PartitionId id; id.value < leaders_.size(); id = id.next()) {
     const NodeId preferred = catalog->placement[group_of(id).value].front();
     if (leaders_[id.value] == preferred) continue;
@@ -115,15 +109,8 @@ void LeaderPlanner::moved(Instant now) {
     return;
   }
   TH_PROBE("cluster.leaders_moved_by_load");
-  recent_moves_ = std::min(recent_moves_ + 1, kMostRecentMoves);
   moved_at_ = now;
   next_review_at_ = windows_learnt_ + LoadModel::kWindowsToBelieve;
-}
-
-double LeaderPlanner::extra_gain(Instant now) const {
-  if (recent_moves_ == 0) return 0;
-  const auto rest = kFirstRestWindows * std::pow(kRestGrowth, recent_moves_ - 1) * limits_->load_window;
-  return now - moved_at_ < rest ? kExtraGainAtRest : kExtraGain * recent_moves_;
 }
 
 bool LeaderPlanner::measured() const { return windows_learnt_ >= kLeastWindows; }

@@ -39,7 +39,6 @@ class LeaderPlanner {
  private:
   bool note_sizes(const Catalog& catalog, const Samples& samples);
   bool measured() const;
-  double extra_gain(Instant now) const;
 
   const Limits* limits_;
   LoadModel model_;
@@ -47,7 +46,6 @@ class LeaderPlanner {
   std::vector<std::uint64_t> stored_bytes_;
   std::vector<NodeId> leaders_;
   std::vector<NodeId> able_;
-  unsigned recent_moves_ = 0;  // Reviews that moved leaders, with no long quiet since.
   Instant moved_at_;
   unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.
   unsigned windows_learnt_ = 0;
