@@ -26,6 +26,7 @@ import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -33,6 +34,7 @@ Value = TypeVar("Value")
 
 PATIENCE_S = 300
 SEEDS = 3
+NAP_S = 0.05  # A machine that stands still for twice as long is sure to be seen.
 ROLES = ("hosts", "gateways", "drivers")
 # The writing driver keeps a copy of its state file in the cluster, from which the others learn what the ledger holds.
 STATE_TABLE = "/v1/tables/tallybench"
@@ -208,19 +210,42 @@ class Machine:
                 time.sleep(0.1)
 
     def sample(self) -> None:
-        """Writes a line a second, with the cores that the whole machine and the node used."""
-        ticks_s, before = os.sysconf("SC_CLK_TCK"), None
+        """Writes a line a second: the cores that the machine and the node used, and how the machine was held up."""
+        ticks_s, before, stood_s = os.sysconf("SC_CLK_TCK"), None, 0.0
         with (self.args.out / "cpu.jsonl").open("a", buffering=1) as file:
             while True:
-                user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+                user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
                 node_ticks, resident_bytes = process_usage(self.pid("node"))
-                now = (time.time(), user + nice + system + irq + softirq, node_ticks)
+                now = (time.time(), user + nice + system + irq + softirq, node_ticks, steal)
                 if before:
-                    machine, node = (max(0, now[i] - before[i]) / ticks_s / (now[0] - before[0]) for i in (1, 2))
-                    line = {"unix_s": round(now[0], 1), "role": self.role, "machine": round(machine, 3)}
-                    print(json.dumps(line | {"node": round(node, 3), "mib": resident_bytes >> 20}), file=file)
+                    line = {"unix_s": round(now[0], 1), "role": self.role, "name": self.args.me}
+                    for i, key in enumerate(("machine", "node", "stolen"), start=1):
+                        line[key] = round(max(0, now[i] - before[i]) / ticks_s / (now[0] - before[0]), 3)
+                    print(
+                        json.dumps(line | {"mib": resident_bytes >> 20, "stood_ms": round(1000 * stood_s)}), file=file
+                    )
                 before = now
-                time.sleep(1)
+                stood_s = max(oversleep() for _ in range(round(1 / NAP_S)))
+
+
+def oversleep() -> float:
+    """Next to nothing, unless the whole machine stands still."""
+    start = time.monotonic()
+    time.sleep(NAP_S)
+    return time.monotonic() - start - NAP_S
+
+
+def report_bad_seconds(run: Any, samples: Sequence[Any]) -> None:
+    """For each second in which admitted calls missed, the machines that were held up most while those calls ran."""
+    for second, calls in enumerate(run["timeline"]):
+        start = run["started_unix_s"] + second
+        missed = calls["missed"] - calls["misses"].get("unavailable/overloaded", 0)
+        if missed and (near := [sample for sample in samples if start < sample["unix_s"] < start + 3]):
+            stood, robbed = (max(near, key=itemgetter(key)) for key in ("stood_ms", "stolen"))
+            print(
+                f"  second {second}: {missed} admitted calls missed; {stood['name']} stood for {stood['stood_ms']} ms, "
+                f"and {robbed['stolen']:.2f} cores were stolen from {robbed['name']}"
+            )
 
 
 def report(folder: Path) -> None:
@@ -251,6 +276,7 @@ def report(folder: Path) -> None:
                 f"{max(node):.2f}, the busiest machine {max(machine):.2f}; "
                 f"{1000 * sum(node) * seconds / max(1, on_time):.2f} ms of CPU a call; at most {max(mib):.0f} MiB"
             )
+        report_bad_seconds(drivers[0], [sample for samples in machines for sample in samples])
 
 
 def main() -> None:

@@ -40,6 +40,7 @@ struct RunOptions {
   std::string types{kRecentMix};
   Schedule schedule;
   double warmup_s = 1;
+  double start_unix_s = 0;  // Of the timed part, which begins at once if that has passed.
   size_t threads = 2;
   // Unless they are set, a part of a ledger gets its part of 20,000 rows a second in bodies of 100.
   std::optional<double> write_rate;

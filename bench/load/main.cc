@@ -198,6 +198,7 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--rate", args.rate, "Calls a second, or a schedule such as 2000:10s,12000:10s");
   command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
   command.add_flag("!--unchecked", args.run.checked, "Check no answers: a trial, whose figures do not count");
+  command.add_option("--start-at", args.run.start_unix_s, "Unix time of the timed part, to keep drivers in step");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
 }

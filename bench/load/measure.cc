@@ -18,10 +18,12 @@ constexpr int64_t kPatientDeadlineMs = 60'000;  // the longest that a node allow
 
 void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::microseconds(time_us - now_us())); }
 
+double unix_s() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
 Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
   sleep_until(start_us);
-  const double unix_s = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-  fmt::print(stderr, "timed part started at {:.3f}, for {:.0f} s\n", unix_s, seconds(length_us));
+  const double started_s = unix_s();
+  fmt::print(stderr, "timed part started at {:.3f}, for {:.0f} s\n", started_s, seconds(length_us));
   Usage usage(setup.cluster_file);
   for (int64_t elapsed_us = 0; elapsed_us < length_us;) {
     elapsed_us = std::min(length_us, elapsed_us + kSampleEveryUs);
@@ -29,7 +31,7 @@ Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
     usage.sample();
   }
   Json report = usage.report();
-  report["started_unix_s"] = unix_s;
+  report["started_unix_s"] = started_s;
   return report;
 }
 
@@ -108,6 +110,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   const int64_t warmup_us = std::llround(options.warmup_s * kSecondUs);
   Progress progress{setup.state.rows, setup.state.rows};
 
+  const int64_t wanted_start_us = now_us() + std::llround((options.start_unix_s - unix_s()) * kSecondUs);
   std::deque<Caller> callers;
   while (callers.size() < options.threads) callers.emplace_back(setup.target, traffic, progress, options.policy);
   const double pooled = std::min(kMaxPooled, kPooledS * std::ranges::max(options.schedule, {}, &Phase::rate).rate);
@@ -115,7 +118,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   const Schedule bodies = {{options.rows_a_second(ledger.shape()) / static_cast<double>(reserved.body_rows), run_us}};
   Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)), reserved);
 
-  const int64_t start_us = now_us() + kLeadUs + warmup_us;
+  const int64_t start_us = std::max(wanted_start_us, now_us() + kLeadUs + warmup_us);
   auto writing = std::async(std::launch::async, [&] { return writer.run(start_us); });
   auto watching = std::async(std::launch::async, [&] { return watch_usage(setup, start_us, run_us); });
   parallel_for(callers.size(), callers.size(), [&](size_t i) {
