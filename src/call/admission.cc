@@ -5,19 +5,17 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "call/early_retries.h"
 
 namespace th {
 namespace {
 
-// A line this young refuses nothing, since its window may still be growing. A refusal is due within 100 ms.
-constexpr Duration kYoungLine = 80ms;
-// A call needs this many times the median's time to be nearly sure of finishing: see journal/overload.md.
-constexpr int kSlowCallFactor = 2;
+// A refusal is due within 100 ms, of which the review of the lines takes up to 10. So a line this young refuses
+// nothing, since its window may still be growing. A line is also never cut to less, as calls end in batches.
+constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
-// second.
-constexpr int kCuttingSlowness = 8;
-// Once half of its refusals are held, few of a storm's retries come back to the same node, so one must count for long.
-constexpr Duration kEarlyRetriesRemembered = 5s;
+// second, and the machines' own swings take up to a fifth.
+constexpr int kCuttingSlowness = 6;
 constexpr std::size_t kRememberedFlows = 4096;  // Beyond this the idle ones are forgotten. Each takes a few KiB.
 
 }  // namespace
@@ -43,19 +41,27 @@ Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
   if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
   if (flows_.size() >= kRememberedFlows) {
     std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
+    std::erase_if(refused_at_, [this](const auto& one) { return !is_lately(one.second); });
   }
   // A short deadline must leave as much time for the call itself as for its waits.
-  return flows_.emplace(key, Flow{Window(std::min(env_.limits.call_wait_target, time_left / 2))}).first->second;
+  const Window window(std::min(env_.limits.call_wait_target, time_left / 2), EarlyRetries::kRetryAfter);
+  return flows_.emplace(key, Flow{principal_of(key.flow), window}).first->second;
 }
+
+// An overload is not over until the calls that it has refused are due to come back.
+bool Admission::is_lately(Instant at) const { return at > env_.loop.now() - EarlyRetries::kRetryAfter; }
 
 Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left) {
   Flow& flow = flow_of(key, time_left);
+  const Instant now = env_.loop.now();
+  flow.window.advance(now);
+  const bool calm = flow.line.empty() && !is_lately(flow.refused_at);
+  if (calm) flow.window.trust();
   if (flow.line.empty() && flow.window.has_room()) {
     start(flow, number);
     return Verdict::start;
   }
-  const Instant now = env_.loop.now();
-  if (flow.line.empty() && now >= flow.refusing_until) {
+  if (calm) {
     flow.line_since = now;
     flow.reviewed = false;
   }
@@ -74,20 +80,20 @@ Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left)
 bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) const {
   const Instant now = env_.loop.now();
   const Duration age = now - flow.line_since;
-  if (age < kYoungLine) return true;
-  const Duration running = flow.window.time_when_full();
-  const Duration spare = deadline - now - kSlowCallFactor * std::max(running, flow.window.likely_time());
+  if (age < kShortWait) return true;
+  const Duration spare = deadline - now - flow.window.time_to_allow();
   const Duration cut = std::max(age - (deadline - now), 0us) / kCuttingSlowness;
-  return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, running / 2));
+  return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, kShortWait));
 }
 
 void Admission::leave(Key key, Number number, Window::Ending ending) {
   Flow& flow = flows_.at(key);
-  if (const auto pass = passes_.extract(number)) {
-    using enum Window::Overloaded;
+  if (const auto started = started_.extract(number)) {
     const Instant now = env_.loop.now();
-    flow.window.set_overloaded(now < flow.refusing_until ? this_flow : now < any_refusing_until_ ? another_flow : none);
-    flow.window.end(pass.mapped(), now, ending);
+    const auto refused = refused_at_.find(flow.principal);
+    const bool greedy = refused != refused_at_.end() && is_lately(refused->second);
+    flow.window.advance(now);
+    flow.window.end(now - started.mapped(), ending, greedy ? Window::Manner::giving_way : Window::Manner::ordinary);
     return move_line(flow);
   }
   TH_CHECK(flow.line.erase(number) == 1);
@@ -108,7 +114,7 @@ void Admission::move_line(Flow& flow) {
 // Those that joined a line while it was young are judged when it no longer is.
 void Admission::review() {
   for (auto& [key, flow] : flows_) {
-    if (env_.loop.now() - flow.line_since < kYoungLine || std::exchange(flow.reviewed, true)) continue;
+    if (env_.loop.now() - flow.line_since < kShortWait || std::exchange(flow.reviewed, true)) continue;
     while (!flow.line.empty()) {
       const auto [number, deadline] = *flow.line.rbegin();
       if (can_wait(flow, flow.line.size(), deadline)) break;
@@ -121,27 +127,29 @@ void Admission::review() {
   waiting_gauge_.Set(static_cast<double>(waiting_));
 }
 
-void Admission::start(Flow& flow, Number number) { passes_.emplace(number, flow.window.start(env_.loop.now())); }
+void Admission::start(Flow& flow, Number number) {
+  flow.window.start();
+  started_.emplace(number, env_.loop.now());
+}
 
 void Admission::refuse(Flow& flow) {
   refusals_.Increment();
-  any_refusing_until_ = flow.refusing_until = env_.loop.now() + env_.limits.call_wait_target;
+  note_refusal(flow);
 }
 
-void Admission::note_refusal(Key key) {
-  flows_.at(key).refusing_until = env_.loop.now() + env_.limits.call_wait_target;
-}
+void Admission::note_refusal(Flow& flow) { refused_at_[flow.principal] = flow.refused_at = env_.loop.now(); }
+
+void Admission::note_refusal(Key key) { note_refusal(flows_.at(key)); }
 
 void Admission::note_early_retry(Key key) {
-  const auto found = flows_.find(key);
-  if (found != flows_.end()) found->second.retries_early_until = env_.loop.now() + kEarlyRetriesRemembered;
+  if (const auto found = flows_.find(key); found != flows_.end()) found->second.retried_early_at = env_.loop.now();
 }
 
-bool Admission::retries_early(Key key) const { return env_.loop.now() < flows_.at(key).retries_early_until; }
+bool Admission::retries_early(Key key) const { return is_lately(flows_.at(key).retried_early_at); }
 
 bool Admission::is_refusing(FlowId flow) const {
   for (auto one = flows_.lower_bound({flow, {}}); one != flows_.end() && one->first.flow == flow; ++one) {
-    if (env_.loop.now() < one->second.refusing_until) return true;
+    if (one->second.refused_at > env_.loop.now() - env_.limits.call_wait_target) return true;
   }
   return false;
 }

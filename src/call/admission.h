@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "call/window.h"
@@ -54,26 +56,29 @@ class Admission {
 
  private:
   struct Flow {
+    PrincipalId principal;
     Window window;
     std::map<Number, Instant> line;  // With their deadlines.
     Instant line_since;
     bool reviewed = true;
-    Instant refusing_until;
-    Instant retries_early_until;
+    Instant refused_at = Instant::min();
+    Instant retried_early_at = Instant::min();
   };
 
   Flow& flow_of(Key key, Duration time_left);
+  bool is_lately(Instant at) const;
   bool can_wait(const Flow& flow, std::size_t place, Instant deadline) const;
   void move_line(Flow& flow);
   void start(Flow& flow, Number number);
   void refuse(Flow& flow);
+  void note_refusal(Flow& flow);
 
   Env& env_;
   Fn<void(Number, Verdict)> decided_;
   std::map<Key, Flow> flows_;
-  std::map<Number, Window::Pass> passes_;
+  absl::flat_hash_map<Number, Instant> started_;
   std::size_t waiting_ = 0;
-  Instant any_refusing_until_;
+  std::map<PrincipalId, Instant> refused_at_;
   prometheus::Gauge& waiting_gauge_;
   prometheus::Counter& refusals_;
 };

@@ -6,46 +6,71 @@
 #include "base/check.h"
 
 namespace th {
+namespace {
+
+// Of the target. On one-core machines 150 ms lost no call in a lasting overload, and 250 ms lost hundreds a second.
+constexpr double kGivingWay = 0.75;
+
+}  // namespace
+
+void Window::advance(Instant now) {
+  now_ = now;
+  for (; !lapses_.empty() && lapses_.top().first <= now; lapses_.pop()) places_ -= lapses_.top().second;
+  if (lapses_.empty()) places_ = 0;  // Without the errors of rounding.
+  if (const auto spans = (now - peak_since_) / memory_; spans > 0) {
+    last_peak_ = spans == 1 ? peak_ : 0;
+    peak_ = 0;
+    peak_since_ = now;
+  }
+}
+
+void Window::trust() {
+  peak_ = std::max(peak_, places_);
+  if (running_ == 0 || is_quick()) least_size_ = kBurst;
+}
+
+// The root is the places' own random spread. It also favours the small among flows that share a queue.
+double Window::size(double places) const {
+  return std::max(places + std::sqrt(places) + 1, static_cast<double>(least_size_));
+}
+
+// Nearer to no wait than to the target.
+bool Window::is_quick() const { return 2 * (took_ - work_) < target_; }
+
+// Twice the usual in a full cluster. But fewer places than before mean a stall, after which calls end all the faster.
+Duration Window::time_to_allow() const {
+  return std::chrono::duration_cast<Duration>((1 + size(places_) / size(most_places())) * time_when_full());
+}
 
 Duration Window::time_to_end(std::size_t calls) const {
-  return std::chrono::duration_cast<Duration>(time_when_full() * (static_cast<double>(calls) / size_));
+  const double turns = static_cast<double>(calls) / size(most_places());
+  return std::chrono::duration_cast<Duration>(turns * time_when_full());
 }
 
-void Window::end(const Pass& pass, Instant now, Ending ending) {
+void Window::add_place(Duration lasts, double share) {
+  lapses_.emplace(now_ + lasts, share);
+  places_ += share;
+}
+
+void Window::end(Duration took, Ending ending, Manner manner) {
   TH_CHECK(running_ > 0);
   --running_;
-  if (ending.kind == Ending::Kind::untelling) return;
-  // A call that started with little time left shows only that it needed more. It counts as over twice the usual.
-  const Duration least = ending.kind == Ending::Kind::timed_out ? 2 * time_when_full() : 0us;
-  const Duration took = std::max(now - pass.at, least + 1us);
-  const Duration own = std::min(ending.work, took);
-  const auto among = static_cast<double>(pass.among);
-  // Flows that share a queue see the same wait. The root favours the small ones, so that their windows even out.
-  const double fitting = among * ((aim_ + own) * 1.0 / took) + std::sqrt(among) / 2;
-  const bool slow_again = took - own > bearable_ && slow_since_ && pass.at >= *slow_since_;
-  // A slow call among few says little about a large window, which it can only halve.
-  round_.push_back({std::max(fitting, slow_again ? size_ / 2 - among : size_), took, own, slow_again});
-  // Half of the running calls make a round, so that a burst grows the window before all of its first calls have ended.
-  if (2 * round_.size() >= pass.among) end_round(now);
-}
-
-// Medians keep a few dear calls, and a few that wait for one hot host, from closing the window on the rest.
-void Window::end_round(Instant now) {
-  const auto median = [this](auto of) {
-    const auto middle = round_.begin() + std::ssize(round_) / 2;
-    std::ranges::nth_element(round_, middle, {}, of);
-    return std::invoke(of, *middle);
-  };
-  size_ = median(&Sample::size);
-  took_ = median(&Sample::took);
-  work_ = median(&Sample::work);
-  confirmed_slow_ = median(&Sample::slow_again);
-  if (took_ - work_ <= bearable_) {
-    slow_since_.reset();
-  } else if (!slow_since_) {
-    slow_since_ = now;
+  if (ending.kind == Ending::Kind::finished) {
+    const Duration work = std::min(ending.work, took);
+    const Duration aim =
+        manner == Manner::giving_way ? std::chrono::duration_cast<Duration>(kGivingWay * target_) : target_;
+    // Calls that start together end together, however long they took. With whole places the batch would never shrink.
+    add_place(aim + work, took > target_ + work ? (target_ + work) * 1.0 / took : 1);
+    took_ += (took - took_) / std::ssize(lapses_);
+    work_ += (work - work_) / std::ssize(lapses_);
+    finished_at_ = now_;
+  } else if (ending.kind == Ending::Kind::untelling || (is_quick() && finished_at_ > now_ - took)) {
+    // It gives back the room that it took. One that timed out while others were quick has met trouble of its own.
+    add_place(took, 1);
+  } else {
+    took_ = std::max(took_, time_when_full());
   }
-  round_.clear();
+  if (least_size_ > 0 && !is_quick()) --least_size_;
 }
 
 }  // namespace th

@@ -1,28 +1,25 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
+#include <functional>
+#include <queue>
 #include <vector>
 
 #include "base/types.h"
 
 namespace th {
 
-// How many calls of one flow may run at once. A pure state machine.
+// How many calls of one flow may run at once: as many as have lately finished, and a few more. A pure state machine.
 //
-// A call's time is its own work, and waiting: for hosts, relays, loops, the network and the log. The window is sized so
-// that the median call waits for `target`, wherever that may be. By Little's law, if a call ran among 100 and took 50
-// ms, calls end at 2,000 a second. With 10 ms of work and a target of 200 ms, the window may be 2,000 x 0.21 = 420.
-// Even if the cluster turns out to be full already, that many calls wait no longer than the target.
+// A call's time is its own work, and waiting: for hosts, relays, loops, the network and the log. Each call that
+// finishes leaves a place in the window, which lasts for `target` and the call's own work. So if calls with 10 ms of
+// work end at 2,000 a second, a target of 200 ms gives 420 places. While calls wait less than the target, each place
+// is used again before it lapses, and the window can double with every round trip. Once the cluster is full, calls end
+// no faster, and by Little's law they wait for the target, wherever that may be.
 //
-// The window grows at once. It shrinks only if calls that started after others had been found slow are slow too. So it
-// keeps its size through a failover, which delays only the calls that were running.
+// The capacity is never estimated, so the windows of all flows at all doors add up to what the cluster has really done.
 class Window {
  public:
-  struct Pass {
-    Instant at;
-    std::size_t among = 0;  // The calls that were running, this one included.
-  };
-
   struct Ending {
     enum class Kind : std::uint8_t {
       finished,
@@ -32,52 +29,56 @@ class Window {
     Kind kind = Kind::untelling;
     Duration work{};  // If it finished.
   };
+  // A flow that gives way aims at a shorter wait, so that others get their share of any queue that they have in common.
+  enum class Manner : std::uint8_t { ordinary, giving_way };
 
-  explicit Window(Duration target) : target_(target) {}
+  // `memory` is how long a stall may last before the pace from before it is forgotten.
+  Window(Duration target, Duration memory) : target_(target), memory_(memory) {}
 
-  // Which flow of this node has more calls than it can run. That one is to give way in any queue that they share. So it
-  // aims at a shorter wait, and the others bear a longer one before they shrink.
-  enum class Overloaded : std::uint8_t { none, this_flow, another_flow };
-  void set_overloaded(Overloaded who) {
-    aim_ = who == Overloaded::this_flow ? target_ * 4 / 5 : target_;
-    bearable_ = who == Overloaded::another_flow ? 2 * target_ : aim_;
-  }
+  // Lets the places that are due lapse. The other functions go by the last such time.
+  void advance(Instant now);
+  // The flow is in no trouble. If its calls are also quick, or none runs, it gets room for a burst, of which each
+  // slow call takes back one place.
+  void trust();
 
   std::size_t running() const { return running_; }
-  bool has_room() const { return static_cast<double>(running_) < size_; }
-  // How long a call takes while the window is full, at most.
+  bool has_room() const { return static_cast<double>(running_) < size(places_); }
+  // How long a call takes while the window is full.
   Duration time_when_full() const { return target_ + work_; }
-  // How long the next call is likely to take. Until slowness is confirmed, it may have been a failover that is over.
-  Duration likely_time() const { return confirmed_slow_ ? took_ : std::min(took_, time_when_full()); }
+  // How long the next call is likely to take. If the last ones took longer, that may have been a failover that is over.
+  Duration likely_time() const { return std::min(took_, time_when_full()); }
+  // What a call must have left when it starts, to be nearly sure of finishing.
+  Duration time_to_allow() const;
   // How long it takes for this many calls to end.
   Duration time_to_end(std::size_t calls) const;
 
-  Pass start(Instant now) { return {now, ++running_}; }
-  void end(const Pass& pass, Instant now, Ending ending);
+  void start() { ++running_; }
+  void end(Duration took, Ending ending, Manner manner);
 
  private:
-  struct Sample {
-    double size = 0;  // That this call speaks for.
-    Duration took;
-    Duration work;
-    bool slow_again = false;
-  };
+  // Room on trust. Calls of three milliseconds a host, as most are, end within the usual target.
+  static constexpr std::size_t kBurst = 64;
 
-  void end_round(Instant now);
-
-  // Before anything is known. Calls of a few milliseconds a host, as most are, end within the target.
-  static constexpr double kFirstSize = 64;
+  double size(double places) const;
+  double most_places() const { return std::max({places_, peak_, last_peak_}); }
+  bool is_quick() const;
+  void add_place(Duration lasts, double share);
 
   const Duration target_;
-  Duration aim_ = target_;
-  Duration bearable_ = target_;
-  double size_ = kFirstSize;
+  const Duration memory_;
+  Instant now_;
   std::size_t running_ = 0;
-  std::vector<Sample> round_;
-  Duration took_{};  // The medians of the last round.
+  using Lapse = std::pair<Instant, double>;  // Of a place, or a share of one.
+  std::priority_queue<Lapse, std::vector<Lapse>, std::greater<>> lapses_;
+  double places_ = 0;  // Their sum.
+  std::size_t least_size_ = kBurst;
+  Instant finished_at_;
+  Duration took_{};  // These two are means over about a window of finished calls.
   Duration work_{};
-  std::optional<Instant> slow_since_;
-  bool confirmed_slow_ = false;
+  // The most places while the flow was in no trouble: since `peak_since_`, and in the `memory` before that.
+  double peak_ = 0;
+  double last_peak_ = 0;
+  Instant peak_since_;
 };
 
 }  // namespace th

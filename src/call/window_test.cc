@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace th {
 namespace {
 
@@ -9,52 +11,93 @@ using Kind = Window::Ending::Kind;
 
 class WindowTest : public testing::Test {
  protected:
-  // Ends each of `among` running calls after `took`, and starts another in its place.
-  void run_round(std::size_t among, Duration took, Duration work = 0ms, Kind kind = Kind::finished) {
-    while (passes_.size() < among) passes_.push_back(window_.start(now_));
-    now_ += took;
-    for (Window::Pass& pass : passes_) {
-      window_.end(pass, now_, {kind, work});
-      pass = window_.start(now_);
+  // Ends a call every millisecond.
+  void run(Duration length, Duration took, Window::Ending ending, Window::Manner manner = Window::Manner::ordinary) {
+    for (const Instant end = now_ + length; now_ < end;) {
+      window_.advance(now_ += 1ms);
+      if (ending.kind == Kind::finished) window_.trust();
+      window_.start();
+      window_.end(took, ending, manner);
     }
   }
 
-  double size() const { return 1000 * (window_.time_when_full() * 1.0 / window_.time_to_end(1000)); }
+  int room() const {
+    Window copy = window_;
+    int room = 0;
+    for (; copy.has_room(); copy.start()) ++room;
+    return room;
+  }
 
-  Window window_{200ms};
-  Instant now_;
-  std::vector<Window::Pass> passes_;
+  Window window_{200ms, 1s};
+  Instant now_{1h};
 };
 
-TEST_F(WindowTest, GrowsToWhatEndsWithinTheTarget) {
-  for (int round = 0; round < 2; ++round) run_round(100, 50ms, 10ms);
-  EXPECT_NEAR(size(), 425, 1);
+TEST_F(WindowTest, HasAPlaceForEachCallThatEndedWithinTheTargetAndItsOwnWork) {
+  run(2s, 50ms, {Kind::finished, 25ms});
+  EXPECT_EQ(room(), 225 + 15 + 1);
+  run(2s, 750ms, {Kind::finished, 700ms});
+  EXPECT_EQ(room(), 900 + 30 + 1);
 }
 
-TEST_F(WindowTest, OneSlowRoundLeavesItAndASecondShrinksIt) {
-  for (int round = 0; round < 2; ++round) run_round(100, 200ms);
-  run_round(100, 500ms);
-  EXPECT_NEAR(size(), 105, 1);
-  for (int round = 0; round < 2; ++round) run_round(100, 500ms);
-  EXPECT_NEAR(size(), 45, 1);
+TEST_F(WindowTest, IsSmallerWhileItGivesWay) {
+  run(1s, 50ms, {Kind::finished, 19ms}, Window::Manner::giving_way);
+  EXPECT_EQ(room(), 169 + 13 + 1);
 }
 
-TEST_F(WindowTest, CallsThatRunOutOfLittleTimeShrinkIt) {
-  for (int round = 0; round < 2; ++round) run_round(100, 200ms);
-  for (int round = 0; round < 3; ++round) run_round(100, 150ms, 0ms, Kind::timed_out);
-  EXPECT_NEAR(size(), 55, 1);
+// One queue serves a call a millisecond, and callers never run out.
+TEST_F(WindowTest, KeepsTheWaitInAFullQueueAtTheTarget) {
+  std::deque<Instant> queue;
+  for (int served = 0; served < 5000; ++served) {
+    for (; window_.has_room(); window_.start()) queue.push_back(now_);
+    window_.advance(now_ += 1ms);
+    const Duration took = now_ - queue.front();
+    queue.pop_front();
+    window_.end(took, {Kind::finished}, Window::Manner::ordinary);
+    ASSERT_LE(took, 220ms);
+    if (served > 500) ASSERT_GE(took, 200ms);
+  }
 }
 
-TEST_F(WindowTest, ACallsOwnWorkIsNoWait) {
-  for (int round = 0; round < 5; ++round) run_round(100, 700ms, 650ms);
-  EXPECT_GT(size(), 100);
+TEST_F(WindowTest, ShrinksABatchThatEndsTogetherButLate) {
+  int batch = 1000;
+  for (int round = 0; round < 3; ++round) {
+    for (int call = 0; call < batch; ++call) window_.start();
+    const Duration took = batch * 1ms;
+    window_.advance(now_ += took);
+    for (int call = 0; call < batch; ++call) window_.end(took, {Kind::finished}, Window::Manner::ordinary);
+    batch = room();
+    EXPECT_NEAR(batch, 215, 1);
+  }
 }
 
-TEST_F(WindowTest, CallsThatSayNothingOfTheLoadOnlyMakeRoom) {
-  const double before = size();
-  for (int round = 0; round < 5; ++round) run_round(10, 1ms, 0ms, Kind::untelling);
-  EXPECT_EQ(size(), before);
-  EXPECT_EQ(window_.running(), 10U);
+TEST_F(WindowTest, AStallLeavesThePaceOfTheLineAsItWas) {
+  run(2s, 50ms, {Kind::finished});
+  const Duration before = window_.time_to_end(400);
+  window_.advance(now_ += 600ms);
+  EXPECT_LT(window_.time_to_end(400), 1.01 * before);
+  window_.advance(now_ += 2s);
+  EXPECT_GT(window_.time_to_end(400), 3 * before);
+}
+
+TEST_F(WindowTest, ClosesToOneCallWhenAllTimeOutAndOpensOnceTrusted) {
+  run(1s, 50ms, {Kind::finished});
+  run(2s, 800ms, {Kind::timed_out});
+  EXPECT_EQ(room(), 1);
+  window_.trust();
+  EXPECT_EQ(room(), 64);
+}
+
+TEST_F(WindowTest, CallsThatTimeOutBesideQuickOnesTakeNoneOfTheirRoom) {
+  for (int turn = 0; turn < 1000; ++turn) {
+    run(1ms, 20ms, {Kind::finished});
+    run(1ms, 800ms, {Kind::timed_out});
+  }
+  EXPECT_GT(room(), 400 + 100);
+}
+
+TEST_F(WindowTest, CallsThatSayNothingOfTheLoadAddOnlyTheRoomThatTheyTake) {
+  run(1s, 100ms, {Kind::untelling});
+  EXPECT_EQ(room(), 100 + 10 + 1);
 }
 
 }  // namespace
