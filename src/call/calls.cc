@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
-// Among this many, a client that retries anywhere soon comes back to a node that has refused it: after three refusals.
-constexpr std::ptrdiff_t kFewDoors = 4;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
@@ -52,7 +50,17 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
       artifacts_(artifacts),
       admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
       held_(Admission::refusals(env, "early_retry")),
-      watch_timer_(env.loop) {}
+      watch_timer_(env.loop) {
+  bus.serve<NoteRefusals>([this](NodeId /*from*/, const NoteRefusals& refusals, Done<NoteRefusals::Reply> done) {
+    const Instant now = env_.loop.now();
+    NoteRefusals::Reply early;
+    for (std::uint32_t position = 0; position < refusals.calls.size(); ++position) {
+      const std::uint64_t call = refusals.calls[position];
+      early_retries_.is_early(call, now) ? early.push_back(position) : early_retries_.note_refusal(call, now);
+    }
+    done(std::move(early));
+  });
+}
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   const Instant now = env_.loop.now();
@@ -60,40 +68,74 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
   const Number number = ++last_number_;
-  bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
-  auto verdict = Admission::Verdict::wait;
+  const bool refusing = admission_.is_refusing(flow);
+  const std::uint64_t identity = refusing ? request.identity() : 0;
+  const bool early = refusing && early_retries_.is_early(identity, now);
   if (early) {
     admission_.note_early_retry(key);
-  } else if (verdict = admission_.arrive(key, number, time_left); verdict == Admission::Verdict::refuse) {
-    early_retries_.note_refusal(request.identity(), now);
-    // Most of such a flow's calls are then retries that another node has refused, which this one cannot know.
-    early = admission_.retries_early(key) && has_many_doors() && env_.loop.random() % 2 == 0;
-    if (!early) return done(unstarted({}, Admission::refusal(), std::move(route)));
-  }
-  if (early) {
     held_.Increment();
-    // Held calls keep their connections, and must leave some for new calls and writes.
-    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
-      return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
-    }
-    TH_PROBE("early_retry_held");
+    if (!can_hold()) return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
+  }
+  const Admission::Verdict verdict = early ? Admission::Verdict::wait : admission_.arrive(key, number, time_left);
+  if (verdict == Admission::Verdict::refuse && !(refusing && admission_.retries_early(key) && can_hold())) {
+    early_retries_.note_refusal(refusing ? identity : request.identity(), now);
+    return done(unstarted({}, Admission::refusal(), std::move(route)));
   }
   Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(request)}},
                                     .deadline = now + time_left,
                                     .done = std::move(done),
-                                    .state = early ? State::held : State::waiting,
+                                    .state = State::waiting,
                                     .flow = key,
                                     .route = std::move(route),
-                                    .held_until = now + EarlyRetries::kRetryAfter});
+                                    .identity = identity});
+  if (early) return hold(pending);
   if (verdict == Admission::Verdict::start) release(number, pending);
+  if (verdict != Admission::Verdict::refuse) return;
+  pending.state = State::turned_away;
+  turned_away_.push_back(number);
 }
 
-// Calls are taken to enter through the gateways, or through all nodes if there are none.
-bool Calls::has_many_doors() const {
-  const auto& nodes = cluster_.catalog()->nodes;
-  const auto gateways =
-      std::ranges::count_if(nodes, [](const auto& one) { return one.second.profile.role == NodeRole::gateway; });
-  return (gateways > 0 ? gateways : std::ssize(nodes)) > kFewDoors;
+// Held calls keep their connections, and must leave some for new calls and writes.
+bool Calls::can_hold() const { return 4 * pending_.size() < 3 * env_.limits.http_connections; }
+
+void Calls::hold(Pending& pending) {
+  TH_PROBE("early_retry_held");
+  pending.state = State::held;
+  pending.held_until = env_.loop.now() + EarlyRetries::kRetryAfter;
+}
+
+void Calls::ask_about_refusals() {
+  std::map<NodeId, std::pair<NoteRefusals, std::vector<Number>>> by_keeper;
+  for (const Number number : std::exchange(turned_away_, {})) {
+    const auto found = pending_.find(number);
+    if (found == pending_.end()) continue;
+    const std::uint64_t identity = found->second.identity;
+    auto& [message, numbers] = by_keeper[router_.leader(result_group(identity % kResultGroups))];
+    message.calls.push_back(identity);
+    numbers.push_back(number);
+  }
+  for (auto& [keeper, batch] : by_keeper) {
+    bus_.ask(keeper, batch.first, env_.limits.heartbeat_interval,
+             [this, numbers = std::move(batch.second)](const Result<NoteRefusals::Reply>& early) {
+               on_refusals_noted(numbers, early ? std::span(*early) : std::span<const std::uint32_t>());
+             });
+  }
+}
+
+void Calls::on_refusals_noted(const std::vector<Number>& numbers, std::span<const std::uint32_t> early) {
+  for (std::uint32_t position = 0; position < numbers.size(); ++position) {
+    const auto found = pending_.find(numbers[position]);
+    if (found == pending_.end()) continue;
+    auto& [number, pending] = *found;
+    if (std::ranges::binary_search(early, position)) {
+      admission_.note_early_retry(*pending.flow);
+      held_.Increment();
+      hold(pending);
+    } else {
+      early_retries_.note_refusal(pending.identity, env_.loop.now());
+      answer(number, unstarted({}, Admission::refusal(), pending.route));
+    }
+  }
 }
 
 void Calls::read(const CallId& id, Done<StoredResult> done) {
@@ -228,6 +270,7 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
 void Calls::watch() {
   const Instant now = env_.loop.now();
   admission_.review();
+  ask_about_refusals();
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [number, pending] = *next++;
     if (pending.state == State::held) {
@@ -238,7 +281,7 @@ void Calls::watch() {
       }
       continue;
     }
-    if (pending.state == State::waiting) continue;
+    if (pending.state != State::forwarded) continue;
     if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
     if (pending.asked == router_.way(pending.message.group)) {
       router_.doubt(pending.message.group);
@@ -255,7 +298,7 @@ void Calls::give_up(Number number) {
   const GroupId group = pending.message.group;
   Error error = [&] {
     if (pending.state == State::held) return EarlyRetries::refusal();
-    if (pending.state == State::waiting) return Admission::refusal();
+    if (pending.state != State::forwarded) return Admission::refusal();
     if (pending.tries > 1 || !pending.asked.to) {
       return fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group).error();
     }
@@ -266,7 +309,7 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, ending_of(outcome));
+  if (pending.flow && pending.state >= State::waiting) admission_.leave(*pending.flow, number, ending_of(outcome));
   answer(number, std::move(outcome));
 }
 

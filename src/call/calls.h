@@ -15,7 +15,8 @@ namespace th {
 //
 // A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of
 // those would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before
-// its Retry-After is held.
+// its Retry-After is held. A client may retry through any node, so once a flow has done that, its calls are refused only
+// after a word with the coordinator that their hash picks, which hears of all their tries.
 class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
@@ -29,7 +30,8 @@ class Calls {
 
  private:
   using Number = Admission::Number;
-  enum class State : std::uint8_t { held, waiting, forwarded };
+  // A call that is turned away is then refused, or held if it proves to be an early retry.
+  enum class State : std::uint8_t { turned_away, held, waiting, forwarded };
 
   // An outcome whose body is being read in pieces.
   struct Assembly {
@@ -43,6 +45,7 @@ class Calls {
     State state = State::forwarded;
     std::optional<Admission::Key> flow;  // None for the read of a result.
     std::string route;
+    std::uint64_t identity = 0;  // Of one that was turned away or is held.
     Instant held_until;
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
@@ -53,10 +56,13 @@ class Calls {
   };
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
-  bool has_many_doors() const;
   GroupId group_for(const std::optional<CallKey>& key);
   Pending& enter(Number number, Pending pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);
+  bool can_hold() const;
+  void hold(Pending& pending);
+  void ask_about_refusals();
+  void on_refusals_noted(const std::vector<Number>& numbers, std::span<const std::uint32_t> early);
   void on_verdict(Number number, Admission::Verdict verdict);
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
@@ -78,6 +84,7 @@ class Calls {
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
   EarlyRetries early_retries_;
+  std::vector<Number> turned_away_;  // Those not yet asked about.
   prometheus::Counter& held_;
   Timer watch_timer_;
 };

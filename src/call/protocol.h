@@ -3,6 +3,7 @@
 // Between the node that a call entered through and the leader of its result group.
 
 #include <variant>
+#include <vector>
 
 #include "call/call.h"
 #include "wire/bus.h"
@@ -28,6 +29,14 @@ struct ToCoordinator {
   GroupId group;
   std::int64_t time_left_us = 0;
   std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
+};
+
+// Tells the node that keeps these calls' refusals that they are about to be refused. See call/early_retries.h.
+struct NoteRefusals {
+  static constexpr MessageKind kKind{401, Lane::calls};
+  using Reply = std::vector<std::uint32_t>;  // The positions of those that came back early.
+
+  std::vector<std::uint64_t> calls;  // CallRequest::identity()
 };
 
 }  // namespace th
