@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
+// A node tells this many of its refusals at most, which at one message each in every kWatchInterval takes an eighth of
+// a small machine (Limits::host_message_cost).
+constexpr std::size_t kMostDoors = 16;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
@@ -51,14 +54,9 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
       admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
       held_(Admission::refusals(env, "early_retry")),
       watch_timer_(env.loop) {
-  bus.serve<NoteRefusals>([this](NodeId /*from*/, const NoteRefusals& refusals, Done<NoteRefusals::Reply> done) {
+  bus.on<Refusing>([this](NodeId /*from*/, const Refusing& refusing) {
     const Instant now = env_.loop.now();
-    NoteRefusals::Reply early;
-    for (std::uint32_t position = 0; position < refusals.calls.size(); ++position) {
-      const std::uint64_t call = refusals.calls[position];
-      early_retries_.is_early(call, now) ? early.push_back(position) : early_retries_.note_refusal(call, now);
-    }
-    done(std::move(early));
+    for (const std::uint64_t call : refusing.calls) early_retries_.note_refusal(call, now);
   });
 }
 
@@ -68,73 +66,65 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
   const Number number = ++last_number_;
-  const bool refusing = admission_.is_refusing(flow);
-  const std::uint64_t identity = refusing ? request.identity() : 0;
-  const bool early = refusing && early_retries_.is_early(identity, now);
+  const std::uint64_t identity = request.identity();
+  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(identity, now);
   if (early) {
     admission_.note_early_retry(key);
     held_.Increment();
-    if (!can_hold()) return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
+    // Held calls keep their connections, and must leave some for new calls and writes.
+    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
+      return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
+    }
+    TH_PROBE("early_retry_held");
   }
   const Admission::Verdict verdict = early ? Admission::Verdict::wait : admission_.arrive(key, number, time_left);
-  if (verdict == Admission::Verdict::refuse && !(refusing && admission_.retries_early(key) && can_hold())) {
-    early_retries_.note_refusal(refusing ? identity : request.identity(), now);
-    return done(unstarted({}, Admission::refusal(), std::move(route)));
+  if (verdict == Admission::Verdict::refuse) {
+    early_retries_.note_refusal(identity, now);
+    Task refuse = [this, done = std::move(done), route = std::move(route)]() mutable {
+      done(unstarted({}, Admission::refusal(), std::move(route)));
+    };
+    if (!admission_.retries_early(key)) return refuse();
+    unannounced_.calls.push_back(identity);
+    unsent_refusals_.emplace_back(now + kWatchInterval, std::move(refuse));
+    return watch_soon();
   }
   Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(request)}},
                                     .deadline = now + time_left,
                                     .done = std::move(done),
-                                    .state = State::waiting,
+                                    .state = early ? State::held : State::waiting,
                                     .flow = key,
                                     .route = std::move(route),
-                                    .identity = identity});
-  if (early) return hold(pending);
+                                    .held_until = now + EarlyRetries::kRetryAfter});
   if (verdict == Admission::Verdict::start) release(number, pending);
-  if (verdict != Admission::Verdict::refuse) return;
-  pending.state = State::turned_away;
-  turned_away_.push_back(number);
 }
 
-// Held calls keep their connections, and must leave some for new calls and writes.
-bool Calls::can_hold() const { return 4 * pending_.size() < 3 * env_.limits.http_connections; }
-
-void Calls::hold(Pending& pending) {
-  TH_PROBE("early_retry_held");
-  pending.state = State::held;
-  pending.held_until = env_.loop.now() + EarlyRetries::kRetryAfter;
-}
-
-void Calls::ask_about_refusals() {
-  std::map<NodeId, std::pair<NoteRefusals, std::vector<Number>>> by_keeper;
-  for (const Number number : std::exchange(turned_away_, {})) {
-    const auto found = pending_.find(number);
-    if (found == pending_.end()) continue;
-    const std::uint64_t identity = found->second.identity;
-    auto& [message, numbers] = by_keeper[router_.leader(result_group(identity % kResultGroups))];
-    message.calls.push_back(identity);
-    numbers.push_back(number);
-  }
-  for (auto& [keeper, batch] : by_keeper) {
-    bus_.ask(keeper, batch.first, env_.limits.heartbeat_interval,
-             [this, numbers = std::move(batch.second)](const Result<NoteRefusals::Reply>& early) {
-               on_refusals_noted(numbers, early ? std::span(*early) : std::span<const std::uint32_t>());
-             });
-  }
-}
-
-void Calls::on_refusals_noted(const std::vector<Number>& numbers, std::span<const std::uint32_t> early) {
-  for (std::uint32_t position = 0; position < numbers.size(); ++position) {
-    const auto found = pending_.find(numbers[position]);
-    if (found == pending_.end()) continue;
-    auto& [number, pending] = *found;
-    if (std::ranges::binary_search(early, position)) {
-      admission_.note_early_retry(*pending.flow);
-      held_.Increment();
-      hold(pending);
-    } else {
-      early_retries_.note_refusal(pending.identity, env_.loop.now());
-      answer(number, unstarted({}, Admission::refusal(), pending.route));
+// Clients are taken to use nodes of one role. Many of those are cut into circles, each of which refuses a call once.
+std::vector<NodeId> Calls::other_doors() const {
+  const Catalog& catalog = *cluster_.catalog();
+  const auto* const self = catalog.find(env_.self);
+  std::vector<NodeId> circle;
+  for (const auto& [id, node] : catalog.nodes) {
+    if (self == nullptr || node.profile.role != self->profile.role || !expected_up(node.state)) continue;
+    if (circle.size() == kMostDoors) {
+      if (id > env_.self) break;
+      circle.clear();
     }
+    circle.push_back(id);
+  }
+  std::erase(circle, env_.self);
+  return circle;
+}
+
+// The word leaves a look before the refusal. If a retry still comes first, it is only refused once more.
+void Calls::announce_refusals() {
+  if (!unannounced_.calls.empty()) {
+    for (const NodeId door : other_doors()) bus_.send(door, unannounced_);
+    unannounced_.calls.clear();
+  }
+  for (const Instant now = env_.loop.now(); !unsent_refusals_.empty() && unsent_refusals_.front().first <= now;) {
+    Task refuse = std::move(unsent_refusals_.front().second);
+    unsent_refusals_.pop_front();
+    refuse();
   }
 }
 
@@ -172,9 +162,13 @@ GroupId Calls::group_for(const std::optional<CallKey>& key) {
   return result_group(first);
 }
 
+void Calls::watch_soon() {
+  if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
 Calls::Pending& Calls::enter(Number number, Pending pending) {
   pending.timer = env_.loop.start_timer(pending.deadline - env_.loop.now(), [this, number] { give_up(number); });
-  if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+  watch_soon();
   return pending_.emplace_hint(pending_.end(), number, std::move(pending))->second;
 }
 
@@ -270,7 +264,7 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
 void Calls::watch() {
   const Instant now = env_.loop.now();
   admission_.review();
-  ask_about_refusals();
+  announce_refusals();
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [number, pending] = *next++;
     if (pending.state == State::held) {
@@ -281,7 +275,7 @@ void Calls::watch() {
       }
       continue;
     }
-    if (pending.state != State::forwarded) continue;
+    if (pending.state == State::waiting) continue;
     if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
     if (pending.asked == router_.way(pending.message.group)) {
       router_.doubt(pending.message.group);
@@ -290,7 +284,7 @@ void Calls::watch() {
       forward(number, pending);
     }
   }
-  if (!pending_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+  if (!idle()) watch_soon();
 }
 
 void Calls::give_up(Number number) {
@@ -298,7 +292,7 @@ void Calls::give_up(Number number) {
   const GroupId group = pending.message.group;
   Error error = [&] {
     if (pending.state == State::held) return EarlyRetries::refusal();
-    if (pending.state != State::forwarded) return Admission::refusal();
+    if (pending.state == State::waiting) return Admission::refusal();
     if (pending.tries > 1 || !pending.asked.to) {
       return fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group).error();
     }
@@ -309,7 +303,7 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow && pending.state >= State::waiting) admission_.leave(*pending.flow, number, ending_of(outcome));
+  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, ending_of(outcome));
   answer(number, std::move(outcome));
 }
 

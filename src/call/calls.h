@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/memory_account.h"
@@ -15,8 +16,8 @@ namespace th {
 //
 // A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of
 // those would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before
-// its Retry-After is held. A client may retry through any node, so once a flow has done that, its calls are refused only
-// after a word with the coordinator that their hash picks, which hears of all their tries.
+// its Retry-After is held. A client may retry through any node, so once a flow has done that, its refusals wait a
+// moment while the other nodes are told of them.
 class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
@@ -26,12 +27,11 @@ class Calls {
   // The caller checks that the reader may see it.
   void read(const CallId& id, Done<StoredResult> done);
 
-  bool idle() const { return pending_.empty(); }
+  bool idle() const { return pending_.empty() && unsent_refusals_.empty(); }
 
  private:
   using Number = Admission::Number;
-  // A call that is turned away is then refused, or held if it proves to be an early retry.
-  enum class State : std::uint8_t { turned_away, held, waiting, forwarded };
+  enum class State : std::uint8_t { held, waiting, forwarded };
 
   // An outcome whose body is being read in pieces.
   struct Assembly {
@@ -45,7 +45,6 @@ class Calls {
     State state = State::forwarded;
     std::optional<Admission::Key> flow;  // None for the read of a result.
     std::string route;
-    std::uint64_t identity = 0;  // Of one that was turned away or is held.
     Instant held_until;
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
@@ -57,12 +56,12 @@ class Calls {
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const std::optional<CallKey>& key);
+  void watch_soon();
   Pending& enter(Number number, Pending pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);
   bool can_hold() const;
-  void hold(Pending& pending);
-  void ask_about_refusals();
-  void on_refusals_noted(const std::vector<Number>& numbers, std::span<const std::uint32_t> early);
+  std::vector<NodeId> other_doors() const;
+  void announce_refusals();
   void on_verdict(Number number, Admission::Verdict verdict);
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
@@ -84,7 +83,8 @@ class Calls {
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
   EarlyRetries early_retries_;
-  std::vector<Number> turned_away_;  // Those not yet asked about.
+  Refusing unannounced_;
+  std::deque<std::pair<Instant, Task>> unsent_refusals_;  // With when they are due.
   prometheus::Counter& held_;
   Timer watch_timer_;
 };

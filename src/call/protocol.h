@@ -31,11 +31,9 @@ struct ToCoordinator {
   std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
 };
 
-// Tells the node that keeps these calls' refusals that they are about to be refused. See call/early_retries.h.
-struct NoteRefusals {
+// From one node that calls enter through to the others: these calls are being refused, and may be retried there.
+struct Refusing {
   static constexpr MessageKind kKind{401, Lane::calls};
-  using Reply = std::vector<std::uint32_t>;  // The positions of those that came back early.
-
   std::vector<std::uint64_t> calls;  // CallRequest::identity()
 };
 
