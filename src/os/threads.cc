@@ -121,8 +121,8 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::storage, "storage", 2, 5);
   add(Pool::request, "request", 2, 7);
   add(Pool::scan, "scan", 2, 10);
-  // The two schedulers take the width and one more each, and two are for copies of results.
-  add(Pool::spare, "spare", cores + 4, 15);
+  // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
+  add(Pool::spare, "spare", cores + 5, 15);
 }
 
 unsigned ThreadPools::width(Pool pool) const {

@@ -82,19 +82,28 @@ void KeyShelf::take_turn() {
   lock.unlock();
 
   const Instant start = env_.loop.now();
-  const KeyFiles::Step step = table ? table->step(start >= rested_at_) : KeyFiles::Step::nothing_to_do;
+  const KeyFiles::Step step = table ? table->step(unhurried_) : KeyFiles::Step::nothing_to_do;
   if (step == KeyFiles::Step::made_a_file) {
     made_.Increment();
     const Instant now = env_.loop.now();
     rested_at_ = now + (now - start) * kRestPerWork;
   }
+  // A failure also puts a file off, so a turn that could have made one is followed by one that cannot.
+  unhurried_ = unhurried_ ? step == KeyFiles::Step::nothing_to_do || step == KeyFiles::Step::removed_a_file
+                          : step == KeyFiles::Step::put_off && start >= rested_at_;
   put_off_ = step == KeyFiles::Step::put_off ? put_off_ + 1 : 0;
 
   lock.lock();
   running_ = !queue_.empty();
+  unhurried_ = unhurried_ && running_;
   if (!running_) return;
   const bool all_wait = put_off_ >= queue_.size();
   if (all_wait) put_off_ = 0;
+  if (unhurried_) {
+    return env_.executor.post(Pool::spare, [weak = weak_from_this()] {
+      if (const auto shelf = weak.lock()) shelf->take_turn();
+    });
+  }
   on_storage_after(env_, all_wait ? env_.limits.compaction_interval : Duration(0), weak_from_this(),
                    &KeyShelf::take_turn);
 }

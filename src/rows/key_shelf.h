@@ -36,7 +36,8 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   void share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions);
   std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape);
 
-  // Runs the table's steps on Pool::storage until it has none left. One step runs at a time, which bounds their memory.
+  // Runs the table's steps until it has none left. One step runs at a time, which bounds their memory. Pool::storage
+  // goes before scans, so a file that no call needs is made on Pool::spare, where it cannot stall a host's only core.
   void enqueue(std::weak_ptr<KeyFiles> table);
 
  private:
@@ -67,6 +68,7 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   bool running_ = false;
 
   // For turns only.
+  bool unhurried_ = false;  // The turn is on Pool::spare.
   Instant rested_at_;
   std::size_t put_off_ = 0;  // Turns in a row that had to wait for that.
 };
