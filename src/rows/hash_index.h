@@ -39,6 +39,7 @@ class HashIndex {
     find_or_add(hash, number, [](std::uint32_t) { return false; });
   }
 
+  void prefetch(std::uint64_t hash) const { __builtin_prefetch(&slots_[hash & mask_]); }
   std::size_t size_bytes() const { return slots_.size() * sizeof slots_[0]; }
 
  private:

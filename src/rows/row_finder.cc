@@ -17,6 +17,8 @@ constexpr std::size_t kMostLineReads = 8;
 constexpr std::uint32_t kLineReadsForAFilter = 64;
 // A key that the ranges of this many full blocks allow is cheaper to look up in a locator than in their filters.
 constexpr std::size_t kCrowdedBlocks = 8;
+// About as many are tested while a line of an index or a filter comes from memory.
+constexpr std::size_t kKeysAhead = 12;
 
 using KeyColumns = absl::InlinedVector<const ColumnView*, 4>;
 
@@ -170,7 +172,10 @@ class Finder {
     const HashIndex* index = TH_TRY(pinned->primary_index());
     KeyColumns keys;
     for (const std::uint32_t position : shape_.primary_key) keys.push_back(TH_TRY(pinned->stored_column(position)));
-    for (const std::uint32_t row : candidates_) search(row, at, *index, keys, segment.dead);
+    for (std::size_t next = 0; next < candidates_.size(); ++next) {
+      if (next + kKeysAhead < candidates_.size()) index->prefetch(matches_[candidates_[next + kKeysAhead]].hash);
+      search(candidates_[next], at, *index, keys, segment.dead);
+    }
     drop_found();
     return {};
   }
@@ -205,8 +210,15 @@ class Finder {
     }
     std::size_t kept = 0;
     Bytes lone_line;
-    for (const std::uint32_t row : candidates_) {
-      const std::uint32_t line = key_filter::line_of(matches_[row].hash, block.summary().filter_lines);
+    const auto line_of = [&](std::uint32_t row) {
+      return key_filter::line_of(matches_[row].hash, block.summary().filter_lines);
+    };
+    for (std::size_t next = 0; next < candidates_.size(); ++next) {
+      if (filter != nullptr && next + kKeysAhead < candidates_.size())
+        prefetch(filter->data() + line_of(candidates_[next + kKeysAhead]) * key_filter::kLineBytes,
+                 key_filter::kLineBytes);
+      const std::uint32_t row = candidates_[next];
+      const std::uint32_t line = line_of(row);
       if (filter == nullptr) lone_line = TH_TRY(reader.read_filter({line, line + 1}));
       const char* bits = filter != nullptr ? filter->data() + line * key_filter::kLineBytes : lone_line.data();
       if (key_filter::may_hold(bits, matches_[row].hash)) candidates_[kept++] = row;
