@@ -214,6 +214,32 @@ TEST(FindingKeys, SmallBlocksDoNotPileUpWhileCompactionGetsNoTime) {
   EXPECT_LE(trial.replica->partition().blocks().size(), 64 + trial.rows() / 500);
 }
 
+TEST(FindingKeys, WritesThatAreLargerThanBlocksMatchTheModel) {
+  for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    Trial trial(seed, static_cast<Ids>(seed % 4), 16'384, 1_MiB);
+    for (int step = 0; step < 20; ++step) {
+      trial.add(static_cast<std::int64_t>(1 + trial.random.below(8000)));
+      trial.erase(trial.old_rows(50));
+      trial.write(trial.old_rows(trial.random.below(12'000) + 1), OnConflict::replace);
+      if (trial.random.chance(0.3)) trial.compact(rows::Effort::thrifty);
+    }
+  }
+}
+
+TEST(FindingKeys, AReplaceOpensItsBlockOnceAndCachesNoRows) {
+  Trial trial(1, Ids::ascending, 16'384, 1_GiB);
+  while (trial.rows() < 100'000) {
+    trial.add(2048);
+    trial.compact(rows::Effort::thrifty);
+  }
+  ASSERT_TRUE(trial.replica->checkpoint());
+  trial.write(std::vector<std::int64_t>{1001}, OnConflict::replace);
+  const double cached_bytes = trial.gauge("row_cache_bytes");
+  for (std::int64_t number = 2001; number < 5000; number += 100)
+    EXPECT_EQ(Trial::opens([&] { trial.write({number}, OnConflict::replace); }), 1);
+  EXPECT_EQ(trial.gauge("row_cache_bytes"), cached_bytes);
+}
+
 TEST(FindingKeys, AscendingKeysNeedNoLocator) {
   Trial trial(1, Ids::ascending, 16'384, 1_MiB);
   while (trial.rows() < 300'000) {

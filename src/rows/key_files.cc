@@ -77,7 +77,8 @@ void KeyFiles::give_up(const std::shared_ptr<const KeyFile>& file, const Error& 
 void KeyFiles::follow(std::shared_ptr<const Layout> layout) {
   const std::lock_guard lock(mutex_);
   layout_.swap(layout);
-  wake();
+  // Dead rows are no reason for another file.
+  if (!std::ranges::equal(layout->segments, layout_->segments, {}, &Segment::block, &Segment::block)) wake();
 }
 
 std::shared_ptr<const Layout> KeyFiles::current_layout() const {

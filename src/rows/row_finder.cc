@@ -17,6 +17,8 @@ constexpr std::size_t kMostLineReads = 8;
 constexpr std::uint32_t kLineReadsForAFilter = 64;
 // A key that the ranges of this many full blocks allow is cheaper to look up in a locator than in their filters.
 constexpr std::size_t kCrowdedBlocks = 8;
+// Seeking a stored row in the batch takes as long as seeking this many keys in a block's index.
+constexpr std::size_t kKeysLikeARow = 2;
 // About as many are tested while a line of an index or a filter comes from memory.
 constexpr std::size_t kKeysAhead = 12;
 
@@ -147,12 +149,16 @@ class Finder {
     for (std::size_t at = locators_.loose().size(); at-- > 0 && !sought_.empty();) {
       const auto ranks = locators_.loose_ranks().subspan(at * key_columns_, key_columns_);
       if (!std::ranges::equal(all, ranks, [](Range left, Range right) { return left.overlaps(right); })) continue;
+      const auto [segment, full] = locators_.loose()[at];
+      if (!full && sought_.size() > kKeysLikeARow * version_.layout->segments[segment].rows) {
+        TH_TRY(search_batch(segment));
+        continue;
+      }
       candidates_.clear();
       for (const std::uint32_t row : sought_) {
         if (within(row, ranks.data())) candidates_.push_back(row);
       }
       if (candidates_.empty()) continue;
-      const auto [segment, full] = locators_.loose()[at];
       if (full) {
         full_tests += candidates_.size();
         full_blocks.push_back(segment);
@@ -162,6 +168,27 @@ class Finder {
     if (full_tests >= crowd) {
       for (const std::uint32_t segment : full_blocks) locators_.want(version_.layout->segments[segment]);
     }
+    return {};
+  }
+
+  // Seeks the rows of a block in the batch, which is much larger.
+  Result<> search_batch(std::uint32_t at) {
+    const Segment& segment = version_.layout->segments[at];
+    const auto pinned = segment.block->pin();
+    pinned->mark_used();
+    KeyColumns keys;
+    for (const std::uint32_t position : shape_.primary_key) keys.push_back(TH_TRY(pinned->stored_column(position)));
+    std::vector<Value> key(shape_.primary_key.back() + 1);
+    bool found = false;
+    for (std::uint32_t stored = 0; stored < segment.rows; ++stored) {
+      for (auto column = keys.begin(); const std::uint32_t position : shape_.primary_key)
+        key[position] = (*column++)->value_at(stored, shape_.type(position));
+      const auto row = first_with(key);
+      if (!row || is_dead(segment.dead, stored)) continue;
+      matches_[*row].stored = Place{at, stored};
+      found = true;
+    }
+    if (found) drop_found();
     return {};
   }
 
