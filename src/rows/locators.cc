@@ -42,10 +42,14 @@ void Locators::refresh(const Layout& layout) {
 
   loose_.clear();
   loose_ranks_.clear();
+  const std::uint32_t block_rows = home_->env.limits.block_rows;
+  std::size_t full_end = layout.segments.size();
+  while (full_end > 0 && !is_full(layout.segments[full_end - 1], block_rows)) --full_end;
   for (std::uint32_t at = 0; at < layout.segments.size(); ++at) {
     if (located[at]) continue;
     const Segment& segment = layout.segments[at];
-    loose_.push_back({at, is_full(segment, home_->env.limits.block_rows)});
+    const bool full = is_full(segment, block_rows);
+    loose_.push_back({at, full, full || (at < full_end && !is_small(segment, block_rows))});
     std::ranges::copy(segment.block->summary().key_ranks, std::back_inserter(loose_ranks_));
   }
 }

@@ -16,7 +16,7 @@ struct LocatorPlan {
   std::shared_ptr<const void> ticket = std::make_shared<bool>();
 };
 
-// The locators of one table (docs/storage.md). It has none while the ranges of its keys rule out most blocks. A full
+// The locators of one table (docs/storage.md). It has none while the ranges of its keys rule out most blocks. A settled
 // block that writes find dear to search joins one in the background, and any locator may be lost. A *loose* block is in
 // none. One thread at a time; `layout` is always the table's current one.
 class Locators {
@@ -24,6 +24,7 @@ class Locators {
   struct Loose {
     std::uint32_t segment = 0;
     bool full = false;
+    bool settled = false;  // Full, or left between full blocks by a load, and so unlikely to be merged soon.
   };
   // Some rows of a segment, among which the key at `key` may be.
   struct Lead {
@@ -43,7 +44,7 @@ class Locators {
   // BlockSummary::key_ranks of each of those in turn, so that a write passes over a block without touching it.
   std::span<const Range> loose_ranks() const { return loose_ranks_; }
 
-  // Says that a full, loose block was dear to search.
+  // Says that a settled, loose block was dear to search.
   void want(const Segment& segment);
   // Whether it has been told of a new such block since the last call.
   bool take_wish() { return std::exchange(wished_, false); }

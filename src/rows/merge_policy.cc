@@ -10,9 +10,9 @@ namespace {
 constexpr std::uint64_t kMergeBytes = 32_MiB;
 constexpr std::size_t kLeastOverlapping = 4;
 constexpr std::size_t kMostOverlapping = 8;
-// A block with more than this part of block_rows, which is the least that has a filter by default, is not merged into
-// a range of more than kMostStretch times its own.
+// By default, the blocks that are too small for a filter.
 constexpr std::uint32_t kSmallOneIn = 16;
+// No larger block is merged with stragglers into a range of more than this many times its own.
 constexpr std::uint64_t kMostStretch = 8;
 
 // The most segments from the end of `open` whose oldest is small enough, beside the newer ones, to be worth rewriting.
@@ -65,7 +65,7 @@ std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::u
     for (; end != stranded.end() && end->order.overlaps(joint); ++end) joint = joint | end->order;
     std::vector<Segment> alike;
     std::remove_copy_if(begin, end, std::back_inserter(alike), [&](const Segment& segment) {
-      return segment.live_rows() > block_rows / kSmallOneIn && segment.order.spread() < joint.spread() / kMostStretch;
+      return !is_small(segment, block_rows) && segment.order.spread() < joint.spread() / kMostStretch;
     });
     std::ranges::stable_sort(alike, std::greater(), &Segment::live_rows);
     const auto chosen = choose_among(alike, effort, block_rows);
@@ -106,6 +106,10 @@ std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t bloc
 
 std::uint64_t weight_bytes(const Segment& segment) {
   return segment.block->summary().size_bytes + segment.block->summary().text_bytes;
+}
+
+bool is_small(const Segment& segment, std::uint32_t block_rows) {
+  return segment.live_rows() <= block_rows / kSmallOneIn;
 }
 
 bool is_full(const Segment& segment, std::uint32_t block_rows) {

@@ -14,6 +14,8 @@ enum class Effort : std::uint8_t {
 
 // About the memory that its rows take while they are rewritten.
 std::uint64_t weight_bytes(const Segment& segment);
+// A small block is merged with any that it overlaps.
+bool is_small(const Segment& segment, std::uint32_t block_rows);
 // A full block is joined with no other.
 bool is_full(const Segment& segment, std::uint32_t block_rows);
 

@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kMostLineReads = 8;
 // Reading all of a full block's filter costs about as much as this many lines do.
 constexpr std::uint32_t kLineReadsForAFilter = 64;
-// A key that the ranges of this many full blocks allow is cheaper to look up in a locator than in their filters.
+// A key that the ranges of this many settled blocks allow is cheaper to look up in a locator than in their filters.
 constexpr std::size_t kCrowdedBlocks = 8;
 // Seeking a stored row in the batch takes as long as seeking this many keys in a block's index.
 constexpr std::size_t kKeysLikeARow = 2;
@@ -144,12 +144,12 @@ class Finder {
       for (std::size_t key = 0; key < key_columns_; ++key) all[key].include(ranks_[row * key_columns_ + key]);
     }
     const std::size_t crowd = kCrowdedBlocks * sought_.size();
-    std::size_t full_tests = 0;
-    absl::InlinedVector<std::uint32_t, kCrowdedBlocks> full_blocks;
+    std::size_t settled_tests = 0;
+    absl::InlinedVector<std::uint32_t, kCrowdedBlocks> settled_blocks;
     for (std::size_t at = locators_.loose().size(); at-- > 0 && !sought_.empty();) {
       const auto ranks = locators_.loose_ranks().subspan(at * key_columns_, key_columns_);
       if (!std::ranges::equal(all, ranks, [](Range left, Range right) { return left.overlaps(right); })) continue;
-      const auto [segment, full] = locators_.loose()[at];
+      const auto [segment, full, settled] = locators_.loose()[at];
       if (!full && sought_.size() > kKeysLikeARow * version_.layout->segments[segment].rows) {
         TH_TRY(search_batch(segment));
         continue;
@@ -159,14 +159,14 @@ class Finder {
         if (within(row, ranks.data())) candidates_.push_back(row);
       }
       if (candidates_.empty()) continue;
-      if (full) {
-        full_tests += candidates_.size();
-        full_blocks.push_back(segment);
+      if (settled) {
+        settled_tests += candidates_.size();
+        settled_blocks.push_back(segment);
       }
       if (TH_TRY(search_block(segment, full))) locators_.want(version_.layout->segments[segment]);
     }
-    if (full_tests >= crowd) {
-      for (const std::uint32_t segment : full_blocks) locators_.want(version_.layout->segments[segment]);
+    if (settled_tests >= crowd) {
+      for (const std::uint32_t segment : settled_blocks) locators_.want(version_.layout->segments[segment]);
     }
     return {};
   }
