@@ -41,16 +41,47 @@ An entry names 128 rows, not one, which makes it four bytes and not five; a page
 
 The files have no names. That spares a disk format, syncs and cleaning up, and costs making them again after a restart. They are made only for blocks that writes have found dear, so the ledger has none.
 
+## Strips, and what a profile of a real node showed
+
+`tallybench writes` times a host through HTTP, with 33 M rows a partition and one body at a time. A profile of it found five causes, and only the first had been expected.
+
+| Cause | Change |
+|---|---|
+| A replace opened its block twice, and read about six pages of 4-30 KB | It opens the block once and reads strips of 512 rows. It tries the likeliest strip first, and first compares the column that differed last. Writes no longer keep pages |
+| Each replace made its key file list all dead rows again, in a bitmap of 4 M rows | Only the changed block is listed, and only when a scan asks |
+| A load leaves about a fifth of its blocks not full, between full ones. A block of corrections overlaps them all, and was merged with them into full blocks that spanned months. Eight of those made an ascending table build locators, at a quarter of the node's time | Such a block keeps its range |
+| Locators took only full blocks, so every random key was also sought in that fifth | They take those too |
+| A large write sought each key in dozens of small blocks that waited to be merged | The rows of such a block are sought in the write |
+
+The host's CPU in µs a row, on a Zen 5 machine at a load average of 10 to 20. Each figure is one run, in turn with 50e48d5. Ascending keys are those of `share`.
+
+| | Bulk, before | after | Bodies of 100, before | after | Bodies of 1, before | after |
+|---|---|---|---|---|---|---|
+| New ascending keys | 0.62 | 0.59 | 23, 17 | 7.7, 7.3 | 620, 500 | 620, 450 |
+| New random keys | 3.5 | 1.6 | 8.7, 7.0 | 6.6, 6.3 | 750, 690 | 1,190, 840 |
+| Replace, ascending keys | | | 123, 93 | 41, 48 | 950, 840 | 830, 980 |
+| Replace, random keys | | | 84, 51 | 23, 24 | 710, 520 | 410, 440 |
+
+New random keys in bodies of 1 come first after a restart, so their figure includes making the locators again, which now take in more blocks.
+
 ## What is missed
 
-The target is twice the cost of an ascending key. Through a real node with one partition of 33 M rows, the node's CPU for a row was:
+The target is twice the cost of an ascending key. A body of 100 rows for 1,200 partitions gives each about one row, and there a replace takes 0.7 to 2.2 times as much. With 25 to 100 old rows for one
+partition it takes 3 to 6.5 times as much, and random keys in bulk take 2.7 times. What is left of a replace is one opening of a file, three or four reads, and a copy of the block's dead rows, which is up to 16 KiB.
+Keeping files open would save about a seventh of it, and was not built, since a node has thousands and erasure relies on their being closed.
 
-| µs a row | Bulk | Bodies of 100 | Bodies of 1 |
-|---|---|---|---|
-| New ascending keys | 1.5 | 14, 11 | 730, 680 |
-| New random keys | 3.3 | 19, 20 | 550, 880 |
-| Replace, ascending keys | | 85, 84 | 1,700, 1,710 |
-| Replace, random keys | | 71, 105 | 1,130, 1,430 |
+With random ids a row takes 23.0 bytes in blocks, 4.0 in locators and at least 2.1 in key files, against a target of 26. These were calculated and not built:
 
-New random keys are within it, except in bulk, at 2.2 times. A replace takes 1.6 to 2.5 times as much alone, and 5 to 8 times in a body of 100: it opens a file and reads about six pages of 4-30 KB, since checksums cover no less, and it copies the block's dead rows and the table's list of blocks.
-Where a table has key files, working out again which of their rows are dead took another 11% of the node's time. With random ids a row takes 23 bytes in blocks, 4 in locators and more in key files, which is over the target of 26.
+| Design | Saves, bytes a row | Against it |
+|---|---|---|
+| Locators with Elias-Fano coding, and entries that name 512 rows | 1.0 | slower to search and to merge, where bulk writes already miss their target |
+| Filters of half the size | 1.1 | 20 times the false matches until locators are made, each of which reads a whole column |
+| Locators that outlast a restart, and no filters in their blocks | 2.3 | a new disk format, and a lost locator would stop writes |
+
+Only the first and last together reach 26, and only while no scan by key adds columns to the key files.
+
+## Small writes on one core
+
+At the rate of a host among 25, which is 800 rows and 40 replaces a second, the host of `share` used 0.18 of its core: 86 µs a row on the loop, 56 in the log, 44 in apply, 17 in
+compaction and 23 for slices. The gateway's pacing already puts 2.4 rows into a sync, and most of the rest is the kernel waking threads, so that was left alone. The longest stall was the making of a key file,
+which took some tenths of a second at a higher priority than scans. Files that no call needs are now made at the lowest. The effect on latency was not measured.

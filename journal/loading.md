@@ -40,3 +40,18 @@ Ascending keys from bodies that overtake each other can do the same, but the fal
 
 Handing the lock over between entries would not be enough for one entry of 100,000 rows. So a table that is 64 small blocks behind is now merged by apply itself, which slows the writer and nobody else.
 The same load then took 33 M rows at 0.4 M a second, and ascending keys load at 0.9 M.
+
+## The CPU for 15 M rows a second
+
+Measured on a Zen 5 machine at a load average of 30 to 70, in µs a row, with bodies that give a partition 250 rows. This too has not run on 300 machines.
+
+| Step | Before | After | At 15 M rows/s |
+|---|---|---|---|
+| The loader, three runs in turn | 0.37, 0.33, 0.34 | 0.27, 0.25, 0.23 | 4 cores |
+| The gateway, with 1,200 partitions | 0.92, 0.81, 0.79 | 0.72, 0.65, 0.60 | 10 cores |
+| A replica, with loaders in step; with loaders that have drifted apart | | 0.9; 1.2 | 0.14 to 0.19 of a host |
+| A replica of the busiest partition, with such loaders | | 1.2 to 2.0 | with its 11 neighbours, up to 0.45 of a host |
+
+The gateway now finds the ends of fields 64 bytes at a time, takes plain integers past the layers that explain errors, and encodes a row in one step. Searching for each field's end with a vector
+instruction of its own gained little, since each search waited for the one before. No easy factor was left. The three hosts of the busiest partition should be the limit, and their cost is
+mostly the search for keys that arrive out of order. Messages add about 0.1 of a core by calculation.
