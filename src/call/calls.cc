@@ -62,7 +62,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   const Instant now = env_.loop.now();
-  const Duration time_left(request.deadline_us);
+  Duration time_left(request.deadline_us);
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
   const Number number = ++last_number_;
@@ -71,9 +71,12 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   if (early) {
     admission_.note_early_retry(key);
     held_.Increment();
-    // Held calls keep their connections, and must leave some for new calls and writes.
-    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
+    if (pending_.size() >= env_.limits.http_connections) {
       return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
+    }
+    // Held calls keep their connections, so the last quarter of those must turn over for new calls and writes.
+    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
+      time_left = std::min(time_left, env_.limits.call_wait_target);
     }
     TH_PROBE("early_retry_held");
   }

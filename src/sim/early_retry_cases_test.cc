@@ -82,12 +82,16 @@ TEST_P(EarlyRetry, IsNotHeldIfItWaitedForRetryAfter) {
   EXPECT_EQ(forwarded, 2);
 }
 
-TEST_P(EarlyRetry, IsRefusedAtOnceWhenThreeQuartersOfTheConnectionsAreHeld) {
+TEST_P(EarlyRetry, IsHeldBrieflyOnTheLastQuarterOfTheConnectionsAndNotAtAllBeyond) {
   world.limits().http_connections = 8;
-  std::vector<Expected> retries(8);
+  std::vector<Expected> retries(10);
   for (Expected& retry : retries) retry = send(refused, kEntry);
+  const auto held = [&] { return std::ranges::count_if(retries, [](const Expected& it) { return !it->has_value(); }); };
   world.run_for(50ms);
-  EXPECT_EQ(std::ranges::count_if(retries, [](const Expected& retry) { return !retry->has_value(); }), 6);
+  EXPECT_EQ(held(), 8);
+  ASSERT_THAT(await(send(stage.callers.prepare({}), kEntry)).body, HasSubstr("overloaded"));
+  world.run_for(world.limits().call_wait_target - 40ms);
+  EXPECT_EQ(held(), 6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EarlyRetry, kScriptSeeds);
