@@ -7,9 +7,6 @@
 namespace th {
 namespace {
 
-// Longer than a broken connection takes to be replaced (Limits::peer_silence), so that it is not tried again.
-constexpr Duration kShunned = 2s;
-
 std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   std::vector<NodeId> hosts;
   for (const auto& [id, node] : catalog.nodes) {
@@ -62,7 +59,10 @@ std::uint32_t Paths::rank_of(NodeId host, PartitionId led) {
   return last.rank;
 }
 
-void Paths::shun(NodeId node, Instant now) { hosts_[rank_of(node)].shunned_until = now + kShunned; }
+// For as long as a broken connection takes to be replaced, so that it is not tried again.
+void Paths::shun(NodeId node, Instant now) {
+  hosts_[rank_of(node)].shunned_until = now + limits_.peer_silence + limits_.suspect_after;
+}
 
 // None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
 // count as absent, and a cell may hold a dozen of them in a row.

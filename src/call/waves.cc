@@ -89,7 +89,7 @@ void Waves::send_old_releases() {
 
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
   ++host.open_asks;
-  ++unsent_asks_;
+  ++host.unsent_asks;
   last_id_ = last_id_.next();
   asks_.emplace(last_id_, Ask{node, &asker, tag});
   list(node, host);
@@ -103,15 +103,15 @@ std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
   const Ask ask = found->second;
   asks_.erase(found);
   if (!ask.host) return ask;
-  --hosts_[ask.host].open_asks;
-  note_closed(id);
+  note_closed(id, hosts_[ask.host]);
   return ask;
 }
 
-void Waves::note_closed(AskId id) {
-  if (id > in_flight_.last) --unsent_asks_;
-  if (id > in_flight_.last || id <= in_flight_.after || in_flight_.awaited == 0) return;
-  if (--in_flight_.awaited == 0) hurry();
+void Waves::note_closed(AskId id, Host& host) {
+  --host.open_asks;
+  if (id > in_flight_.last) --host.unsent_asks;
+  if (id > in_flight_.last || id <= in_flight_.after || in_flight_.awaited == 0 || host.awaited == 0) return;
+  if (--host.awaited == 0 && --in_flight_.awaited == 0) hurry();
 }
 
 void Waves::hurry() {
@@ -162,13 +162,15 @@ void Waves::send_wave() {
   const Duration longest_gap = std::clamp(env_.limits.doubt_host_after, gap, kMostGaps * gap);
   // A reply may be held twice on its way, so a longer hold than this would feed on itself.
   const Duration hold = std::max(gap, std::min(now - in_flight_.sent, longest_gap) / 4);
-  in_flight_ = {in_flight_.last, last_id_, (std::exchange(unsent_asks_, 0) + 1) / 2, now, now + gap, now + longest_gap};
+  in_flight_ = {in_flight_.last, last_id_, 0, now, now + gap, now + longest_gap};
   // A host that is asked directly must speak up before it is doubted.
   hold_ = std::max(relayed > 0 ? hold : std::min(hold, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
     host.legs = 0;
+    host.awaited = (std::exchange(host.unsent_asks, 0) + 1) / 2;
+    in_flight_.awaited += host.awaited > 0 ? 1 : 0;
     if (!host.owes_reply()) host.heard = now;
     host.outbox.hold_us = hold_.count();
     bus_.send(node, host.outbox);
@@ -222,11 +224,12 @@ void Waves::watch() {
     if (host.owes_reply() && now - host.heard > env_.limits.doubt_host_after) silent.insert(node);
   }
   // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
+  // So their connections get the time in which they would break.
   const bool near_home = silent.size() > std::max(kFewHosts, lately_asked * 3 / 4);
   if (!silent.empty()) {
     lose(silent, [&](const Ask& ask) {
       const Duration silence = now - hosts_[ask.host].heard;
-      return near_home ? silence > 4 * env_.limits.give_up_host_after : is_hopeless(ask, silence);
+      return near_home ? silence > env_.limits.peer_silence : is_hopeless(ask, silence);
     });
   }
   if (!outgoing_.empty()) schedule_wave();

@@ -19,9 +19,9 @@ namespace th {
 
 // Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
 //
-// A lone call leaves at once. Under load one wave is in flight: the next leaves when half of its asks have been
-// answered. So the fuller the hosts are, the fewer and fuller are the waves, and a dear call or a dead host delays
-// none.
+// A lone call leaves at once. Under load one wave is in flight: the next leaves when each node has answered half
+// of its asks. So the fuller the slowest host is, the fewer messages take its time, and a dear call among cheap ones
+// delays none.
 class Waves {
  public:
   // Hears of its asks. `tag` is whatever it gave with the ask.
@@ -70,6 +70,8 @@ class Waves {
     bool listed = false;    // In outgoing_.
     std::int64_t legs = 0;  // The most of any order in the outbox.
     std::size_t open_asks = 0;
+    std::size_t unsent_asks = 0;
+    std::size_t awaited = 0;  // Answers to the last wave, before the next may leave.
     Instant heard;  // Or when it came to owe a reply.
     Instant releases_since;
     bool crowded = false;
@@ -88,7 +90,7 @@ class Waves {
   struct InFlight {
     AskId after;  // Its asks are those above this,
     AskId last;   // up to this.
-    std::size_t awaited = 0;
+    std::size_t awaited = 0;  // Hosts.
     Instant sent;
     Instant next_earliest;
     Instant next_latest;
@@ -100,7 +102,7 @@ class Waves {
   std::optional<Ask> close_ask(AskId id, NodeId from);
   void list(NodeId node, Host& host);
   void schedule_wave();
-  void note_closed(AskId id);
+  void note_closed(AskId id, Host& host);
   void add_poll(std::int64_t reached);
   void send_wave();
   void send_old_releases();
@@ -123,7 +125,6 @@ class Waves {
   std::vector<NodeId> outgoing_;
   bool busy_ = false;
   bool wave_scheduled_ = false;
-  std::size_t unsent_asks_ = 0;
   InFlight in_flight_;
   Duration hold_{};  // Of the last wave.
   Duration least_hold_{};
