@@ -52,7 +52,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
       router_(cluster.router()),
       artifacts_(artifacts),
       admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
-      held_(Admission::refusals(env, "early_retry")),
+      early_retries_counter_(Admission::refusals(env, "early_retry")),
       watch_timer_(env.loop) {
   bus.on<Refusing>([this](NodeId /*from*/, const Refusing& refusing) {
     const Instant now = env_.loop.now();
@@ -62,28 +62,22 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   const Instant now = env_.loop.now();
-  Duration time_left(request.deadline_us);
+  const Duration time_left(request.deadline_us);
   auto [flow, route] = find_route(request);
   const Admission::Key key(flow, time_left);
+  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
+  Arrival arrival{std::move(request), now + time_left, std::move(done), std::move(route)};
+  early ? hold(key, std::move(arrival)) : admit(key, std::move(arrival));
+}
+
+void Calls::admit(Admission::Key key, Arrival arrival) {
+  const Instant now = env_.loop.now();
   const Number number = ++last_number_;
-  const std::uint64_t identity = request.identity();
-  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(identity, now);
-  if (early) {
-    admission_.note_early_retry(key);
-    held_.Increment();
-    if (pending_.size() >= env_.limits.http_connections) {
-      return done(unstarted({}, EarlyRetries::refusal(), std::move(route)));
-    }
-    // Held calls keep their connections, so the last quarter of those must turn over for new calls and writes.
-    if (4 * pending_.size() >= 3 * env_.limits.http_connections) {
-      time_left = std::min(time_left, env_.limits.call_wait_target);
-    }
-    TH_PROBE("early_retry_held");
-  }
-  const Admission::Verdict verdict = early ? Admission::Verdict::wait : admission_.arrive(key, number, time_left);
+  const Admission::Verdict verdict = admission_.arrive(key, number, arrival.deadline - now);
   if (verdict == Admission::Verdict::refuse) {
+    const std::uint64_t identity = arrival.request.identity();
     early_retries_.note_refusal(identity, now);
-    Task refuse = [this, done = std::move(done), route = std::move(route)]() mutable {
+    Task refuse = [this, done = std::move(arrival.done), route = std::move(arrival.route)]() mutable {
       done(unstarted({}, Admission::refusal(), std::move(route)));
     };
     if (!admission_.retries_early(key)) return refuse();
@@ -91,14 +85,54 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
     unsent_refusals_.emplace_back(now + kWatchInterval, std::move(refuse));
     return watch_soon();
   }
-  Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(request)}},
-                                    .deadline = now + time_left,
-                                    .done = std::move(done),
-                                    .state = early ? State::held : State::waiting,
+  Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(arrival.request)}},
+                                    .deadline = arrival.deadline,
+                                    .done = std::move(arrival.done),
+                                    .state = State::waiting,
                                     .flow = key,
-                                    .route = std::move(route),
-                                    .held_until = now + EarlyRetries::kRetryAfter});
+                                    .route = std::move(arrival.route)});
   if (verdict == Admission::Verdict::start) release(number, pending);
+}
+
+void Calls::hold(Admission::Key key, Arrival arrival) {
+  admission_.note_early_retry(key);
+  early_retries_counter_.Increment();
+  const std::size_t open = pending_.size() + held_count_;
+  if (open >= env_.limits.http_connections) {
+    return arrival.done(unstarted({}, EarlyRetries::refusal(), std::move(arrival.route)));
+  }
+  TH_PROBE("early_retry_held");
+  const Instant now = env_.loop.now();
+  // Held calls keep their connections, so the last quarter of those must turn over for new calls and writes.
+  if (4 * open >= 3 * env_.limits.http_connections) {
+    arrival.deadline = std::min(arrival.deadline, now + env_.limits.call_wait_target);
+  }
+  const Number number = ++last_number_;
+  arrival.timer = env_.loop.start_timer(std::min(arrival.deadline - now, EarlyRetries::kRetryAfter),
+                                        [this, key, number] { end_hold(key, number); });
+  auto& held = held_[key];
+  held.emplace_hint(held.end(), number, std::move(arrival));
+  ++held_count_;
+  watch_soon();
+}
+
+void Calls::end_hold(Admission::Key key, Number number) {
+  Arrival arrival = std::move(held_.at(key).extract(number).mapped());
+  --held_count_;
+  env_.loop.cancel_timer(arrival.timer);
+  if (env_.loop.now() < arrival.deadline) return admit(key, std::move(arrival));
+  arrival.done(unstarted({}, EarlyRetries::refusal(), std::move(arrival.route)));
+}
+
+void Calls::review_holds() {
+  for (auto& [key, held] : held_) {
+    for (auto next = held.begin(); next != held.end() && !admission_.is_refusing(key.flow);) {
+      const auto& [number, arrival] = *next++;
+      // With little time left, the calls held during an overload would only make a second one at its end.
+      if (2 * (arrival.deadline - env_.loop.now()) > Duration(arrival.request.deadline_us)) end_hold(key, number);
+    }
+  }
+  std::erase_if(held_, [](const auto& flow) { return flow.second.empty(); });
 }
 
 // Clients are taken to use nodes of one role. Many of those are cut into circles, each of which refuses a call once.
@@ -184,9 +218,7 @@ CallOutcome Calls::unstarted(GroupId group, Error error, std::string route) {
 
 void Calls::on_verdict(Number number, Admission::Verdict verdict) {
   Pending& pending = pending_.at(number);
-  pending.state = State::waiting;
-  if (verdict == Admission::Verdict::start) release(number, pending);
-  if (verdict != Admission::Verdict::refuse) return;
+  if (verdict == Admission::Verdict::start) return release(number, pending);
   early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
   answer(number, unstarted({}, Admission::refusal(), pending.route));
 }
@@ -267,17 +299,10 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
 void Calls::watch() {
   const Instant now = env_.loop.now();
   admission_.review();
+  review_holds();
   announce_refusals();
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [number, pending] = *next++;
-    if (pending.state == State::held) {
-      // With little time left, the calls held during an overload would only make a second one at its end.
-      const bool has_time = 2 * (pending.deadline - now) > Duration(request_of(pending.message).deadline_us);
-      if (now >= pending.held_until || (has_time && !admission_.is_refusing(pending.flow->flow))) {
-        on_verdict(number, admission_.arrive(*pending.flow, number, pending.deadline - now));
-      }
-      continue;
-    }
     if (pending.state == State::waiting) continue;
     if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
     if (pending.asked == router_.way(pending.message.group)) {
@@ -294,7 +319,6 @@ void Calls::give_up(Number number) {
   const Pending& pending = pending_.at(number);
   const GroupId group = pending.message.group;
   Error error = [&] {
-    if (pending.state == State::held) return EarlyRetries::refusal();
     if (pending.state == State::waiting) return Admission::refusal();
     if (pending.tries > 1 || !pending.asked.to) {
       return fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group).error();
@@ -306,7 +330,7 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow && pending.state != State::held) admission_.leave(*pending.flow, number, ending_of(outcome));
+  if (pending.flow) admission_.leave(*pending.flow, number, ending_of(outcome));
   answer(number, std::move(outcome));
 }
 

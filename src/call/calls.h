@@ -27,11 +27,11 @@ class Calls {
   // The caller checks that the reader may see it.
   void read(const CallId& id, Done<StoredResult> done);
 
-  bool idle() const { return pending_.empty() && unsent_refusals_.empty(); }
+  bool idle() const { return pending_.empty() && held_count_ == 0 && unsent_refusals_.empty(); }
 
  private:
   using Number = Admission::Number;
-  enum class State : std::uint8_t { held, waiting, forwarded };
+  enum class State : std::uint8_t { waiting, forwarded };
 
   // An outcome whose body is being read in pieces.
   struct Assembly {
@@ -45,7 +45,6 @@ class Calls {
     State state = State::forwarded;
     std::optional<Admission::Key> flow;  // None for the read of a result.
     std::string route;
-    Instant held_until;
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
     Instant asked_at;
@@ -54,6 +53,19 @@ class Calls {
     std::unique_ptr<Assembly> assembly;
   };
 
+  // A call as it came.
+  struct Arrival {
+    CallRequest request;
+    Instant deadline;
+    Fn<void(CallOutcome)> done;
+    std::string route;
+    Loop::TimerId timer = 0;  // While it is held.
+  };
+
+  void admit(Admission::Key key, Arrival arrival);
+  void hold(Admission::Key key, Arrival arrival);
+  void end_hold(Admission::Key key, Number number);
+  void review_holds();
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const std::optional<CallKey>& key);
   void watch_soon();
@@ -85,7 +97,9 @@ class Calls {
   EarlyRetries early_retries_;
   Refusing unannounced_;
   std::deque<std::pair<Instant, Task>> unsent_refusals_;  // With when they are due.
-  prometheus::Counter& held_;
+  std::map<Admission::Key, std::map<Number, Arrival>> held_;
+  std::size_t held_count_ = 0;
+  prometheus::Counter& early_retries_counter_;
   Timer watch_timer_;
 };
 
