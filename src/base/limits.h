@@ -122,9 +122,9 @@ struct Limits {
   std::uint64_t plan_keys = 100'000;
   std::uint64_t plans_per_call = 8;
   std::uint64_t running_calls = 8192;  // On one coordinator, and again waiting at one door: 400 ms of 20,000 a second.
-  // What the median running call may spend waiting. A quarter of the default deadline leaves half of it for a spike to
-  // wait at the door, and the rest for slower calls. It must exceed three round trips between nodes.
-  Duration call_wait_target = 200ms;
+  // What a running call may spend waiting. Small machines answer more the longer it is, but with 300 ms the rest of the
+  // default deadline is too short for a burst to wait in line. It must exceed three round trips between nodes.
+  Duration call_wait_target = 250ms;
   // Under load, waves are at least this far apart, times the square root of the hosts that they reach. A relay then
   // spends about a seventh of a turn on its messages, at two for each host of its cell.
   Duration wave_gap = 1250us;

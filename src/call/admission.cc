@@ -43,8 +43,10 @@ Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
     std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
     std::erase_if(refused_at_, [this](const auto& one) { return !is_lately(one.second); });
   }
-  // A short deadline must leave as much time for the call itself as for its waits.
-  const Window window(std::min(env_.limits.call_wait_target, time_left / 2), EarlyRetries::kRetryAfter);
+  // A shorter deadline is divided as the default one is.
+  const double share = std::min(1.0, time_left * 1.0 / Limits().default_deadline);
+  const Window window(std::chrono::duration_cast<Duration>(share * env_.limits.call_wait_target),
+                      EarlyRetries::kRetryAfter);
   return flows_.emplace(key, Flow{principal_of(key.flow), window}).first->second;
 }
 

@@ -72,7 +72,7 @@ class Waves {
     std::size_t open_asks = 0;
     std::size_t unsent_asks = 0;
     std::size_t awaited = 0;  // Answers to the last wave, before the next may leave.
-    Instant heard;  // Or when it came to owe a reply.
+    Instant heard;            // Or when it came to owe a reply.
     Instant releases_since;
     bool crowded = false;
 
@@ -88,8 +88,8 @@ class Waves {
 
   // The last wave.
   struct InFlight {
-    AskId after;  // Its asks are those above this,
-    AskId last;   // up to this.
+    AskId after;              // Its asks are those above this,
+    AskId last;               // up to this.
     std::size_t awaited = 0;  // Hosts.
     Instant sent;
     Instant next_earliest;

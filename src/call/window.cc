@@ -8,7 +8,7 @@
 namespace th {
 namespace {
 
-// Of the target. On one-core machines 150 ms lost no call in a lasting overload, and 250 ms lost hundreds a second.
+// Of the target. A modest flow in the same queue then gains a third of its places with each round trip.
 constexpr double kGivingWay = 0.75;
 
 }  // namespace
@@ -37,9 +37,10 @@ double Window::size(double places) const {
 // Nearer to no wait than to the target.
 bool Window::is_quick() const { return 2 * (took_ - work_) < target_; }
 
-// Twice the usual in a full cluster. But fewer places than before mean a stall, after which calls end all the faster.
+// Twice the usual in a full cluster, and less while calls are quick. Fewer places than before mean a stall, after which
+// calls end all the faster.
 Duration Window::time_to_allow() const {
-  return std::chrono::duration_cast<Duration>((1 + size(places_) / size(most_places())) * time_when_full());
+  return time_when_full() + std::chrono::duration_cast<Duration>(size(places_) / size(most_places()) * likely_time());
 }
 
 Duration Window::time_to_end(std::size_t calls) const {
