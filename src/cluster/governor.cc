@@ -113,7 +113,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (with_samples && plan_due()) plan();
   advance();
   Govern govern = decide(before, beats);
-  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now());
+  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(), context_.env.limits.slicing_patience);
   govern.time_us = timekeeper_.next(liveness_.wall_us());
   if (!govern.concerns_nodes() && !govern.time_us) return end_round();
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();

@@ -5,13 +5,8 @@
 #include "base/check.h"
 
 namespace th::cluster {
-namespace {
 
-constexpr Duration kLongestNotice = 15s;
-
-}  // namespace
-
-void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now) {
+void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now, Duration longest) {
   std::map<NodeId, std::vector<GroupId>> planned;
   for (const auto& [group, members] : moves) {
     const std::vector<NodeId>& present = catalog.placement[group.value];
@@ -20,7 +15,7 @@ void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::ve
   }
   if (to_lead_.empty()) given_at_ = now;
   const bool warm = planned == to_lead_ && std::ranges::none_of(beats, &Beat::warming);
-  if (warm || now >= given_at_ + kLongestNotice) return to_lead_.clear();
+  if (warm || now >= given_at_ + longest) return to_lead_.clear();
   to_lead_ = std::move(planned);
   for (const auto& [node, groups] : to_lead_) {
     TH_PROBE("cluster.notice_to_lead");

@@ -12,8 +12,8 @@ class LeaderNotice {
  public:
   // For the next sweep.
   const std::map<NodeId, std::vector<GroupId>>& to_lead() const { return to_lead_; }
-  // After each sweep. Takes the changes that are to wait out of `moves`.
-  void hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now);
+  // After each sweep. Takes the changes that are to wait out of `moves`, until the notice has lasted for `longest`.
+  void hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now, Duration longest);
 
  private:
   std::map<NodeId, std::vector<GroupId>> to_lead_;

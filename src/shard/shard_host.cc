@@ -47,6 +47,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
       standby_(env, bus, replicas, artifacts, runner_.slicer()),
+      dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -59,15 +60,41 @@ ReplyBox& ShardHost::box(NodeId coordinator) {
   return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
 }
 
-bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
+OrderRun::Setup ShardHost::setup_for(const std::vector<PartitionId>& partitions) const {
   const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();
-  std::vector<OrderRun::Shard> shards;
+  OrderRun::Setup setup{.order = {.sources = 1, .targets = {partitions}},
+                        .pinned = versions,
+                        .deadline = env_.loop.now() + env_.limits.slicing_patience,
+                        .worth_a_worker = kWorthABusyWorker};
   for (const PartitionId partition : partitions) {
     auto version = version_of(replicas_, group_of(partition));
-    if (!version) return false;
-    shards.push_back({shards.size(), versions->emplace_back(std::move(version)).get()});
+    if (!version) return {};
+    setup.shards.push_back({setup.shards.size(), versions->emplace_back(std::move(version)).get()});
   }
-  return !shards.empty() && runner_.copy_keeper().prepare({{std::move(partitions)}, shards, versions});
+  return setup;
+}
+
+bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
+  const OrderRun::Setup setup = setup_for(partitions);
+  if (setup.shards.empty()) return false;
+  const bool copying = runner_.copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
+  NodeId teacher;
+  bool changes = false;
+  for (const GroupId group : replicas_.groups()) {
+    if (kind_of(group) != GroupKind::partition) continue;
+    if (replicas_.leads(group) == std::ranges::binary_search(partitions, partition_of(group))) continue;
+    changes = true;
+    if (!replicas_.leads(group)) teacher = replicas_.hint(group).leader;
+  }
+  return copying || (changes && dry_runs_.prepare(std::move(partitions), teacher));
+}
+
+void ShardHost::run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done) {
+  OrderRun::Setup setup = setup_for(partitions);
+  setup.job = decode<Job>(job).value_or(Job());
+  setup.program = artifacts_.find(setup.job.native);
+  if (setup.shards.empty() || !setup.program) return done({});
+  audit_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
@@ -167,6 +194,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
+  if (!accepted.order.targets.keys && program->manifest().stages[accepted.job.stage].additive)
+    dry_runs_.note(accepted.order.job);
   auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     complete(report, std::move(outcome), deadline, wants_receipt);

@@ -6,6 +6,7 @@
 #include "deploy/deployer.h"
 #include "shard/kept_store.h"
 #include "shard/order_runner.h"
+#include "shard/dry_runs.h"
 #include "shard/reply_box.h"
 #include "shard/reuse_audit.h"
 #include "shard/slices/standby.h"
@@ -51,6 +52,9 @@ class ShardHost {
     std::shared_ptr<const FencedWave> wave;
   };
 
+  // Lacks a job, and has no shards unless all those replicas are here.
+  OrderRun::Setup setup_for(const std::vector<PartitionId>& partitions) const;
+  void run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done);
   void on_wave(NodeId from, Wave wave);
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
@@ -68,6 +72,7 @@ class ShardHost {
   OrderRunner runner_;
   ReuseAudit audit_;
   slices::Standby standby_;
+  DryRuns dry_runs_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;
