@@ -40,7 +40,12 @@ Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope,
   }
   std::vector<std::uint32_t> all(plan.targets.partitions.size());
   std::iota(all.begin(), all.end(), 0);
-  ask(all, Paths::Prefer::relays);
+  if (!awaits_new_leaders()) {
+    ask(all, Paths::Prefer::relays);
+    return;
+  }
+  waiting_[std::to_underlying(Paths::Prefer::relays)] = std::move(all);
+  ask_waiting();
 }
 
 Scatter::~Scatter() {
@@ -90,12 +95,22 @@ void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId fa
   }
   if (waiting.empty() || retry_timer_.pending()) return;
   TH_PROBE("partitions_asked_again");
-  retry_timer_.start(kRetryStep * retries_++, [this] {
-    for (const auto way : {Paths::Prefer::relays, Paths::Prefer::direct}) {
-      ask(std::exchange(waiting_[std::to_underlying(way)], {}), way);
-    }
-    waves_.hurry();
-  });
+  retry_timer_.start(kRetryStep * retries_++, [this] { ask_waiting(); });
+}
+
+// Amid a planned change, a host has neither its old partitions nor its new ones, and so no caches for an order without
+// keys. Waiting costs less than the scans would.
+bool Scatter::awaits_new_leaders() const { return !plan_.targets.keys && router_.leaders_are_changing(); }
+
+void Scatter::ask_waiting() {
+  if (awaits_new_leaders()) {
+    TH_PROBE("call_awaited_new_leaders");
+    return retry_timer_.start(kRetryStep, [this] { ask_waiting(); });
+  }
+  for (const auto way : {Paths::Prefer::relays, Paths::Prefer::direct}) {
+    ask(std::exchange(waiting_[std::to_underlying(way)], {}), way);
+  }
+  waves_.hurry();
 }
 
 bool Scatter::has_moved(std::uint32_t tag) const {

@@ -45,6 +45,8 @@ class Scatter final : Waves::Asker {
 
  private:
   void ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  bool awaits_new_leaders() const;
+  void ask_waiting();
   void ask_for_rest(const Part& part);
   void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);
   Result<> take(Part& part, Report report);

@@ -12,6 +12,8 @@ constexpr Duration kAskInterval = 150ms;
 constexpr Duration kVouchLasts = kAskInterval * 3 / 2;  // A follower that misses a round is replaced.
 constexpr Duration kWatchLasts = 1s;
 constexpr Duration kAnnounceGap = 3ms;
+// Hundreds of hand-overs between busy one-core hosts take about this long.
+constexpr Duration kLongestChange = 250ms;
 
 }  // namespace
 
@@ -32,10 +34,12 @@ Router::Router(cluster::Context context)
 void Router::follow_catalog() {
   const Catalog& catalog = *context_.catalog;
   guesses_.resize(catalog.placement.size());
+  preferred_.resize(catalog.placement.size());
   coordinators_.clear();
   for (GroupId group; group.value < guesses_.size(); group = group.next()) {
     const std::vector<NodeId>& placed = catalog.placement[group.value];
     if (kind_of(group) == GroupKind::results) coordinators_.insert(placed.begin(), placed.end());
+    if (kind_of(group) == GroupKind::partition) note_planned_change(group);
     LeaderHint& guess = guesses_[group.value];
     if (contains(placed, guess.leader) || contains(catalog.holders(group), guess.leader)) continue;
     guess.leader = placed.front();
@@ -44,11 +48,23 @@ void Router::follow_catalog() {
   }
 }
 
+void Router::note_planned_change(GroupId group) {
+  const NodeId next = context_.catalog->placement[group.value].front();
+  const NodeId last = std::exchange(preferred_[group.value], next);
+  if (!last || last == next || last != leader(group) || context_.catalog->moving.contains(group)) return;
+  if (!leaders_are_changing()) {
+    changing_.clear();
+    changing_until_ = context_.env.loop.now() + kLongestChange;
+  }
+  changing_.insert(group);
+}
+
 void Router::learn(GroupId group, LeaderHint hint) {
   if (group.value >= guesses_.size() || !hint.leader) return;
   LeaderHint& guess = guesses_[group.value];
   if (hint.term < guess.term || (hint.term == guess.term && hint.leader == guess.leader)) return;
   guess = hint;
+  changing_.erase(group);
   changed();
 }
 

@@ -28,6 +28,9 @@ class Router {
   // The way to that leader. One through a third node keeps the group in doubt, so that the link is tried again.
   Way way(GroupId group);
 
+  // Whether a planned change of partitions' leaders is under way. That never holds for long.
+  bool leaders_are_changing() const { return !changing_.empty() && context_.env.loop.now() < changing_until_; }
+
   // As Bus::ask(), to the group's leader. While that is silent the group is in doubt, and if the way then changes, the
   // request fails at once, so that it can be sent again.
   template <class Request>
@@ -70,6 +73,7 @@ class Router {
 
   void watch(const std::shared_ptr<Asked>& asked, Task on_new_way);
   void follow_catalog();
+  void note_planned_change(GroupId group);
   void changed();
   void ask(const std::vector<GroupId>& groups);
   void ask_again();
@@ -82,6 +86,10 @@ class Router {
   std::vector<LeaderHint> guesses_;  // By GroupId.
   std::vector<Task> listeners_;
   bool change_pending_ = false;
+
+  std::vector<NodeId> preferred_;  // By GroupId, in the last catalog.
+  std::set<GroupId> changing_;     // Their planned leaders have not been heard of yet.
+  Instant changing_until_;
 
   std::map<GroupId, Instant> doubted_until_;
   std::vector<GroupId> newly_doubted_;
