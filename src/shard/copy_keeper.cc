@@ -123,7 +123,7 @@ bool CopyKeeper::prepare(const Partitions& next) {
       const rows::Shape& shape = *sources[0].table->layout->shape;
       Demand demand = Demand::none(shape);
       inherit(demand, *subject, shape, sources);
-      if (demand.window.min != Range::all().max) build(*subject, next, std::move(demand), std::move(sources));
+      if (demand.window.min != Range::all().max) build(*subject, next, std::move(demand), std::move(sources), Pool::spare);
     }
     working = working || subject->building;
   }
@@ -217,7 +217,7 @@ void CopyKeeper::note_unmet(Subject& subject, const Wish& wish) {
   const rows::Shape& shape = *sources[0].table->layout->shape;
   if (auto demand = worth_copying(subject, shape, sources)) {
     inherit(*demand, subject, shape, sources);
-    build(subject, wish, *std::move(demand), std::move(sources));
+    build(subject, wish, *std::move(demand), std::move(sources), Pool::scan);
   }
 }
 
@@ -270,7 +270,7 @@ void CopyKeeper::inherit(Demand& demand, const Subject& heir, const rows::Shape&
 }
 
 void CopyKeeper::build(Subject& subject, const Partitions& of, Demand demand,
-                       std::vector<rows::TableCopy::Source> sources) {
+                       std::vector<rows::TableCopy::Source> sources, Pool pool) {
   for (Subject& other : subjects_) {
     const bool forsaken = other.table == subject.table && env_.loop.now() - other.asked >= kForsakenAfter;
     if (forsaken && !room_->fits(room_->most_bytes / 2)) other.copy = {};
@@ -281,7 +281,7 @@ void CopyKeeper::build(Subject& subject, const Partitions& of, Demand demand,
   auto form = std::make_shared<const rows::CopyForm>(sources[0].table->layout->shape, std::move(demand.positions),
                                                      std::clamp(env_.limits.memory_table_rows / 4, 1U, 512U), room_);
   offload(
-      env_, Pool::scan,
+      env_, pool,
       [form = std::move(form), from = demand.window.min, sources = std::move(sources), pinned = of.pinned] {
         return std::make_shared<rows::TableCopy>(form, from, sources);
       },
