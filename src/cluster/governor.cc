@@ -15,7 +15,15 @@ constexpr Duration kReplanInterval = 10min;    // Sizes drift.
 constexpr Duration kStalledAfter = 2min;       // As are moves to a full disk.
 constexpr int kSweepsBeforePlan = 2;           // Nodes tend to come and go in batches.
 constexpr int kSweepsForNewLeaders = 4;        // To take over and fill their caches.
-constexpr std::uint32_t kPercentForAMove = 5;  // Of a node's time.
+
+// Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
+// and each move of a small replica the second. See journal/balance.md.
+constexpr int kUncountedPercent = 30;
+constexpr int kPercentForAMove = 10;
+
+std::size_t moves_for(std::uint32_t slack_percent) {
+  return std::max((static_cast<int>(slack_percent) - kUncountedPercent) / kPercentForAMove, 1);
+}
 
 Bytes roster_of(const Catalog& catalog) {
   Bytes roster;
@@ -187,7 +195,7 @@ Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) c
   }
   if (govern.states.empty() && !stages_.empty() && stages_.front() != catalog.placement) {
     std::map<NodeId, std::size_t> room;
-    for (const Beat& beat : beats) room[beat.member.node] = std::max(beat.slack_percent / kPercentForAMove, 1U);
+    for (const Beat& beat : beats) room[beat.member.node] = moves_for(beat.slack_percent);
     govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, room);
   }
   return govern;

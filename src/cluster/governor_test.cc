@@ -100,6 +100,41 @@ TEST(Governing, PlannedLeadersTakeOverTogetherOnceTheLastIsWarm) {
   EXPECT_EQ(led_by_new(), at_once);
 }
 
+TEST(Governing, ACoordinatorKnowsThatLeadersAreChangingUntilItHasHeardOfAll) {
+  TestBed bed;
+  bed.gateways = {1};
+  ASSERT_TRUE(bed.start(5, 120));
+  bed.world.run_for(3s);
+  const Router& router = bed.cluster(1).router();
+  const auto astray = [&] {
+    std::size_t count = 0;
+    for (PartitionId id; id.value < 120; id = id.next())
+      count += bed.catalog(1).prefers(group_of(id), router.leader(group_of(id))) ? 0 : 1;
+    return count;
+  };
+  bed.boot(6, 9);
+  ASSERT_TRUE(bed.world.run_until([&] { return router.leaders_are_changing(); }));
+  EXPECT_GT(astray(), 0);
+  ASSERT_TRUE(bed.world.run_until([&] { return !router.leaders_are_changing(); }));
+  EXPECT_EQ(astray(), 0);
+}
+
+TEST(Governing, ACoordinatorDoesNotWaitLongForALeaderThatNeverTakesOver) {
+  TestBed bed;
+  bed.gateways = {1};
+  ASSERT_TRUE(bed.start(5, 120));
+  const Router& router = bed.cluster(1).router();
+  const std::uint64_t notices = probe_counter("cluster.notice_to_lead");
+  bed.boot(6, 9);
+  ASSERT_TRUE(bed.world.run_until([&] { return probe_counter("cluster.notice_to_lead") > notices; }));
+  bed.cluster(9).set_warm(false);
+  ASSERT_TRUE(bed.world.run_until([&] { return router.leaders_are_changing(); }));
+  bed.world.run_for(100ms);
+  EXPECT_TRUE(router.leaders_are_changing());
+  bed.world.run_for(200ms);
+  EXPECT_FALSE(router.leaders_are_changing());
+}
+
 TEST(Governing, ANodeThatStaysAwayIsReplacedAndGetsItsShareBack) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 30s;
