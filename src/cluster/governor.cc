@@ -11,10 +11,10 @@ namespace {
 constexpr Duration kFencePatience = 1s;
 constexpr Duration kLeastGap = 20ms;
 constexpr Duration kMovingGap = 250ms;
-constexpr Duration kReplanInterval = 10min;    // Sizes drift.
-constexpr Duration kStalledAfter = 2min;       // As are moves to a full disk.
-constexpr int kSweepsBeforePlan = 2;           // Nodes tend to come and go in batches.
-constexpr int kSweepsForNewLeaders = 4;        // To take over and fill their caches.
+constexpr Duration kReplanInterval = 10min;  // Sizes drift.
+constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
+constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
+constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
 
 // Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
 // and each move of a small replica the second. See journal/balance.md.
@@ -121,7 +121,8 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (with_samples && plan_due()) plan();
   advance();
   Govern govern = decide(before, beats);
-  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(), context_.env.limits.slicing_patience);
+  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(),
+                    context_.env.limits.slicing_patience);
   govern.time_us = timekeeper_.next(liveness_.wall_us());
   if (!govern.concerns_nodes() && !govern.time_us) return end_round();
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();

@@ -6,7 +6,8 @@
 
 namespace th::cluster {
 
-void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now, Duration longest) {
+void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now,
+                             Duration longest) {
   std::map<NodeId, std::vector<GroupId>> planned;
   for (const auto& [group, members] : moves) {
     const std::vector<NodeId>& present = catalog.placement[group.value];

@@ -123,7 +123,8 @@ bool CopyKeeper::prepare(const Partitions& next) {
       const rows::Shape& shape = *sources[0].table->layout->shape;
       Demand demand = Demand::none(shape);
       inherit(demand, *subject, shape, sources);
-      if (demand.window.min != Range::all().max) build(*subject, next, std::move(demand), std::move(sources), Pool::spare);
+      if (demand.window.min != Range::all().max)
+        build(*subject, next, std::move(demand), std::move(sources), Pool::spare);
     }
     working = working || subject->building;
   }

@@ -89,7 +89,8 @@ class CopyKeeper {
                                       rows::TableCopy::Sources sources) const;
   void inherit(Demand& demand, const Subject& heir, const rows::Shape& shape, rows::TableCopy::Sources sources) const;
   bool fits(const Demand& demand, double rows) const;
-  void build(Subject& subject, const Partitions& of, Demand demand, std::vector<rows::TableCopy::Source> sources, Pool pool);
+  void build(Subject& subject, const Partitions& of, Demand demand, std::vector<rows::TableCopy::Source> sources,
+             Pool pool);
   void sweep();
 
   Env& env_;

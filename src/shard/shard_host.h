@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "deploy/deployer.h"
+#include "shard/dry_runs.h"
 #include "shard/kept_store.h"
 #include "shard/order_runner.h"
-#include "shard/dry_runs.h"
 #include "shard/reply_box.h"
 #include "shard/reuse_audit.h"
 #include "shard/slices/standby.h"
