@@ -16,7 +16,6 @@ constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
 // second, and the machines' own swings take up to a fifth.
 constexpr int kCuttingSlowness = 6;
-constexpr std::size_t kRememberedFlows = 4096;  // Beyond this the idle ones are forgotten. Each takes a few KiB.
 
 }  // namespace
 
@@ -39,7 +38,8 @@ Error Admission::refusal() {
 
 Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
   if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
-  if (flows_.size() >= kRememberedFlows) {
+  // Idle flows are forgotten once there are more than could all have a call in line.
+  if (flows_.size() >= env_.limits.running_calls) {
     std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
     std::erase_if(refused_at_, [this](const auto& one) { return !is_lately(one.second); });
   }

@@ -25,8 +25,6 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
-// Of the load that is worth balancing. So the model is ready before it is needed.
-constexpr double kLearnFrom = 1.0 / 8;
 // After a move, the next must gain this much more, or the leaders would chase the machines' wandering. With 0.18 those
 // of 100 hosts did, and from 0.22 to 0.40 none.
 constexpr double kExtraGain = 0.25;
@@ -83,7 +81,7 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   calm_windows_ = leaders_changed || nodes_changed || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
   if (calm_windows_ == 0) return std::nullopt;
   const double least_load = static_cast<double>(limits_->balance_above_percent) / 100;
-  const bool learnt = model_.observe(samples, catalog->partitions, kLearnFrom * least_load);
+  const bool learnt = model_.observe(samples, catalog->partitions, least_load);
   windows_learnt_ += learnt ? 1 : 0;
   if (measured() ? !learnt || windows_learnt_ < next_review_at_ : learnt || !rows_changed_) return std::nullopt;
   std::optional<Loads> known = measured() ? model_.loads() : loads();

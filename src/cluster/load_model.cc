@@ -116,7 +116,7 @@ double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, doub
 
 bool LoadModel::observe(const Samples& samples, std::size_t partitions, double least_busy) {
   const auto works = [&](const HostSample& host) {
-    return host.scan_us > 0 && share_of(host, host.scan_us) >= least_busy;
+    return host.scan_us > 0 && share_of(host, host.loop_us + host.scan_us) >= least_busy;
   };
   if (std::ranges::none_of(samples | std::views::values, works)) return false;
 

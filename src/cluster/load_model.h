@@ -19,7 +19,7 @@ class LoadModel {
   static constexpr unsigned kWindowsInMedian = 7;
   static constexpr unsigned kWindowsToBelieve = kWindowsInMedian / 2 + 1;
 
-  // Takes one window. False if it had too little work to learn from: no host's scans reached `least_busy`.
+  // Takes one window. False if it had too little work to learn from: no host with scans was `least_busy`.
   bool observe(const Samples& samples, std::size_t partitions, double least_busy);
   // In shares of a host's time, at the latest window's rate of calls.
   Loads loads() const;
