@@ -36,8 +36,8 @@ std::uint32_t page_rows_of(std::uint32_t block_rows) {
   return std::clamp(block_rows / kUsualPages / kFrameRows, 1U, kMostPageFrames) * kFrameRows;
 }
 
-BlockReader::BlockReader(const Block& block, Grain grain)
-    : block_(block), grain_(grain), page_rows_(page_rows_of(block.summary().rows)) {
+BlockReader::BlockReader(const Block& block, Grain grain, PassingPages* passing)
+    : block_(block), grain_(grain), passing_(passing), page_rows_(page_rows_of(block.summary().rows)) {
   if (grain == Grain::strips) page_rows_ = std::min(page_rows_, kMostStripRows);
 }
 
@@ -61,7 +61,7 @@ Result<Run> BlockReader::rows_within(Range window) {
   const bool ends_inside = window.max < summary.order.max;
   const std::uint32_t low = pages_before(*map, window.min);
   const auto high = ends_inside ? pages_before(*map, window.max + 1) : static_cast<std::uint32_t>(map->firsts.size());
-  if (high < std::max(low, 1U) + kMostPagesOfAnEdge) use_ = Use::marking;
+  if (high < std::max(low, 1U) + kMostPagesOfAnEdge && passing_ == nullptr) use_ = Use::marking;
   Page page;
   if (window.min > summary.order.min) run.begin = TH_TRY(first_from(*map, window.min, page));
   if (low != high) page = nullptr;
@@ -82,34 +82,56 @@ Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t o
 Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {
   TH_CHECK(grain_ == Grain::pages);
   const auto end = static_cast<std::uint32_t>(first + pages.size());
-  for (std::uint32_t page = first; page < end; ++page)
-    pages[page - first] = block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
-  for (std::uint32_t page = first; page < end;) {
+  for (std::uint32_t page = first; page < end; ++page) pages[page - first] = find_page(position, page);
+  for (std::uint32_t page = first; page < end; ++page) {
     Run missing{page, page};
     while (missing.end < end && !pages[missing.end - first]) ++missing.end;
-    if (missing.size() > 0) {
-      const auto map = TH_TRY(map_of(position));
-      const EncodedPage all = TH_TRY(read_pages(position, *map, missing));
-      EncodedPage one = all;
-      for (; page < missing.end; ++page) {
-        one.rows = rows_of({page, page + 1}).size();
-        one.values = page_among(all.values, map->values, missing.begin, page);
-        one.nulls = page_among(all.nulls, map->nulls, missing.begin, page);
-        OwnedColumn decoded = TH_TRY(blamed(decode_page(one, block_.shape().type(position))));
-        const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-        pages[page - first] = block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes);
-      }
+    if (missing.size() > 0) TH_TRY(read_stored(position, missing, stored_));
+    for (; page < missing.end; ++page) {
+      pages[page - first] = keep_page(position, page, TH_TRY(decode(position, stored_, page)));
     }
-    ++page;
   }
   return {};
+}
+
+Page BlockReader::find_page(std::uint32_t position, std::uint32_t page) const {
+  Page found = passing_ != nullptr ? passing_->find(block_, position, page) : nullptr;
+  return found ? found : block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
+}
+
+Result<> BlockReader::read_stored(std::uint32_t position, Run pages, StoredPages& into) {
+  into.pages = {};
+  into.map = TH_TRY(map_of(position));
+  const PageMap& map = *into.map;
+  const auto read_from = [&](std::span<const Extent> extents, Buffer& buffer) {
+    return read_extents(position, map, extents.subspan(pages.begin, pages.size()), buffer);
+  };
+  into.all = {.rows = rows_of(pages).size(), .codes = map.codes, .dictionary = TH_TRY(dictionary_of(position, map))};
+  into.all.values = TH_TRY(read_from(map.values, into.values));
+  if (!map.nulls.empty()) into.all.nulls = TH_TRY(read_from(map.nulls, into.nulls));
+  into.pages = pages;
+  return {};
+}
+
+Result<OwnedColumn> BlockReader::decode(std::uint32_t position, const StoredPages& stored, std::uint32_t page) const {
+  TH_CHECK(stored.has(page));
+  EncodedPage one = stored.all;
+  one.rows = rows_of({page, page + 1}).size();
+  one.values = page_among(stored.all.values, stored.map->values, stored.pages.begin, page);
+  one.nulls = page_among(stored.all.nulls, stored.map->nulls, stored.pages.begin, page);
+  return blamed(decode_page(one, block_.shape().type(position)));
+}
+
+Page BlockReader::keep_page(std::uint32_t position, std::uint32_t page, OwnedColumn decoded) {
+  if (passing_ != nullptr) return passing_->take(block_, position, page, std::move(decoded));
+  const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
+  return block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes);
 }
 
 Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<const std::uint32_t> rows) {
   ColumnValues column;
   if (rows.empty()) return column;
   TH_CHECK(rows.back() < block_.summary().rows);
-  const auto map = TH_TRY(map_of(position));
   std::vector<std::uint32_t> near;
   for (auto row = rows.begin(); row != rows.end();) {
     Run pages{*row / page_rows_, *row / page_rows_};
@@ -117,15 +139,15 @@ Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<co
       pages.end = *row / page_rows_ + 1;
       near.push_back(*row - pages.begin * page_rows_);
     }
-    const EncodedPage encoded = TH_TRY(read_pages(position, *map, pages));
-    column.append(TH_TRY(blamed(decode_rows(encoded, block_.shape().type(position), near))));
+    TH_TRY(read_stored(position, pages, stored_));
+    column.append(TH_TRY(blamed(decode_rows(stored_.all, block_.shape().type(position), near))));
   }
   return column;
 }
 
 Result<OwnedColumn> BlockReader::read_page(std::uint32_t position, std::uint32_t page) {
-  const auto map = TH_TRY(map_of(position));
-  return blamed(decode_page(TH_TRY(read_pages(position, *map, {page, page + 1})), block_.shape().type(position)));
+  TH_TRY(read_stored(position, {page, page + 1}, stored_));
+  return decode(position, stored_, page);
 }
 
 Result<ColumnValues> BlockReader::read_values(std::uint32_t position) {
@@ -195,17 +217,6 @@ Result<Page> BlockReader::dictionary_of(std::uint32_t position, const PageMap& m
       TH_TRY(blamed(decode_dictionary(bytes, map.codes, shape.type(position), shape.dictionaries[position].get())));
   const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
   return block_.keep(id, std::move(decoded), size_bytes);
-}
-
-Result<EncodedPage> BlockReader::read_pages(std::uint32_t position, const PageMap& map, Run pages) {
-  const auto read_from = [&](std::span<const Extent> extents, Buffer& buffer) {
-    return read_extents(position, map, extents.subspan(pages.begin, pages.size()), buffer);
-  };
-  EncodedPage encoded{.rows = rows_of(pages).size(), .codes = map.codes};
-  encoded.dictionary = TH_TRY(dictionary_of(position, map));
-  encoded.values = TH_TRY(read_from(map.values, values_));
-  if (!map.nulls.empty()) encoded.nulls = TH_TRY(read_from(map.nulls, nulls_));
-  return encoded;
 }
 
 Result<Frames> BlockReader::read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,

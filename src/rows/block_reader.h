@@ -2,6 +2,7 @@
 
 #include "rows/block.h"
 #include "rows/column_codec.h"
+#include "rows/passing_pages.h"
 
 namespace th::rows {
 
@@ -12,7 +13,17 @@ struct PageMap : ColumnMap {
   std::vector<std::int64_t> firsts;  // Of the order column alone: the first value of each page.
 };
 
-using Page = std::shared_ptr<const OwnedColumn>;
+// Neighbouring pages of one column, read and checked but not yet decoded. Its buffers serve read after read.
+struct StoredPages {
+  bool has(std::uint32_t page) const { return pages.begin <= page && page < pages.end; }
+  void clear() { std::tie(pages, map, all) = std::tuple(Run(), nullptr, EncodedPage()); }
+
+  Run pages;
+  std::shared_ptr<const PageMap> map;
+  EncodedPage all;
+  Buffer values;
+  Buffer nulls;
+};
 
 // The rows of each page of a block but the last.
 std::uint32_t page_rows_of(std::uint32_t block_rows);
@@ -24,7 +35,8 @@ enum class Grain : std::uint8_t { pages, strips };
 // are those of columns that the block has. The block outlives it. One thread.
 class BlockReader {
  public:
-  explicit BlockReader(const Block& block, Grain grain = Grain::pages);
+  // With `passing`, which outlives it too, the pages that it decodes go there and not into the cache.
+  explicit BlockReader(const Block& block, Grain grain = Grain::pages, PassingPages* passing = nullptr);
 
   std::uint32_t page_rows() const { return page_rows_; }
 
@@ -33,6 +45,12 @@ class BlockReader {
   Result<Run> rows_within(Range window);
   // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
   Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
+
+  // The steps of that, for a caller who decodes each page just before its use. The first gives null for a miss.
+  Page find_page(std::uint32_t position, std::uint32_t page) const;
+  Result<> read_stored(std::uint32_t position, Run pages, StoredPages& into);
+  Result<OwnedColumn> decode(std::uint32_t position, const StoredPages& stored, std::uint32_t page) const;
+  Page keep_page(std::uint32_t position, std::uint32_t page, OwnedColumn decoded);
 
   // The rest put no rows into the cache. This one reads only the pages that hold the rows, which ascend.
   Result<ColumnValues> read_rows(std::uint32_t position, std::span<const std::uint32_t> rows);
@@ -51,7 +69,6 @@ class BlockReader {
   Result<Page> dictionary_of(std::uint32_t position, const PageMap& map);
 
   // What these return is valid until the next read into the same buffer.
-  Result<EncodedPage> read_pages(std::uint32_t position, const PageMap& map, Run pages);
   Result<Frames> read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,
                               Buffer& buffer);
   Result<std::string_view> read_column(std::uint32_t position);
@@ -66,12 +83,13 @@ class BlockReader {
 
   const Block& block_;
   Grain grain_;
+  PassingPages* passing_;
   std::uint32_t page_rows_;
   Use use_ = Use::marking;
   Block::Source source_;
   std::vector<Section> sections_;
   Buffer values_;
-  Buffer nulls_;
+  StoredPages stored_;
 };
 
 }  // namespace th::rows

@@ -9,7 +9,8 @@ namespace th::rows {
 class PageWalk {
  public:
   // The block outlives the walk. It will be asked for this many columns, each under a slot of its own.
-  Result<> open(const Block& block, Range window, std::size_t slots);
+  // `passing` is as for a BlockReader.
+  Result<> open(const Block& block, Range window, std::size_t slots, PassingPages* passing);
   void close();
 
   bool is_open() const { return reader_.has_value(); }
@@ -19,22 +20,23 @@ class PageWalk {
   // In the block, of the current page.
   std::uint32_t first_row() const { return page_ * reader_->page_rows(); }
 
-  // Of the current page. With `ahead`, the pages still to come are loaded too, in one read.
+  // Of the current page. With `ahead`, a read takes in the next pages as well.
   Result<const ColumnView*> column(std::size_t slot, std::uint32_t position, bool ahead);
   // Keeps the columns of the current page alive.
   std::shared_ptr<const void> owner() const;
 
  private:
-  std::size_t index_of(std::size_t slot, std::uint32_t page) const {
-    return slot * pages_.size() + page - pages_.begin;
-  }
+  struct Slot {
+    Page page;  // The current one, once it has been asked for.
+    StoredPages stored;
+  };
 
   std::optional<BlockReader> reader_;
   std::uint32_t columns_ = 0;  // Of the block.
   Run rest_;
-  Run pages_;
+  std::uint32_t first_page_ = 0;
   std::uint32_t page_ = 0;
-  std::vector<Page> held_;  // For each slot, all of pages_.
+  std::vector<Slot> slots_;
 };
 
 }  // namespace th::rows

@@ -168,7 +168,7 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
   dead_ = segment.dead.get();
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
-    return pages_.open(*segment.block, window_, positions_.size());
+    return pages_.open(*segment.block, window_, positions_.size(), passing_);
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();
 

@@ -40,6 +40,9 @@ class RowSelector {
   RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
               std::span<const BoundFilter> filters);
 
+  // For all later scans; see BlockReader.
+  void pass_pages_to(PassingPages* passing) { passing_ = passing; }
+
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
   // `within` narrows the window.
   void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
@@ -91,6 +94,7 @@ class RowSelector {
   std::span<const Stretch> stretches_due_;
 
   std::shared_ptr<CachedBlock> pinned_;
+  PassingPages* passing_ = nullptr;
   PageWalk pages_;
   bool outputs_due_ = false;          // No row of the current page was selected yet, so only its filters are loaded.
   std::uint32_t fruitful_pages_ = 0;  // How many pages in a row had a selected row.

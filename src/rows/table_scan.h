@@ -19,6 +19,7 @@ class TableScan {
                                                  std::uint64_t most_grouped_rows);
 
   const Shape& shape() const { return *shape_; }
+  void pass_pages_to(PassingPages* passing) { selector_.pass_pages_to(passing); }
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
   Result<> open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
