@@ -90,6 +90,8 @@ Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mod
   if (number < 0 && errno == EPERM) number = ::open(full.c_str(), access | O_CLOEXEC, 0600);
   Descriptor descriptor(number);
   if (!descriptor) return system_failure("open", full, errno);
+  // Readers ask for all that they want. Some disks read megabytes ahead of each page, which would flush the page cache.
+  if (mode == Mode::read) posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
   return std::make_shared<PosixFile>(std::move(descriptor), full);
 }
 
