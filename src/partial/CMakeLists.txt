@@ -1,4 +1,5 @@
-th_module(partial DEPS th_base absl::hash)
+find_package(hwy REQUIRED)
+th_module(partial DEPS th_base absl::hash hwy::hwy)
 th_fuzzer(partial th_partial)
 
 add_executable(top_k_bench EXCLUDE_FROM_ALL top_k_bench.cc)

@@ -31,7 +31,8 @@ class BucketBounds {
     Int128 most_ = 0;  // No cell is above this. While it fits, none has wrapped around.
   };
 
-  static std::size_t bucket_of(std::uint64_t hash, std::size_t buckets) { return (hash >> 32) & (buckets - 1); }
+  static constexpr int kHashShift = 32;
+  static std::size_t bucket_of(std::uint64_t hash, std::size_t buckets) { return (hash >> kHashShift) & (buckets - 1); }
 
   // No key that is left out has a higher score. At least zero.
   Int128 ceiling() const { return Int128{highest_} << unit_bits_; }

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "partial/key_set.h"
+#include "partial/seat_search.h"
 
 namespace th {
 namespace {
@@ -14,29 +15,7 @@ constexpr std::size_t kMostLeaders = 24576;
 constexpr std::size_t kLeastBuckets = 512;
 constexpr std::size_t kMostBuckets = 4096;
 constexpr std::size_t kRowsInABucket = 8;
-constexpr std::size_t kBatchRows = 256;
 constexpr int kMostEvictions = 64;
-
-// The hash is fixed. Keys that are chosen to collide only raise the ceiling.
-struct Spot {
-  explicit Spot(std::int64_t key) : hash(tallyhost::detail::QuickHash{}(key)) {}
-
-  // The counts are powers of two, of at most 2^16.
-  std::size_t first(std::size_t places) const { return (hash >> 48) & (places - 1); }
-  std::size_t second(std::size_t places) const { return (hash >> 32) & (places - 1); }
-  std::size_t bucket(std::size_t buckets) const { return (hash >> 18) & (buckets - 1); }
-
-  std::uint64_t hash;
-};
-
-void unpack(const abi::Ints& ints, std::size_t first, std::span<std::int64_t> out) {
-  if (ints.width() == sizeof(std::int64_t)) {
-    return void(std::memcpy(out.data(), &ints.bytes()[first * sizeof(std::int64_t)], out.size_bytes()));
-  }
-  ints.visit([&](auto value) {
-    for (std::size_t i = 0; i < out.size(); ++i) out[i] = static_cast<std::int64_t>(value(first + i));
-  });
-}
 
 // Calls visit(key, value) for each row.
 template <class Visit>
@@ -97,11 +76,6 @@ std::vector<std::int64_t> likely_leaders(std::span<const abi::TallyView* const> 
 
 }  // namespace
 
-bool Leaders::suits(const abi::TallyView& tally) {
-  return tally.header.key_kind == abi::KeyKind::integer && tally.columns.size() == 1 &&
-         tally.columns[0].header == abi::ColumnHeader{abi::Merge::sum} && tally.columns[0].values.width() <= 8;
-}
-
 Leaders::Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count, std::span<const std::int64_t> known,
                  std::uint32_t fineness) {
   std::size_t rows = 0;
@@ -144,36 +118,10 @@ std::shared_ptr<Leaders::Roster> Leaders::seat(std::span<const std::int64_t> key
   return roster;
 }
 
-// In two loops, as loads would otherwise wait for each store whose address depends on another load.
 bool Leaders::add(const abi::TallyView& tally) {
-  const std::int64_t* const keys = roster_->keys.data();
-  const std::size_t places = roster_->keys.size();
-  const std::size_t buckets = buckets_.size();
-  absl::FixedArray<std::uint64_t, 2 * kMostBuckets> cells(places + buckets, 0);  // These may wrap around.
-  std::int64_t magnitudes = 0;
-  std::array<std::int64_t, kBatchRows> batch_keys;
-  std::array<std::int64_t, kBatchRows> values;
-  std::array<std::uint32_t, kBatchRows> targets;
-  for (std::size_t first = 0; first < tally.size(); first += kBatchRows) {
-    const std::size_t count = std::min(kBatchRows, tally.size() - first);
-    unpack(tally.keys, first, std::span(batch_keys).first(count));
-    unpack(tally.columns[0].values, first, std::span(values).first(count));
-    for (std::size_t i = 0; i < count; ++i) magnitudes |= values[i] ^ (values[i] >> 63);
-    for (std::size_t i = 0; i < count; ++i) {
-      // No branch: whether a key leads is a coin toss.
-      const Spot spot(batch_keys[i]);
-      const std::size_t place =
-          __builtin_unpredictable(keys[spot.first(places)] == batch_keys[i]) ? spot.first(places) : spot.second(places);
-      const bool leads = keys[place] == batch_keys[i];
-      targets[i] = static_cast<std::uint32_t>(__builtin_unpredictable(leads) ? place : places + spot.bucket(buckets));
-    }
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::int64_t to_bucket = static_cast<std::int64_t>(places - 1 - targets[i]);  // If negative.
-      cells[targets[i]] += static_cast<std::uint64_t>(values[i] & ~((values[i] & to_bucket) >> 63));
-    }
-  }
+  absl::FixedArray<std::uint64_t, 2 * kMostBuckets> cells(roster_->keys.size() + buckets_.size(), 0);
+  most_total_ += add_by_seat(roster_->keys, tally, cells);
   added_ += tally.size();
-  most_total_ += (Int128{magnitudes} + 1) * tally.size();
   return most_total_ <= INT64_MAX && fold_in(cells);
 }
 

@@ -6,12 +6,9 @@ namespace th {
 
 // A large ranked tally in little room: the exact sums of some keys that are likely to lead, and for all other keys the
 // sums of their positive values by hash bucket, which bound them. The leading keys are chosen once, and a copy takes
-// further rows at a small, fixed cost each. A tally given to it may repeat keys.
+// further rows at a small, fixed cost each. A tally given to it suits a Seating, and may repeat keys.
 class Leaders {
  public:
-  // Whether the tally has integer keys and nothing but one narrow sum.
-  static bool suits(const abi::TallyView& tally);
-
   // Chooses about `count` keys of these tallies, which are then to be added, and takes the `known` ones as well. It has
   // `fineness` times the usual number of buckets, a power of two of at most 8.
   Leaders(std::span<const abi::TallyView* const> tallies, std::size_t count, std::span<const std::int64_t> known,

@@ -11,6 +11,9 @@ constexpr std::size_t kKeysForAWinner = 8;
 // Keys beyond the roster hold about half of a Zipf total, and this many buckets a winner share it out thinly enough.
 constexpr std::size_t kBucketsForAWinner = 64;
 constexpr std::size_t kBucketsForAKey = kBucketsForAWinner / kKeysForAWinner;
+// Under a rare filter, the winners of some weeks are single large values, which no roster foresees. Slices that stay
+// whole up to this many times the roster's keys spare such windows a scan of all the rows that the filter turns down.
+constexpr std::size_t kWholeUpToRosters = 16;
 // Bounds take two bytes a bucket in every slice.
 constexpr std::size_t kMostBuckets = 1 << 16;
 
@@ -40,7 +43,8 @@ std::size_t Rosters::enrol(std::size_t position, const abi::TallyView& tally, st
   const std::size_t buckets = std::min(kBucketsForAKey * wanted_keys(tally.header), kMostBuckets);
   Roster& roster = slot ? *slot
                         : slot.emplace(KeySet(tally.header.key_kind), std::vector<std::uint32_t>(),
-                                       static_cast<std::uint32_t>(std::bit_ceil(buckets)));
+                                       static_cast<std::uint32_t>(std::bit_ceil(buckets)),
+                                       kWholeUpToRosters * wanted_keys(tally.header));
   if (roster.keys.kind() != tally.header.key_kind) return 0;
   has_local_top_ = has_local_top_ || tally.header.ranking == abi::Ranking::local;
 

@@ -18,6 +18,7 @@ class Rosters {
     KeySet keys;
     std::vector<std::uint32_t> editions;  // By key: the first that has it.
     std::uint32_t buckets = 0;            // A power of two. They bound all other keys.
+    std::size_t most_whole_keys = 0;      // A tally of up to this many is not abridged.
     Seating seating;
   };
 

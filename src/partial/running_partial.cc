@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "partial/seating.h"
 #include "partial/tally_sum.h"
 
 namespace th {
@@ -42,7 +43,7 @@ Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::Ta
                      std::optional<Leaders>& leaders, std::uint32_t whole_keys, std::span<const std::int64_t> known,
                      std::uint32_t fineness) {
   const abi::TallyHeader header = base != nullptr ? TH_TRY(common_header(*base, further)) : further.header;
-  if (!leaders && Leaders::suits(further) && (base == nullptr || Leaders::suits(*base))) {
+  if (!leaders && Seating::suits(further) && (base == nullptr || Seating::suits(*base))) {
     const std::array both{&further, base};
     const auto inputs = std::span(both).first(base != nullptr ? 2 : 1);
     if (const auto count = leaders_for(header, further.size() + (base != nullptr ? base->size() : 0), whole_keys)) {
@@ -52,7 +53,7 @@ Result<> write_tally(TallyWriter& out, const abi::TallyView* base, const abi::Ta
     }
   }
   if (leaders) {
-    if (!Leaders::suits(further) || !leaders->add(further)) return unfit();
+    if (!Seating::suits(further) || !leaders->add(further)) return unfit();
     leaders->write(out, header);
     return {};
   }
@@ -69,7 +70,7 @@ void LeaderHints::learn(std::string_view guest_output) {
   keys.resize(tallies->size());
   for (std::size_t at = 0; at < keys.size(); ++at) {
     const abi::TallyView& tally = (*tallies)[at];
-    if (tally.header.ranking == abi::Ranking::none || !Leaders::suits(tally)) continue;
+    if (tally.header.ranking == abi::Ranking::none || !Seating::suits(tally)) continue;
     const std::size_t count = std::min<std::size_t>(abi::deepen(tally.header.keep, kDepth), kMostLearnt);
     std::vector<std::int64_t> latest;
     for (const std::uint32_t row : best_rows(tally, count)) latest.push_back(tally.keys.narrow(row));
@@ -164,7 +165,7 @@ std::uint64_t RunningPartial::best_step_rows(std::uint32_t whole_keys) const {
 
 bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
   return std::ranges::any_of(tallies_->views(), [&](const abi::TallyView& tally) {
-    return tally.header.ranking == abi::Ranking::local && !Leaders::suits(tally) &&
+    return tally.header.ranking == abi::Ranking::local && !Seating::suits(tally) &&
            tally.size() > std::max<std::uint64_t>(whole_keys / 4, abi::deepen(tally.header.keep, kWastefulDepth));
   });
 }

@@ -1,11 +1,9 @@
 #include "partial/seating.h"
 
-#include <absl/container/fixed_array.h>
-
 #include <algorithm>
 #include <bit>
 
-#include "tallyhost/detail/key_index.h"
+#include "partial/seat_search.h"
 
 namespace th {
 namespace {
@@ -14,34 +12,15 @@ namespace {
 constexpr std::size_t kMostSeats = 1 << 16;
 // Cuckoo hashing that has moved this many keys for one is going round in a circle.
 constexpr int kMostEvictions = 64;
-// Their keys, values and targets stay in the CPU's first cache.
-constexpr std::size_t kBatchRows = 256;
-// The seats and buckets of a top of 20.
-constexpr std::size_t kUsualCells = 2048;
-
-struct Spot {
-  explicit Spot(std::int64_t key) : hash(tallyhost::detail::QuickHash{}(key)) {}
-
-  // The counts are powers of two.
-  std::size_t first(std::size_t seats) const { return (hash >> 48) & (seats - 1); }
-  std::size_t second(std::size_t seats) const { return (hash >> 32) & (seats - 1); }
-  std::size_t bucket(std::size_t buckets) const { return BucketBounds::bucket_of(hash, buckets); }
-
-  std::uint64_t hash;
-};
-
-void unpack(const abi::Ints& ints, std::size_t first, std::span<std::int64_t> out) {
-  ints.visit([&](auto value) {
-    for (std::size_t i = 0; i < out.size(); ++i) out[i] = static_cast<std::int64_t>(value(first + i));
-  });
-}
-
-bool is_one_sum(const abi::TallyView* tally) {
-  return tally->header.key_kind == abi::KeyKind::integer && tally->columns.size() == 1 &&
-         tally->columns[0].header == abi::ColumnHeader{abi::Merge::sum} && tally->columns[0].values.width() <= 8;
-}
+// Leaves room to add a seat's sum to a bucket.
+constexpr Int128 kMostTotal = INT64_MAX / 2;
 
 }  // namespace
+
+bool Seating::suits(const abi::TallyView& tally) {
+  return tally.header.key_kind == abi::KeyKind::integer && tally.columns.size() == 1 &&
+         tally.columns[0].header == abi::ColumnHeader{abi::Merge::sum} && tally.columns[0].values.width() <= 8;
+}
 
 Seating::Seating(std::span<const std::int64_t> keys) {
   for (std::size_t seats = std::bit_ceil(keys.size() * 5 / 2 + 4); seats <= kMostSeats; seats *= 2) {
@@ -73,64 +52,42 @@ bool Seating::seat(std::span<const std::int64_t> keys, std::size_t seats) {
   return true;
 }
 
-// `cells` has a sum for each seat and then for each bucket, and may wrap around. Returns a bound for the values' size.
-// It takes two loops, as loads would otherwise wait for each store whose address depends on another load.
-std::int64_t Seating::tally(const abi::TallyView& term, std::span<std::uint64_t> cells,
-                            std::span<std::uint8_t> met) const {
-  const std::int64_t* const seated = keys_.data();
-  const std::size_t seats = keys_.size();
-  const std::size_t buckets = cells.size() - seats;
-  std::int64_t magnitudes = 0;
-  std::array<std::int64_t, kBatchRows> keys;
-  std::array<std::int64_t, kBatchRows> values;
-  std::array<std::uint32_t, kBatchRows> targets;
-  for (std::size_t first = 0; first < term.size(); first += kBatchRows) {
-    const std::size_t count = std::min(kBatchRows, term.size() - first);
-    unpack(term.keys, first, std::span(keys).first(count));
-    unpack(term.columns[0].values, first, std::span(values).first(count));
-    for (std::size_t i = 0; i < count; ++i) magnitudes |= values[i] ^ (values[i] >> 63);
-    for (std::size_t i = 0; i < count; ++i) {
-      const Spot spot(keys[i]);
-      const std::size_t at =
-          __builtin_unpredictable(seated[spot.first(seats)] == keys[i]) ? spot.first(seats) : spot.second(seats);
-      targets[i] = static_cast<std::uint32_t>(
-          __builtin_unpredictable(seated[at] == keys[i]) ? at : seats + spot.bucket(buckets));
-    }
-    for (std::size_t i = 0; i < count; ++i) {
-      const auto to_bucket = static_cast<std::int64_t>(seats - 1 - targets[i]);  // If negative.
-      cells[targets[i]] += static_cast<std::uint64_t>(values[i] & ~((values[i] & to_bucket) >> 63));
-      met[targets[i]] = 1;
+bool Seating::Cells::add(std::span<const std::int64_t> keys, std::span<const std::int64_t> values) {
+  const Int128 most = most_ + magnitude_of(values);
+  if (seating_.keys_.empty() || most > kMostTotal) return false;
+  most_ = most;
+  add_by_seat(seating_.keys_, keys, values, cells_);
+  return true;
+}
+
+Seating::Sums Seating::Cells::finish(std::span<const std::uint32_t> editions, std::uint32_t edition,
+                                     BucketBounds::Sum& rest) {
+  const auto buckets = std::span(cells_).subspan(seating_.keys_.size());
+  Sums sums;
+  sums.keys.reserve(seating_.seats_.size());
+  sums.values.reserve(seating_.seats_.size());
+  for (std::size_t number = 0; number < seating_.seats_.size(); ++number) {
+    const std::int64_t key = seating_.keys_[seating_.seats_[number]];
+    const auto sum = static_cast<std::int64_t>(cells_[seating_.seats_[number]]);
+    if (editions[number] > edition) {
+      buckets[Spot(key).bucket(buckets.size())] += std::max<std::int64_t>(sum, 0);
+    } else if (sum != 0) {
+      sums.keys.push_back(key);
+      sums.values.push_back(sum);
     }
   }
-  return magnitudes;
+  rest.add_sums(buckets, most_);
+  return sums;
 }
 
 std::optional<Seating::Sums> Seating::add_up(std::span<const abi::TallyView* const> terms,
                                              std::span<const std::uint32_t> editions, std::uint32_t edition,
                                              BucketBounds::Sum& rest) const {
-  if (keys_.empty() || !std::ranges::all_of(terms, is_one_sum)) return std::nullopt;
-  absl::FixedArray<std::uint64_t, kUsualCells> cells(keys_.size() + rest.buckets(), 0);
-  absl::FixedArray<std::uint8_t, kUsualCells> met(cells.size(), 0);
-  Int128 most = 0;
-  for (const abi::TallyView* term : terms) most += (Int128{tally(*term, cells, met)} + 1) * term->size();
-  if (most > INT64_MAX / 2) return std::nullopt;
-
-  const auto buckets = std::span(cells).subspan(keys_.size());
-  Sums sums;
-  sums.keys.reserve(seats_.size());
-  sums.values.reserve(seats_.size());
-  for (std::size_t number = 0; number < seats_.size(); ++number) {
-    const std::uint32_t at = seats_[number];
-    const auto sum = static_cast<std::int64_t>(cells[at]);
-    if (editions[number] > edition) {
-      buckets[Spot(keys_[at]).bucket(buckets.size())] += std::max<std::int64_t>(sum, 0);
-    } else if (met[at] != 0) {
-      sums.keys.push_back(keys_[at]);
-      sums.values.push_back(sum);
-    }
-  }
-  rest.add_sums(buckets, most);
-  return sums;
+  if (keys_.empty() || !std::ranges::all_of(terms, [](auto* term) { return suits(*term); })) return std::nullopt;
+  Cells cells(*this, rest.buckets());
+  for (const abi::TallyView* term : terms) cells.most_ += add_by_seat(keys_, *term, cells.cells_);
+  if (cells.most_ > kMostTotal) return std::nullopt;
+  return cells.finish(editions, edition, rest);
 }
 
 }  // namespace th

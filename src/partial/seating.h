@@ -10,22 +10,47 @@ class Seating {
  public:
   // The sums of some keys, in the order of their numbers.
   struct Sums {
+    void write(TallyWriter& out, const abi::TallyHeader& header) const {
+      out.tally(header, 1, keys.size(), [this](std::size_t row) { return keys[row]; }, {});
+      out.column(abi::Merge::sum, keys.size(), [this](std::size_t row) { return values[row]; });
+    }
+
     std::vector<std::int64_t> keys;
     std::vector<std::int64_t> values;
   };
+
+  // Running sums of the seated keys, and of the other keys' positive values by bucket. The seating outlives it.
+  class Cells {
+   public:
+    // `buckets` is a power of two.
+    Cells(const Seating& seating, std::size_t buckets) : seating_(seating), cells_(seating.keys_.size() + buckets, 0) {}
+
+    // The keys may repeat. False, with nothing added, if there are no seats or a sum might not fit 64 bits.
+    bool add(std::span<const std::int64_t> keys, std::span<const std::int64_t> values);
+    // Once. Keys of a later edition go to `rest` as well. A sum of zero is left out, as every ceiling covers it.
+    Sums finish(std::span<const std::uint32_t> editions, std::uint32_t edition, BucketBounds::Sum& rest);
+
+   private:
+    friend Seating;
+
+    const Seating& seating_;
+    std::vector<std::uint64_t> cells_;  // One for each seat, then one for each bucket.
+    Int128 most_ = 0;                   // Of the magnitudes of all values together.
+  };
+
+  // Whether the tally has integer keys, and nothing but one sum of up to 64 bits for each.
+  static bool suits(const abi::TallyView& tally);
 
   Seating() = default;
   // The keys are distinct, and numbered by their places in the list.
   explicit Seating(std::span<const std::int64_t> keys);
 
-  // Adds up the terms, which may repeat keys. Keys that have no seat or a later edition go to `rest`. Nothing, with
-  // `rest` unchanged, if the terms are of another kind or their sums might not fit 64 bits.
+  // The terms through Cells. Nothing, with `rest` unchanged, if they are of another kind or too large for those.
   std::optional<Sums> add_up(std::span<const abi::TallyView* const> terms, std::span<const std::uint32_t> editions,
                              std::uint32_t edition, BucketBounds::Sum& rest) const;
 
  private:
   bool seat(std::span<const std::int64_t> keys, std::size_t seats);
-  std::int64_t tally(const abi::TallyView& term, std::span<std::uint64_t> cells, std::span<std::uint8_t> met) const;
 
   std::vector<std::int64_t> keys_;    // By seat. A key has one of two, and a vacant one holds a key that has neither.
   std::vector<std::uint32_t> seats_;  // By number.

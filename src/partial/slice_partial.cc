@@ -12,8 +12,8 @@
 namespace th {
 namespace {
 
-// A roster and its buckets take about as much room as this many times the roster's keys.
-constexpr std::size_t kWholeUpToRosters = 2;
+// A sum of whole slices is about as large as they are together, and saves far less than they do.
+constexpr std::size_t kLargerIfFromRows = 4;
 
 // Forecasts let the hosts' ceilings come to this share of the last winner at most (partial/forecast.cc).
 constexpr int kClearPercent = 65;
@@ -38,7 +38,8 @@ class SlicePartial::TallySum {
     const abi::TallyView& model = **ranked;
     std::size_t keys = 0;
     for (const abi::TallyView* term : terms_) keys += term->size();
-    if (!bounded && keys <= kWholeUpToRosters * rosters->wanted_keys(model.header)) return std::nullopt;
+    const bool of_slices = std::ranges::all_of(parts_, [](auto* part) { return part->origin_ == Origin::summed; });
+    if (!bounded && keys * (of_slices ? kLargerIfFromRows : 1) <= roster->most_whole_keys) return std::nullopt;
 
     TH_PROBE("slices.abridged");
     if (model.header.key_kind != roster->keys.kind()) return unfit();
@@ -61,8 +62,7 @@ class SlicePartial::TallySum {
 
   Result<> write(TallyWriter& out) const {
     if (sums_) {
-      out.tally(header_, 1, sums_->keys.size(), [this](std::size_t row) { return sums_->keys[row]; }, {});
-      out.column(abi::Merge::sum, sums_->keys.size(), [this](std::size_t row) { return sums_->values[row]; });
+      sums_->write(out, header_);
       return {};
     }
     if (parts_[0]->origin_ != Origin::listed && terms_.size() <= 2) {
@@ -189,6 +189,13 @@ bool SlicePartial::lists_like(const SlicePartial& other) const {
   constexpr auto kIsAbridged = &std::optional<BucketBounds>::has_value;
   return std::ranges::equal(bounds_, other.bounds_, {}, kIsAbridged, kIsAbridged) &&
          (!abridged() || edition_ == other.edition_);
+}
+
+bool SlicePartial::stays_whole(const Rosters& rosters) const {
+  return std::ranges::all_of(views(), [&](const abi::TallyView& tally) {
+    const Rosters::Roster* const roster = rosters.of(static_cast<std::size_t>(&tally - views().data()));
+    return roster == nullptr || tally.size() <= roster->most_whole_keys;
+  });
 }
 
 bool SlicePartial::has_clear_winners(abi::Ranking ranking) const {

@@ -36,6 +36,8 @@ class SlicePartial {
   // Whether the two would list the same keys of the same rows.
   bool lists_like(const SlicePartial& other) const;
   bool abridged() const { return !bounds_.empty(); }
+  // Whether it has so few keys that these rosters would leave it as it is.
+  bool stays_whole(const Rosters& rosters) const;
   // Whether each abridged tally of this ranking has its winners far enough above its ceiling to prove a top.
   bool has_clear_winners(abi::Ranking ranking) const;
   std::uint64_t size_bytes() const;
@@ -48,6 +50,7 @@ class SlicePartial {
   Abridgement abridgement(std::uint64_t rows) const;
 
  private:
+  friend class TakenRows;
   class TallySum;
   enum class Origin : std::uint8_t { listed, tallied, summed };
 

@@ -117,8 +117,8 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
 Result<abi::Manifest> read_manifest(std::string_view bytes) {
   abi::Reader head(bytes);
   head.varint();
-  if (const auto version = head.get<std::uint32_t>(); head.ok() && version != abi::kVersion) {
-    return bad_manifest("it is for guest ABI {}, and this release runs {}", version, abi::kVersion);
+  if (const auto version = head.get<std::uint32_t>(); head.ok() && (version == 0 || version > abi::kVersion)) {
+    return bad_manifest("it is for guest ABI {}, and this release runs 1 to {}", version, abi::kVersion);
   }
   auto manifest = abi::decode<abi::Manifest>(bytes);
   if (!manifest) return bad_manifest("it cannot be decoded");

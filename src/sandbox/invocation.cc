@@ -5,6 +5,7 @@
 
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/chunk.h"
+#include "tallyhost/abi/partial.h"
 
 namespace th {
 namespace {
@@ -14,6 +15,9 @@ constexpr std::size_t kWalkedFrames = 16;
 constexpr std::size_t kSavedRegisterBytes = 5 * sizeof(std::uintptr_t);
 // An access this close below the stack is reported as its overflow, and a lower one as a null pointer.
 constexpr std::size_t kLargestFrameBytes = kReservedGuard.size_bytes / 4;
+// A list of rows has a key and a value for each. Growing the output by doubling would copy it twice.
+constexpr std::uint64_t kListedRowBytes = 16;
+constexpr std::uint64_t kRowsLikeAHeader = 16;
 constexpr std::uint64_t kLongestCpuMs = 3'600'000;
 
 std::string_view describe(ThTrap trap) {
@@ -99,6 +103,8 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
       return TH_TRY(next_partition()) ? rows_->depth() : 0;
     case TH_NEXT_CHUNK:
       return next_chunk(a, b, c);
+    case TH_OFFER_ROWS:
+      return TH_TRY(offer_rows(a)) ? 1 : 0;
     case TH_LOG:
       write_guest_log(TH_TRY(guest_text(a, b)));
       return 0;
@@ -122,6 +128,10 @@ Result<> Invocation::append_output(std::string_view bytes) {
     return fail(Code::budget, "partial_bytes", "the function's output exceeds {} bytes", budget_.partial_bytes);
   }
   TH_TRY(output_lease_.grow_to(output_.size() + bytes.size()));
+  if (output_.empty() && rows_ != nullptr && rows_->depth() == abi::kListRows) {
+    const std::uint64_t listed = partition_rows_ - std::min(partition_rows_, taken_rows_);
+    output_.reserve(std::min((listed + kRowsLikeAHeader) * kListedRowBytes, MemoryAccount::kSmallBytes));
+  }
   output_ += bytes;
   return {};
 }
@@ -152,6 +162,23 @@ Result<std::uint32_t> Invocation::next_chunk(std::uint32_t input, std::uint32_t 
     return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
   }
   return count;
+}
+
+Result<bool> Invocation::offer_rows(std::uint32_t address) {
+  if (rows_ == nullptr) return trapped("offer_rows outside a per-partition function");
+  abi::Offer offer{};
+  std::memcpy(&offer, TH_TRY(guest_bytes(address, sizeof offer)).data(), sizeof offer);
+  if (offer.rows > abi::kChunkRows || (offer.keys | offer.values) % sizeof(std::int64_t) != 0) {
+    return trapped("offer_rows with too many rows or a misaligned array");
+  }
+  const auto numbers = [&](std::uint32_t at) -> Result<std::span<const std::int64_t>> {
+    const std::byte* const bytes = TH_TRY(guest_bytes(at, offer.rows * sizeof(std::int64_t))).data();
+    return std::span(reinterpret_cast<const std::int64_t*>(bytes), offer.rows);
+  };
+  const auto keys = TH_TRY(numbers(offer.keys));
+  const bool taken = rows_->take_rows(offer.tally, keys, TH_TRY(numbers(offer.values)));
+  if (taken) taken_rows_ += offer.rows;
+  return taken;
 }
 
 std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::string_view message) const {

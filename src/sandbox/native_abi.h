@@ -22,7 +22,7 @@ enum {
 enum ThEntry { TH_INITIALIZE, TH_ALLOC, TH_MANIFEST, TH_HANDLE, TH_PARTITION, TH_REDUCE };
 
 // Why a guest switched to the host: it returned, wants more memory, or called an import.
-enum ThRequest { TH_RETURNED, TH_GROW, TH_OUTPUT, TH_NEXT_PARTITION, TH_NEXT_CHUNK, TH_LOG, TH_FAIL };
+enum ThRequest { TH_RETURNED, TH_GROW, TH_OUTPUT, TH_NEXT_PARTITION, TH_NEXT_CHUNK, TH_LOG, TH_FAIL, TH_OFFER_ROWS };
 
 // A guest traps with an undefined instruction, and one of these in eax.
 enum ThTrap {

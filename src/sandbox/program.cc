@@ -11,6 +11,7 @@
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
 #include "sandbox/meter.h"
+#include "tallyhost/abi/partial.h"
 
 namespace th {
 namespace {
@@ -63,6 +64,7 @@ bool deserves_more(const Error& error) {
 struct Program::Parts {
   struct StagePools {
     InstancePool partition;
+    InstancePool listing;  // These stay small, so they are not wiped at the size that a tally has left.
     InstancePool reduce;
   };
 
@@ -159,13 +161,16 @@ Result<abi::Decision> Program::reduce(std::uint32_t stage, const abi::Reduction&
 
 Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
                                       const Allowance& allowance) const {
-  return parts_->invoke(TH_TRY(parts_->pools_of(stage))->partition, TH_PARTITION, stage, args, allowance, &rows);
+  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+  InstancePool& pool = rows.depth() == abi::kListRows ? pools.listing : pools.partition;
+  return parts_->invoke(pool, TH_PARTITION, stage, args, allowance, &rows);
 }
 
 void Program::trim() const {
   parts_->handlers.trim();
   for (Parts::StagePools& pools : parts_->stages) {
     pools.partition.trim();
+    pools.listing.trim();
     pools.reduce.trim();
   }
 }

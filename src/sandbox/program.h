@@ -18,6 +18,11 @@ class RowSource {
   virtual std::uint32_t depth() const { return 1; }
   // `input` is one of the stage's, and `buffer` is aligned, large enough and inside the instance's memory.
   virtual Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) = 0;
+  // See abi::Offer. The two are equally long, untrusted, and valid only during the call.
+  virtual bool take_rows(std::uint32_t /*tally*/, std::span<const std::int64_t> /*keys*/,
+                         std::span<const std::int64_t> /*values*/) {
+    return false;
+  }
 };
 
 // The bounds of one invocation.

@@ -183,6 +183,11 @@ TEST_F(ProgramTest, ChecksEveryPointerAndIndexFromAGuest) {
   EXPECT_THAT(trap(run('j', 8)), HasSubstr("misaligned or short"));
   EXPECT_THAT(trap(run('k', 100)), HasSubstr("misaligned or short"));
   EXPECT_THAT(trap(run('i', 1)), HasSubstr("input that the stage does not have"));
+  EXPECT_THAT(trap(run('1', 0xffff'fff8)), HasSubstr("outside the instance's memory"));
+  EXPECT_EQ(answer('2', 2048), 0);
+  EXPECT_THAT(trap(run('2', 2049)), HasSubstr("too many rows"));
+  EXPECT_THAT(trap(run('3', 4)), HasSubstr("misaligned"));
+  EXPECT_THAT(trap(run('3', 0xffff'fff8)), HasSubstr("outside the instance's memory"));
   EXPECT_THAT(trap(run('K')), HasSubstr("without a current partition"));
   EXPECT_THAT(trap(program->reduce(0, {.partial = unruly::order('s')}, allowance)),
               HasSubstr("outside a per-partition"));

@@ -22,8 +22,12 @@ struct AbiFunction {
   std::string_view internal_name;
 };
 
-constexpr std::array<AbiFunction, 5> kImports{
-    {{"output", 2, 0}, {"next_partition", 0, 1}, {"next_chunk", 3, 1}, {"log", 2, 0}, {"fail", 3, 0}}};
+constexpr std::array<AbiFunction, 6> kImports{{{"output", 2, 0},
+                                               {"next_partition", 0, 1},
+                                               {"next_chunk", 3, 1},
+                                               {"offer_rows", 1, 1},
+                                               {"log", 2, 0},
+                                               {"fail", 3, 0}}};
 
 constexpr std::array<AbiFunction, 6> kExports{{{"_initialize", 0, 0, "initialize"},
                                                {"th_alloc", 1, 1, "alloc"},

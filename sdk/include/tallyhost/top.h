@@ -37,7 +37,11 @@ class Ranked : public Tally<Key, Value, Front> {
     keep_ = wanted;
   }
 
-  void set_depth(std::uint32_t depth) { lists_rows_ = depth == abi::kListRows; }
+  // `position` is its place in the Partial.
+  void set_depth(std::uint32_t depth, std::uint32_t position) {
+    lists_rows_ = depth == abi::kListRows;
+    position_ = position;
+  }
 
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
@@ -107,12 +111,38 @@ class Ranked : public Tally<Key, Value, Front> {
   // The runtime is about to look each row up among a few leading keys, so a tally of them would be wasted.
   template <class K, class V>
   void list_rows(const Cells<K> keys, const Cells<V> values) {
-    std::int64_t* const listed_keys = row_keys_.extend(keys.size());
-    std::int64_t* const amounts = row_amounts_.extend(keys.size());
+    const std::size_t taken = offer(keys, values);
+    if (const std::size_t rest = keys.size() - taken; rest > 0) {
+      encode_rows(keys, values, taken, rest, row_keys_.extend(rest), row_amounts_.extend(rest));
+    }
+  }
+
+  // How many of the first rows the runtime took. It then reads them where they are, which saves a list and its copy.
+  template <class K, class V>
+  std::size_t offer(const Cells<K> keys, const Cells<V> values) {
+    if constexpr (std::is_same_v<std::tuple<Key, K, V, Value>,
+                                 std::tuple<std::int64_t, std::int64_t, std::int64_t, Sum<std::int64_t>>>) {
+      return offer_rows(position_, keys.data(), values.data(), keys.size()) ? keys.size() : 0;
+    } else {
+      constexpr std::size_t kBatchRows = 256;  // The stack is small.
+      std::array<std::int64_t, kBatchRows> some_keys;
+      std::array<std::int64_t, kBatchRows> amounts;
+      for (std::size_t first = 0; first < keys.size(); first += kBatchRows) {
+        const std::size_t count = std::min(kBatchRows, keys.size() - first);
+        encode_rows(keys, values, first, count, some_keys.data(), amounts.data());
+        if (!offer_rows(position_, some_keys.data(), amounts.data(), count)) return first;
+      }
+      return keys.size();
+    }
+  }
+
+  template <class K, class V>
+  void encode_rows(const Cells<K> keys, const Cells<V> values, std::size_t first, std::size_t count,
+                   std::int64_t* encoded_keys, std::int64_t* amounts) {
 #pragma clang loop vectorize(assume_safety) interleave_count(4)
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      listed_keys[i] = this->encode(keys[i]);
-      amounts[i] = Ranked::amount_of(values[i]);
+    for (std::size_t i = 0; i < count; ++i) {
+      encoded_keys[i] = this->encode(keys[first + i]);
+      amounts[i] = Ranked::amount_of(values[first + i]);
     }
   }
 
@@ -137,6 +167,7 @@ class Ranked : public Tally<Key, Value, Front> {
   }
 
   IntList row_amounts_;
+  std::uint32_t position_ = 0;
 };
 
 }  // namespace detail
@@ -172,9 +203,9 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
     Base::add(keys, values);
   }
 
-  void set_depth(std::uint32_t depth) {
+  void set_depth(std::uint32_t depth, std::uint32_t position) {
+    Base::set_depth(depth, position);
     leaders_.depth = depth;
-    this->lists_rows_ = depth == abi::kListRows;
     if (lists_all() || this->lists_rows_) this->whole();  // The front table pays only when most keys can be dropped.
   }
 

@@ -10,6 +10,7 @@
 IMPORT(output) void output(const void* bytes, uint32_t size);
 IMPORT(next_partition) uint32_t next_partition(void);
 IMPORT(next_chunk) uint32_t next_chunk(uint32_t input, void* buffer, uint32_t size);
+IMPORT(offer_rows) uint32_t offer_rows(const void* offer);
 IMPORT(log) void log_line(const void* bytes, uint32_t size);
 IMPORT(fail) void fail(uint32_t failure, const void* bytes, uint32_t size);
 
@@ -116,6 +117,9 @@ static void obey(char order, uint32_t number) {
     case 'j': next_partition(); return answer(next_chunk(0, (void*)number, kBufferBytes));
     case 'k': next_partition(); return answer(next_chunk(0, buffer, number));
     case 'K': return answer(next_chunk(0, buffer, kBufferBytes));
+    case '1': return answer(offer_rows((void*)number));
+    case '2': return answer(offer_rows((uint32_t[]){0, number, (uint32_t)buffer, (uint32_t)buffer}));
+    case '3': return answer(offer_rows((uint32_t[]){0, 2, (uint32_t)buffer, number}));
     case 'l': while (number-- > 0) log_line("hello", 5); return;
     case 'm': for (;;) __builtin_memset(buffer, (int)counter, kBufferBytes - zero);
     case 'n': for (;;) next_partition();

@@ -29,6 +29,9 @@ u32 w2c_tallyhost_next_partition(struct w2c_tallyhost* self) { return th_request
 u32 w2c_tallyhost_next_chunk(struct w2c_tallyhost* self, u32 input, u32 address, u32 size) {
   return th_request(self, TH_NEXT_CHUNK, input, address, size);
 }
+u32 w2c_tallyhost_offer_rows(struct w2c_tallyhost* self, u32 address) {
+  return th_request(self, TH_OFFER_ROWS, address, 0, 0);
+}
 void w2c_tallyhost_log(struct w2c_tallyhost* self, u32 address, u32 size) {
   th_request(self, TH_LOG, address, size, 0);
 }

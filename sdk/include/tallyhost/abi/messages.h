@@ -13,6 +13,7 @@
 //   output(address, size)                    appends to the export's output
 //   next_partition() -> 0 or a depth         moves to the next partition; call it before the first chunk too
 //   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
+//   offer_rows(address) -> taken             offers an Offer (chunk.h) to the runtime; 1 if it took the rows
 //   log(address, size)                       one line for the node's log
 //   fail(Failure, address, size)             ends the invocation, with a message; does not return
 // Every parameter and result is an i32.
@@ -25,7 +26,8 @@
 
 namespace tallyhost::abi {
 
-inline constexpr std::uint32_t kVersion = 1;
+// Version 2 added offer_rows. Guests of every earlier version still run.
+inline constexpr std::uint32_t kVersion = 2;
 
 enum class Failure : std::uint8_t { trap, memory, overflow, keys };
 

@@ -25,6 +25,7 @@ class PartitionKeys {
 
   void start_partition() {
     for (ColumnState* const column : columns_) column->is_noted = true;
+    left_ = nullptr;
     list_.clear();
     index_.clear();
     next_ = 0;
@@ -59,9 +60,16 @@ class PartitionKeys {
     }
   }
 
-  void leave_to_top(ColumnState& column) const { column.is_noted = column.is_noted || for_one_top_; }
-  // True if the top may have keys that are not here. It must then note them, and later ones are listed.
-  bool take_over_from_top() { return std::exchange(for_one_top_, false); }
+  void leave_to_top(ColumnState& column) {
+    column.is_noted = column.is_noted || for_one_top_;
+    left_ = &column;
+  }
+  // True if the top may have keys that are not here. It must then note them, and later ones are listed. So are those of
+  // the current chunk, which the top may have passed on to the runtime.
+  bool take_over_from_top() {
+    if (for_one_top_ && left_ != nullptr) left_->is_noted = false;
+    return std::exchange(for_one_top_, false);
+  }
 
   // For a key of several parts, whether any of them is a partition key.
   template <class Key>
@@ -138,6 +146,7 @@ class PartitionKeys {
   std::size_t next_ = 0;  // In the list, just past the last key that was asked about.
   IntIndex<> index_;
   bool for_one_top_;
+  ColumnState* left_ = nullptr;  // The last that was left to the top, in this partition.
 };
 
 // Set while a stage runs that has a LocalTop or several inputs.

@@ -58,8 +58,9 @@ void write_partial(Partial& partial) {
 
 template <class Partial>
 void set_depth(Partial& partial, std::uint32_t depth) {
-  each_field(partial, [depth](std::string_view /*name*/, auto& member) {
-    if constexpr (requires { member.set_depth(depth); }) member.set_depth(depth);
+  each_field(partial, [depth, position = 0U](std::string_view /*name*/, auto& member) mutable {
+    if constexpr (requires { member.set_depth(depth, position); }) member.set_depth(depth, position);
+    ++position;
   });
 }
 

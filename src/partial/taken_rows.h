@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "partial/slice_partial.h"
+
+namespace th {
+
+// The rows that a function offered instead of listing them (abi::Offer), abridged as they come. One thread.
+class TakenRows {
+ public:
+  // The rosters outlive it.
+  TakenRows(const Rosters& rosters, double expected_rows) : rosters_(rosters), expected_rows_(expected_rows) {}
+
+  // False leaves the rows to the function's output, as it does while their tally may yet stay whole.
+  bool take(std::uint32_t position, std::span<const std::int64_t> keys, std::span<const std::int64_t> values);
+  bool empty() const { return cells_.empty(); }
+  // Once. `like` is an output of the function, and gives the layout.
+  Result<SlicePartial> finish(const SlicePartial& like);
+
+ private:
+  const Rosters& rosters_;
+  const double expected_rows_;
+  std::map<std::uint32_t, std::size_t> offered_;  // By position, like the next.
+  std::map<std::uint32_t, Seating::Cells> cells_;
+};
+
+}  // namespace th
