@@ -199,7 +199,12 @@ class Host {
     }
     TH_CHECK(world_.run_until([&] { return left == 0; }));
     for (std::size_t at = 0; at < jobs.size(); ++at) {
-      EXPECT_EQ(seen(outcomes[at], jobs[at]).partial, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
+      const auto got = seen(outcomes[at], jobs[at]).partial;
+      if (got == "tallies_gone") {
+        expect_same_with_runner(jobs[at], all, {}, 1);
+      } else {
+        EXPECT_EQ(got, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
+      }
     }
     return outcomes;
   }

@@ -75,14 +75,14 @@ void learn_from(Shelf& shelf, Family& family, Range window, const Slice& whole) 
 
 // For a top-K question that the listed keys cannot answer: the same moment again, with whole tallies.
 std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope,
-                                            double expected_rows) {
+                                            double rows) {
   return [shelf = std::move(shelf), family = order.family, program = order.setup.program, scope = std::move(scope),
           window = order.window, band = order.band, budget = order.setup.job.budget, deadline = order.setup.deadline,
-          expected_rows]() -> Result<Partial> {
+          rows]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
-    WindowSum sums(*shelf, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
+    WindowSum sums(*shelf, scope, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
     const Result<Slice> whole = sum_and_remember(sums, scope, window);
-    family->note_failure(expected_rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
+    family->note_failure(rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
     // The coordinator then orders the partitions again, and that order does not abridge.
     if (!whole) return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
     learn_from(*shelf, *family, window, *whole);
@@ -119,7 +119,8 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
 
   WindowSum sums(
-      *shelf, {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
+      *shelf, scope,
+      {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
   if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {
@@ -128,21 +129,22 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const auto recalled = job.wants_receipt ? std::nullopt : sums.recall(scope, order.window).value_or(std::nullopt);
   Result<Slice> sum = recalled ? *recalled : add_up();
   if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
+  if (sum && rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
   // Bounds that would not prove this host's own top will not prove that of all hosts.
   if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
     TH_PROBE("slices.bounds_too_loose");
-    family.note_failure(expected_rows, Family::Failure::mended);
+    family.note_failure(sum ? static_cast<double>(sum->rows) : expected_rows, Family::Failure::mended);
     order.abridges = false;
     sums.stop_abridging();
     sum = add_up();
   }
   if (!sum) return stall_of(sums, scope);
   if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
-  if (rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
+  if (sums.rosters() != nullptr && !recalled) family.note_success(static_cast<double>(sum->rows));
   if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, *sum);
 
   Abridgement abridgement = sum->partial.abridgement(sum->rows);
-  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows);
+  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, static_cast<double>(sum->rows));
   OrderRun::Outcome outcome{
       .disclosure =
           sum->partial.listed().disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement)),

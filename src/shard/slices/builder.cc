@@ -6,13 +6,13 @@
 namespace th::slices {
 namespace {
 
-// A turn makes about one leaf, so that its decoded rows are still in the CPU's cache for the next family's turn.
-constexpr Duration kUsualTurn = 1ms;
+// A turn makes one leaf for up to this many chores, in a tenth of a millisecond each.
+constexpr std::size_t kMostErrands = 96;
+constexpr Duration kUsualErrand = 100us;
 
-// Turns come no further back while they mend newer slices, or take partitions one by one. If that is so for this many
-// more than the rest, for each partition, slices are being evicted as fast as they are made,
-constexpr int kSpareTurns = 16;
-// and the family's orders scan for a while. It is long beside the turns that finding out again will cost.
+// A chore that has read its window this many times is losing its slices as fast as it makes them. Its family's orders
+// then scan for a while, which is long beside the turns that finding out again will cost.
+constexpr double kMostPasses = 3;
 constexpr Duration kRestWithoutRoom = 30s;
 constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 
@@ -20,22 +20,6 @@ constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 constexpr int kRepeatedWishes = 2;
 // Each turn looks at all of them. It is several for each habit of a busy host.
 constexpr std::size_t kMostChores = 512;
-
-// As are a sliding window and its next position.
-bool are_alike(Range a, Range b) { return length(a & b) >= 0.9 * length(a | b); }
-
-// How far back it came, or nothing if no more is to be done.
-std::optional<std::int64_t> take_turn(Shelf& shelf, const Builder::Wish& wish,
-                                      const std::shared_ptr<Timeline>& timeline) {
-  const Instant now = shelf.env.loop.now();
-  const Scope scope{timeline, timeline->catch_up({}, wish.family->columns(), now)};
-  if (!scope.moment) return std::nullopt;
-  WindowSum sums(shelf, {*wish.family, *wish.program, wish.family->job().budget,
-                         now + shelf.env.limits.longest_deadline, shelf.sizes.leaf});
-  if (wish.abridges && !sums.abridge(scope, wish.window)) return std::nullopt;
-  if (sums.prepare(scope, wish.window) || !sums.stall()) return std::nullopt;
-  return sums.stall()->order;
-}
 
 }  // namespace
 
@@ -47,14 +31,13 @@ Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
                                             "Workers' time in making slices apart from any call")) {}
 
 void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done) {
-  const auto waiter = std::make_shared<Waiter>(wish.window, timelines.size(), std::move(done));
+  const auto waiter = std::make_shared<Waiter>(wish.window, wish.wanted_until, timelines.size(), std::move(done));
   for (const std::shared_ptr<Timeline>& timeline : timelines) {
     const Key next{wish.family->id(), timeline->id(), wish.abridges, ++last_number_};
     const auto end = chores_.lower_bound(next);
     const auto alike = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
-                                    [&](const auto& each) { return are_alike(each.second.wish.window, wish.window); });
+                                    [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
     Chore& chore = (alike != end ? alike : chores_.try_emplace(end, next, wish, timeline))->second;
-    if (alike == end) chore.spare_turns = kSpareTurns * std::ssize(timeline->moment()->members());
     chore.wish.window = chore.wish.window | wish.window;
     chore.wish.pace = std::max(chore.wish.pace, wish.pace);
     chore.wish.wanted_until = std::max(chore.wish.wanted_until, wish.wanted_until);
@@ -81,56 +64,74 @@ void Builder::drop_abandoned() {
 
 void Builder::start_turns() {
   Env& env = shelf_->env;
-  while (running_ < std::min<std::size_t>(env.executor.width(Pool::scan), chores_.size())) {
+  while (running_ < env.executor.width(Pool::scan) && !chores_.empty()) {
     const auto urgency = [now = env.loop.now()](const auto& each) {
       const Chore& chore = each.second;
       const bool repeated = chore.wishes == kRepeatedWishes;
       return std::tuple(!chore.running, chore.wish.pace, repeated, repeated || chore.wish.wanted_until > now,
-                        chore.reached, each.first.timeline);
+                        chore.reached(), each.first.timeline);
     };
-    auto& [key, chore] = *std::ranges::max_element(chores_, {}, urgency);
-    if (chore.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending())) return;
-    chore.running = true;
-    ++running_;
-    scheduler_.submit(kUpkeepFlow, kUsualTurn, Scheduler::Place::back,
-                      [this, &loop = env.loop, shelf = shelf_, key, wish = chore.wish, timeline = chore.timeline] {
-                        const Instant began = loop.now();
-                        const auto reached = take_turn(*shelf, wish, timeline);
-                        loop.post([this, key, window = wish.window, reached, took = loop.now() - began] {
-                          worked_s_.Increment(std::chrono::duration<double>(took).count());
-                          rest_.start(kGentleRest * took, [this] { start_turns(); });
-                          end_turn(key, window, reached);
-                        });
-                      });
+    const Chore& first = std::ranges::max_element(chores_, {}, urgency)->second;
+    if (first.running || (first.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending()))) return;
+    start_turn(first);
   }
 }
 
-void Builder::end_turn(const Key& key, Range window, std::optional<std::int64_t> reached) {
-  --running_;
+void Builder::start_turn(const Chore& first) {
+  std::vector<Key> keys;
+  std::vector<Errand> errands;
+  for (auto& [key, chore] : chores_) {
+    const bool joins = !chore.running && chore.next == first.next && keys.size() + 1 < kMostErrands;
+    if (!joins && &chore != &first) continue;
+    chore.running = true;
+    keys.push_back(key);
+    errands.push_back({chore.wish.family, chore.wish.program, chore.timeline, chore.wish.window, chore.wish.abridges,
+                       chore.wish.pace == Pace::gentle});
+  }
+  ++running_;
+  const Duration expected = kUsualErrand * std::ssize(errands);
+  auto turn = [this, shelf = shelf_, leaf = first.next, keys = std::move(keys),
+               errands = std::move(errands)]() mutable {
+    const Instant began = shelf->env.loop.now();
+    std::vector<Leaf> next = sweep(*shelf, leaf, errands);
+    shelf->env.loop.post([this, keys = std::move(keys), errands = std::move(errands), next = std::move(next),
+                          took = shelf->env.loop.now() - began] {
+      worked_s_.Increment(std::chrono::duration<double>(took).count());
+      rest_.start(kGentleRest * took, [this] { start_turns(); });
+      --running_;
+      std::vector<std::shared_ptr<Waiter>> served;
+      for (std::size_t at = 0; at < keys.size(); ++at) end_errand(keys[at], errands[at].window, next[at], served);
+      start_turns();
+      for (const std::shared_ptr<Waiter>& waiter : served) {
+        if (--waiter->chores_left == 0) waiter->done();
+      }
+    });
+  };
+  scheduler_.submit(kUpkeepFlow, expected, Scheduler::Place::back, std::move(turn));
+}
+
+void Builder::end_errand(const Key& key, Range window, Leaf next, std::vector<std::shared_ptr<Waiter>>& served) {
+  const Instant now = shelf_->env.loop.now();
   Chore& chore = chores_.at(key);
   chore.running = false;
-  chore.reached = reached.value_or(INT64_MAX);
-  if (reached && *reached < chore.furthest) {
-    chore.furthest = *reached;
-    chore.spare_turns += std::ssize(chore.timeline->moment()->members());
-  } else if (reached && --chore.spare_turns < 0) {
+  chore.next = std::move(next);
+  if (chore.next) chore.read_rows += chore.next->rows;
+  if (const auto moment = chore.timeline->moment(); chore.next &&
+                                                    chore.read_rows > kMostPasses * moment->guess_rows(window) &&
+                                                    chore.read_rows > kMostPasses * moment->estimate_rows(window)) {
     TH_PROBE("slices.no_room");
-    chore.wish.family->rest_until(shelf_->env.loop.now() + kRestWithoutRoom);
-    reached.reset();
+    chore.wish.family->rest_until(now + kRestWithoutRoom);
+    chore.next.reset();
     window = Range::all();
   }
 
-  std::vector<std::shared_ptr<Waiter>> served;
   std::erase_if(chore.waiters, [&](const std::shared_ptr<Waiter>& waiter) {
-    if (!window.contains(waiter->window) || (reached && *reached >= waiter->window.min)) return false;
+    if (waiter->wanted_until < now) return true;
+    if (!window.contains(waiter->window) || (chore.next && chore.reached() >= waiter->window.min)) return false;
     served.push_back(waiter);
     return true;
   });
-  if (!reached && chore.waiters.empty()) chores_.erase(key);
-  start_turns();
-  for (const std::shared_ptr<Waiter>& waiter : served) {
-    if (--waiter->chores_left == 0) waiter->done();
-  }
+  if (!chore.next && chore.waiters.empty()) chores_.erase(key);
 }
 
 }  // namespace th::slices

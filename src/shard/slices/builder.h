@@ -1,7 +1,7 @@
 #pragma once
 
 #include "shard/scheduler.h"
-#include "shard/slices/window_sum.h"
+#include "shard/slices/sweep.h"
 
 namespace prometheus {
 class Counter;
@@ -13,8 +13,9 @@ namespace th::slices {
 inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 
 // Makes the slices of long windows in short turns. Windows that are asked for again and again go first, then those that
-// somebody still waits for, and then the rest. Within each kind, the chore that has come least far back goes next. So
-// families go through a table side by side, and its rows are decoded once for all of them. Loop thread only.
+// somebody still waits for, and then the rest. Within each kind, the chore that has come least far back goes next. A
+// turn makes its next leaf for every chore that lacks it, so families go through a table side by side. Loop thread
+// only.
 class Builder {
  public:
   // Gentle chores run one at a time, when there are no others, and leave most of a core to calls.
@@ -31,7 +32,8 @@ class Builder {
 
   Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler);
 
-  // Calls `done` later, once the window's slices are made on all the timelines, or cannot be.
+  // Calls `done` later, once the window's slices are made on all the timelines, or cannot be. After `wanted_until` it
+  // may drop it instead.
   void build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done);
   // Urgently, in some part of this window.
   bool is_building(const Family& family, Range window) const;
@@ -39,6 +41,7 @@ class Builder {
  private:
   struct Waiter {
     Range window;
+    Instant wanted_until;
     std::size_t chores_left = 0;
     Task done;
   };
@@ -46,15 +49,17 @@ class Builder {
     std::uint64_t family = 0;
     std::uint64_t timeline = 0;
     bool abridges = false;
-    std::uint64_t number = 0;  // Windows that are not much alike have a chore each.
+    std::uint64_t number = 0;  // Windows that do not overlap have a chore each.
     auto operator<=>(const Key&) const = default;
   };
+  using Leaf = std::optional<WindowSum::Stall>;
   struct Chore {
+    std::int64_t reached() const { return next ? next->leaf.max : INT64_MAX; }
+
     Wish wish;  // Its window contains those of all its waiters.
     std::shared_ptr<Timeline> timeline;
-    std::int64_t reached = INT64_MAX;
-    std::int64_t furthest = INT64_MAX;
-    std::int64_t spare_turns = 0;  // That may yet come no further.
+    Leaf next;             // Nothing until a turn has found out.
+    double read_rows = 0;  // With those of the next leaf.
     int wishes = 0;
     bool running = false;
     std::vector<std::shared_ptr<Waiter>> waiters;
@@ -62,7 +67,8 @@ class Builder {
 
   void drop_abandoned();
   void start_turns();
-  void end_turn(const Key& key, Range window, std::optional<std::int64_t> reached);
+  void start_turn(const Chore& first);
+  void end_errand(const Key& key, Range window, Leaf next, std::vector<std::shared_ptr<Waiter>>& served);
 
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;

@@ -14,6 +14,10 @@ namespace {
 constexpr int kDoubtOfAFailure = 256;
 constexpr int kTrustOfASuccess = 16;
 constexpr int kMostDoubt = 4 * kDoubtOfAFailure;
+// Fine slices make edges four to six times shorter, and take as many times the memory. So a family needs several odd
+// windows, and one in this many of the node's.
+constexpr std::uint64_t kOddWindowsForFineSlices = 4;
+constexpr std::uint64_t kMostFineFamilies = 16;
 // Learnt keys lengthen every slice, so beyond this many times the buckets the rosters start afresh.
 constexpr std::uint64_t kMostLearntKeysForABucket = 1;
 // A new era costs all of a family's slices, which only a window of this many leaves is worth.
@@ -70,6 +74,14 @@ std::size_t Family::octave(double rows) {
   return std::min(static_cast<std::size_t>(std::ilogb(std::max(rows, 1.0))), kOctaves - 1);
 }
 
+void Family::note_odd_window(std::uint64_t all) {
+  if (odd_windows_++ == 0) all_odd_before_ = all - 1;
+}
+
+bool Family::deserves_fine_slices(std::uint64_t all) const {
+  return odd_windows_ >= kOddWindowsForFineSlices && odd_windows_ * kMostFineFamilies + all_odd_before_ >= all;
+}
+
 bool Family::should_abridge(double rows) {
   if (rows < sizes_.abridged) return false;
   const std::lock_guard lock(mutex_);
@@ -84,6 +96,7 @@ void Family::note_failure(double rows, Failure failure) {
   int& doubt = doubts_[octave(rows)];
   doubt = failure == Failure::mended ? std::min(doubt + kDoubtOfAFailure, kMostDoubt) : kMostDoubt;
   owes_lesson_ = owes_lesson_ || rows >= sizes_.leaf;
+  if (rows >= sizes_.turn) abridges_long_ = false;
 }
 
 Family::Seeding Family::rosters_for(std::span<const PartitionId> partitions) {
@@ -105,6 +118,7 @@ void Family::seed(const Seeding& seeding, const SlicePartial& sample) {
   auto seeded = std::make_shared<const Rosters>(seeding.rosters->seeded(sample.views()));
   const std::lock_guard lock(mutex_);
   if (rosters_ != seeding.rosters) return;
+  if (rosters_->empty() && !seeded->empty()) abridges_long_ = true;
   rosters_ = std::move(seeded);
   sampled_.insert(seeding.unsampled.begin(), seeding.unsampled.end());
 }

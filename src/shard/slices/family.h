@@ -51,12 +51,22 @@ class Family {
   double selectivity() const { return selectivity_; }
   void note_selectivity(double share) { selectivity_ = share; }
 
+  // An *odd* window is long, is asked for once, and ends inside a leaf, whose rows it then has to read. `all` counts
+  // those of all the node's families. The few families with a good share of them get the children of their leaves too.
+  void note_odd_window(std::uint64_t all);
+  bool deserves_fine_slices(std::uint64_t all) const;
+
   // While its slices do not fit the store, its orders scan.
   bool rests(Instant now) const { return now < rests_until_.load(); }
   void rest_until(Instant end) { rests_until_ = end; }
 
   // Whether an order with about this many matching rows should abridge its tops. Counts the order.
   bool should_abridge(double rows);
+  // True from the first sample of its tops, and false from a failure over a long window until the next success.
+  bool abridges_long_windows() const { return abridges_long_; }
+  void note_success(double rows) {
+    if (rows >= sizes_.turn) abridges_long_ = true;
+  }
   enum class Failure : std::uint8_t { mended, too_large_to_mend };
   // Abridged tops of that size did not prove the answer.
   void note_failure(double rows, Failure failure);
@@ -85,6 +95,9 @@ class Family {
   std::array<std::array<std::atomic<std::uint64_t>, kOctaves>, 2> slice_bytes_{};
   std::atomic<double> selectivity_ = 1;
   std::atomic<Instant> rests_until_;
+  std::atomic<std::uint64_t> odd_windows_ = 0;
+  std::atomic<std::uint64_t> all_odd_before_ = 0;  // Its first.
+  std::atomic<bool> abridges_long_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   std::array<int, kOctaves> doubts_{};

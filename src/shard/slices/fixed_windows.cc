@@ -37,8 +37,8 @@ Result<std::optional<Slice>> WindowSum::recall(const Scope& scope, Range window)
 
 void WindowSum::remember(const Scope& scope, Range window, const Slice& whole) {
   // With fewer rows, a host's own leaders too often lack a key that leads on all hosts together.
-  if (setup_.band != nullptr || static_cast<double>(whole.rows) < sizes_.of_a_partition) return;
-  const Cut parts = cut(window, level_within(sizes_.made_at_first_sight / scope.moment->density()));
+  if (setup_.band != nullptr || static_cast<double>(whole.rows) < sizes_.many) return;
+  const Cut parts = cut(window, level_within(sizes_.small / scope.moment->density()));
   const bool aligned = parts.before.empty() && parts.after.empty();
   if (!aligned && !shelf_.sightings.seen_before({setup_.family.id(), std::uint64_t(window.min), window.spread()}))
     return;

@@ -16,6 +16,7 @@ struct Shelf {
   SliceStore store;
   Timelines timelines;
   Sightings sightings;
+  std::atomic<std::uint64_t> odd_windows = 0;  // Of all families; see Family::note_odd_window().
 };
 
 }  // namespace th::slices

@@ -14,6 +14,7 @@ class Sightings {
  public:
   // Notes the thing that these numbers name.
   bool seen_before(std::initializer_list<std::uint64_t> numbers) { return count(numbers) != 1; }
+  bool seen_often(std::initializer_list<std::uint64_t> numbers, std::uint32_t times) { return count(numbers) >= times; }
   // The same, but true at every nth sight. `n` is a power of two, up to 128.
   bool is_nth(std::initializer_list<std::uint64_t> numbers, std::uint32_t n) { return count(numbers) % n == 0; }
 

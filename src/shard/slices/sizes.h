@@ -6,20 +6,28 @@
 
 namespace th::slices {
 
-// Every size in rows that slicing goes by. All follow from Limits::slice_rows, which tests shrink; the comments give
-// the values at its default. Reading a row takes 2 to 10 ns, and adding a slice to a sum 1 to 3 µs.
+// Every size in rows that slicing goes by. Nearly all follow from Limits::slice_rows, which tests shrink; the comments
+// give the values at its default. Reading a row takes 2 to 10 ns, and adding a slice to a sum 1 to 3 µs.
 struct Sizes {
-  explicit Sizes(const Limits& limits) : leaf(limits.slice_rows) {}
+  explicit Sizes(const Limits& limits)
+      : leaf(limits.slice_rows), cached(static_cast<double>(limits.row_cache_bytes) / 32) {}
 
   // 262,144. A slice with more is made from its children. A partition's year then has some thousands of slices.
   double leaf;
-  // 32,768. With this many for each partition, a slice belongs to the partition and so outlives a change of leader.
-  double of_a_partition = leaf / 8;
-  // 16,384. A smaller slice is made only where a window has been cut before, as its fixed cost would show.
-  double made_at_first_sight = leaf / 16;
+  // 33 million. The columns that are read of a table with more would not fit half of the row cache.
+  double cached;
+  // 32,768. With this many, rows repeat their keys enough to be worth a tally, and a window is worth keeping ready.
+  double many = leaf / 8;
+  // 131,072. A host's slice with fewer is made only where windows keep being cut, as it costs a visit to each
+  // partition.
+  double made_at_first_sight = leaf / 2;
+  // 16,384. Making a slice of up to this many takes no longer than handing it to another task.
+  double small = leaf / 16;
   // 8,192. A function that lists its rows gets about this many at a time, which stay in the CPU's cache.
   double step = leaf / 32;
-  // 4,096. With fewer rows that match, whole tallies cost no more than abridged ones.
+  // 32,768. Families that make a leaf together take this many rows in turn, which stay in the CPU's second cache.
+  double shared = leaf / 8;
+  // 4,096. With fewer rows that match, tops stay whole (see Rosters).
   double abridged = leaf / 64;
   // 1,024. An edge of up to this many costs about as much as the invocation that reads it.
   double edge = leaf / 256;
@@ -33,9 +41,7 @@ struct Sizes {
   double bytes_for_a_row = 2 * Limits().slice_rows / leaf;
   // Up to this many rows are read from pages. More are worth a visit to each partition, which costs about as much as an
   // edge.
-  double paged(std::size_t partitions) const {
-    return std::max(made_at_first_sight, edge * static_cast<double>(partitions));
-  }
+  double paged(std::size_t partitions) const { return std::max(small, edge * static_cast<double>(partitions)); }
   // The most in a page: enough to pay for those visits, and at most 65,536, which take 2 ms to sort.
   double page(std::size_t partitions) const { return std::min(2 * paged(partitions), leaf / 4); }
   // 2,048. See Rosters. With half as many, a top of accounts under Zipf 0.8 failed to prove itself over weeks.

@@ -51,6 +51,11 @@ void SliceStore::put(const Key& key, Found kept, double cost_rows) {
   while (!entries_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) step();
 }
 
+void SliceStore::slight(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto place = places_.find(key); place != places_.end()) entries_[place->second].lives = 0;
+}
+
 void SliceStore::step() {
   if (hand_ >= entries_.size()) hand_ = 0;
   if (entries_[hand_].lives-- == 0) {

@@ -115,7 +115,7 @@ void Slicer::keep_families_of(absl::FunctionRef<bool(const Digest&)> wanted) {
 
 void Slicer::note_habit(const Pending& pending) {
   const SliceOrder& order = pending.order;
-  if (order.rows < shelf_->sizes.of_a_partition * static_cast<double>(order.setup.shards.size())) return;
+  if (order.rows < shelf_->sizes.many * static_cast<double>(order.setup.shards.size())) return;
   const auto found = families_.find(pending.family_name);
   if (found == families_.end()) return;
   Known& known = found->second;

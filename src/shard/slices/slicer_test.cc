@@ -83,9 +83,32 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
   for (const char* probe : {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract",
                             "slices.made_whole", "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted",
                             "slices.order_waited", "slices.changes_forgotten", "slices.history_replaced",
-                            "slices.cross_checked", "slices.fixed_window_recalled"}) {
+                            "slices.cross_checked", "slices.fixed_window_recalled", "slices.rows_taken"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
+}
+
+// Their leaves are made side by side, and those of the family with the most odd windows from finer slices.
+TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({16, 64, 256}));
+    if (host.random().chance(0.5)) host.world().limits().row_cache_bytes = 16_KiB;
+    const std::array<std::string, 4> filters{"", R"(,"least":5)", R"(,"label":"1")", R"(,"lowest_grade":90)"};
+    const auto job = [&](std::uint32_t route, const std::string& filter) {
+      return Host::job_for(route, R"("k":2)" + random_window(host, 1 + host.below(kSpan)) + filter);
+    };
+    for (int burst = 0; burst < 4; ++burst) {
+      std::vector<Job> jobs;
+      for (int i = 0; i < 8; ++i) jobs.push_back(job(seed % kRoutes, ""));
+      for (int i = 0; i < 16; ++i) jobs.push_back(job(host.below(kRoutes), host.random().pick(filters)));
+      host.expect_same_in_a_burst(jobs);
+      for (int i = 0; i < 20; ++i) change_rows(host, 0.5);
+    }
+  }
+  for (const char* probe : {"slices.leaf_shared", "slices.leaf_made_finely"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
 // The rows that the function got.

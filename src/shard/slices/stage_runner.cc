@@ -6,27 +6,32 @@ namespace th::slices {
 
 Result<Slice> StageRunner::run(std::span<const Reading> readings, std::uint32_t depth) {
   Slice all;
-  TH_TRY(run_in_steps(readings, depth, INFINITY, [&](Slice only) { all = std::move(only); }));
+  TH_TRY(run_in_steps(readings, depth, INFINITY, nullptr, [&](Slice only) -> Result<> {
+    all = std::move(only);
+    return {};
+  }));
   return all;
 }
 
 Result<> StageRunner::run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows,
-                                   absl::FunctionRef<void(Slice)> take) {
+                                   TakenRows* taken, absl::FunctionRef<Result<>(Slice)> take) {
   readings_ = readings;
-  depth_ = depth == SlicePartial::kListed && !program_.manifest().stages[job_.stage].lists_rows ? SlicePartial::kTallied
-                                                                                                : depth;
+  depth_ = depth == SlicePartial::kListed && !lists_rows() ? SlicePartial::kTallied : depth;
+  taken_ = taken;
   next_ = 0;
   scan_ = nullptr;
   do {
-    const Duration time_left = deadline_ - loop_.now();
+    const Duration time_left = setup_.deadline - setup_.loop.now();
     if (time_left <= 0us) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
     opened_ = drained_ = false;
     rows_due_ = step_rows;
+    offers_ = Offers::none;
     const std::uint64_t rows_before = all_rows_;
-    Bytes output = TH_TRY(program_.run_partitions(job_.stage, job_.args, *this, {budget_, time_left}));
+    Bytes output =
+        TH_TRY(setup_.program.run_partitions(setup_.job.stage, setup_.job.args, *this, {setup_.budget, time_left}));
     // Such a function's partial is not that of the range, and may not be for parts of it either.
     if (!drained_) return fail(Code::failed, "function_trapped", "it left rows unread");
-    take({TH_TRY(SlicePartial::read(std::move(output), depth_)), all_rows_ - rows_before});
+    TH_TRY(take({TH_TRY(SlicePartial::read(std::move(output), depth_)), all_rows_ - rows_before}));
   } while (!readings_.empty());
   return {};
 }
@@ -37,6 +42,7 @@ Result<> StageRunner::bind(const ScanSpec& input, const rows::TableVersion& tabl
       scans_, [&](const Bound& each) { return each.input == &input && &each.scan->shape() == shape.get(); });
   if (bound == scans_.end()) bound = scans_.insert(bound, {&input, TH_TRY(rows::TableScan::bind(input, shape, 0))});
   scan_ = bound->scan.get();
+  scan_->pass_pages_to(setup_.passing);
   return {};
 }
 
@@ -60,11 +66,19 @@ Result<bool> StageRunner::open_next() {
   return false;
 }
 
+bool StageRunner::take_rows(std::uint32_t tally, std::span<const std::int64_t> keys,
+                            std::span<const std::int64_t> values) {
+  const bool taken = taken_ != nullptr && taken_->take(tally, keys, values);
+  offers_ = taken && offers_ != Offers::declined ? Offers::all_taken : Offers::declined;
+  return taken;
+}
+
 Result<std::uint32_t> StageRunner::next_chunk(std::uint32_t /*input*/, std::span<std::byte> buffer) {
+  if (std::exchange(offers_, Offers::none) == Offers::all_taken) rows_due_ += chunk_rows_;
   while (opened_ && rows_due_ > 0 && (scan_ != nullptr || TH_TRY(open_next()))) {
     const std::uint32_t rows = TH_TRY(scan_->next(buffer, [](std::uint32_t) { return false; }));
     all_rows_ += rows;
-    rows_due_ -= rows;
+    rows_due_ -= chunk_rows_ = rows;
     if (rows > 0) return rows;
     scan_ = nullptr;
   }

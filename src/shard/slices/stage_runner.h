@@ -1,5 +1,6 @@
 #pragma once
 
+#include "partial/taken_rows.h"
 #include "rows/table_scan.h"
 #include "sandbox/program.h"
 #include "shard/slices/change_log.h"
@@ -21,15 +22,27 @@ struct Reading {
 // Runs a family's function over some readings, all as the rows of one partition. One thread.
 class StageRunner final : RowSource {
  public:
-  // All outlive it, and so do the readings' inputs. The budget stands in place of the job's.
-  StageRunner(const Loop& loop, const Program& program, const Job& job, const abi::Budget& budget, Instant deadline)
-      : loop_(loop), program_(program), job_(job), budget_(budget), deadline_(deadline) {}
+  // All outlive it, and so do the readings' inputs.
+  struct Setup {
+    const Loop& loop;
+    const Program& program;
+    const Job& job;
+    const abi::Budget& budget;  // In place of the job's.
+    Instant deadline;
+    rows::PassingPages* passing = nullptr;  // See BlockReader.
+  };
 
+  explicit StageRunner(const Setup& setup) : setup_(setup) {}
+
+  // Whether the function has any other output at SlicePartial::kListed.
+  bool lists_rows() const { return setup_.program.manifest().stages[setup_.job.stage].lists_rows; }
+  const abi::Budget& budget() const { return setup_.budget; }
   // `depth` is one of SlicePartial's. The slice's partial is of use only as a part of a sum.
   Result<Slice> run(std::span<const Reading> readings, std::uint32_t depth);
   // The same in steps of about this many rows, which keeps the instances small: one that has grown is dear to reset.
-  Result<> run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows,
-                        absl::FunctionRef<void(Slice)> take);
+  // Rows that go to `taken`, which may be null, are in no step's partial and do not end a step.
+  Result<> run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows, TakenRows* taken,
+                        absl::FunctionRef<Result<>(Slice)> take);
   // That the function was given, in all runs.
   std::uint64_t rows() const { return all_rows_; }
 
@@ -42,14 +55,12 @@ class StageRunner final : RowSource {
   Result<bool> next_partition() override { return !std::exchange(opened_, true); }
   std::uint32_t depth() const override { return depth_; }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
+  bool take_rows(std::uint32_t tally, std::span<const std::int64_t> keys,
+                 std::span<const std::int64_t> values) override;
   Result<bool> open_next();
   Result<> bind(const ScanSpec& input, const rows::TableVersion& table);
 
-  const Loop& loop_;
-  const Program& program_;
-  const Job& job_;
-  const abi::Budget& budget_;
-  const Instant deadline_;
+  const Setup setup_;
   absl::InlinedVector<Bound, 2> scans_;  // One for each input and shape.
   std::uint64_t all_rows_ = 0;
 
@@ -60,6 +71,10 @@ class StageRunner final : RowSource {
   rows::TableScan* scan_ = nullptr;
   bool opened_ = false;
   double rows_due_ = 0;  // In this step.
+  TakenRows* taken_ = nullptr;
+  std::uint32_t chunk_rows_ = 0;
+  enum class Offers : std::uint8_t { none, all_taken, declined };
+  Offers offers_ = Offers::none;  // Since the last chunk.
   bool drained_ = false;
 };
 

@@ -18,10 +18,16 @@ constexpr double kRowsLikeACopiedByte = 0.01;
 constexpr int kTiers = 3;
 // Making one costs a second sum, and its memory.
 constexpr std::uint32_t kWishesForAnInside = 2;
+// Small slices cost two or three times as much as reading their rows in one go.
+constexpr std::uint32_t kCutsForSmallSlices = 3;
 // Adding an abridged slice costs about as much as reading its keys as rows, so it pays at this many times the size.
 constexpr double kLargerIfAbridged = 4;
+// See `scans_`. This is the size of a leaf that is just too small to be abridged.
+constexpr double kSmallerIfScanned = 0.25;
 // A row of a page that a filter turns down costs about this share of one that passes.
 constexpr double kShareOfAPassingRow = 1.0 / 8;
+// And a row of a block that it turns down, this share of one that goes into a large whole tally.
+constexpr double kShareOfATalliedRow = 1.0 / 16;
 // The rows of a band are about this share of its window, and edges may as well be as long.
 constexpr double kShareOfABand = 1.0 / 64;
 
@@ -36,14 +42,22 @@ Range fitted(Range window, const Moment& moment) {
   return {window.min, std::min(window.max, orders.max)};
 }
 
+// The highest whose slices of one partition are made from rows, by the average partition.
+Level leaf_level(const Moment& moment, const Sizes& sizes) {
+  return level_within(sizes.leaf * static_cast<double>(moment.members().size()) / moment.density());
+}
+
 }  // namespace
 
-WindowSum::WindowSum(Shelf& shelf, Setup setup)
+WindowSum::WindowSum(Shelf& shelf, const Scope& scope, Setup setup)
     : shelf_(shelf),
       sizes_(shelf.sizes),
       setup_(setup),
       input_(setup.family.job().inputs[0]),
-      runner_(shelf.env.loop, setup.program, setup.family.job(), setup.budget, setup.deadline) {}
+      runner_({shelf.env.loop, setup.program, setup.family.job(), setup.budget, setup.deadline,
+               setup.shared_pages != nullptr                               ? setup.shared_pages
+               : static_cast<double>(scope.moment->rows()) > sizes_.cached ? &own_pages_
+                                                                           : nullptr}) {}
 
 Result<> WindowSum::abridge(const Scope& scope, Range window) {
   const Moment& moment = *scope.moment;
@@ -68,9 +82,14 @@ Result<> WindowSum::abridge(const Scope& scope, Range window) {
       return runner_.run(std::array{Reading{input_, members, {}, {orders}}}, SlicePartial::kTallied);
     };
     Slice sample = TH_TRY(sample_of(sizes_.leaf / 2));
+    const double sampled = std::min(sizes_.leaf / 2, moment.guess_rows({INT64_MIN, window.max}));
+    if (members.size() == partitions.size() && sampled >= sizes_.abridged) {
+      setup_.family.note_selectivity(static_cast<double>(sample.rows) / sampled);
+    }
     const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
     if (static_cast<double>(sample.rows) < sizes_.leaf / 8 && std::ranges::any_of(sample.partial.views(), ranked)) {
-      sample = TH_TRY(sample_of(sizes_.turn));
+      const double share = static_cast<double>(sample.rows + 1) / (sizes_.leaf / 2);
+      sample = TH_TRY(sample_of(std::min(sizes_.leaf / 4 / share, sizes_.largest_leaf)));
     }
     setup_.family.seed(seeding, sample.partial);
   }
@@ -84,11 +103,19 @@ Result<Slice> WindowSum::sum(const Scope& scope, Range window) {
     return add_up(scope, std::move(terms));
   }
   slides_ = shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), window.spread()});
+  if (const Cut parts = cut(window, leaf_level(moment, sizes_));
+      !slides_ && !parts.slices.empty() &&
+      (parts.before.overlaps(moment.dense()) || parts.after.overlaps(moment.dense()))) {
+    setup_.family.note_odd_window(++shelf_.odd_windows);
+  }
   window = fitted(window, moment);
 
   // Most of a window stays the same while it slides, so the sum of that inside is kept as well. The larger it is, the
   // dearer it is to make, and the longer the edges may be.
   const double rows = moment.guess_rows(window);
+  // By its length and not its rows: a window that reaches to a wild order has more leaves than could be visited.
+  scans_ = rosters_ == nullptr && setup_.family.abridges_long_windows() &&
+           is_quick_to_scan(moment.density() * length(window));
   edge_rows_ = std::max(sizes_.edge / std::max(setup_.family.selectivity(), kShareOfAPassingRow),
                         setup_.band != nullptr ? kShareOfABand * rows : 0);
   const auto bytes = static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows));
@@ -104,13 +131,49 @@ Result<> WindowSum::prepare(const Scope& scope, Range window) {
   return cover(scope, window, level_within(length(window)), terms);
 }
 
-SliceStore::Key WindowSum::key_of(const Scope& scope, Range range) const {
-  return {setup_.family.id(), scope.timeline->id(), rosters_ ? rosters_->era() : 0, range.min, range.max};
+Result<std::optional<RowSum>> WindowSum::begin_leaf(const Scope& scope, Range leaf) {
+  if (Terms terms; TH_TRY(add_kept(scope, leaf, terms))) return std::nullopt;
+  return RowSum(runner_, sizes_, rosters_.get(), scope.moment->guess_rows(leaf) * setup_.family.selectivity());
+}
+
+Result<> WindowSum::end_leaf(const Scope& scope, Range leaf, RowSum& rows) {
+  const double all_rows = scope.moment->estimate_rows(leaf);
+  keep(scope, leaf, TH_TRY(rows.finish()), all_rows, all_rows);
+  return {};
+}
+
+SliceStore::Key WindowSum::key_of(const Scope& scope, Range range, bool abridged) const {
+  return {setup_.family.id(), scope.timeline->id(), abridged ? rosters_->era() : 0, range.min, range.max};
+}
+
+// A slice of few keys stays whole under any rosters, and so serves both ways of summing.
+std::pair<SliceStore::Key, SliceStore::Found> WindowSum::find(const Scope& scope, Range range) const {
+  if (rosters_ != nullptr) {
+    const SliceStore::Key key = key_of(scope, range, true);
+    if (SliceStore::Found found = shelf_.store.find(key); found.slice) return {key, std::move(found)};
+  }
+  const SliceStore::Key key = key_of(scope, range, false);
+  SliceStore::Found found = shelf_.store.find(key);
+  if (found.slice && rosters_ != nullptr && !found.slice->partial.stays_whole(*rosters_)) found = {};
+  return {key, std::move(found)};
 }
 
 bool WindowSum::is_worth_keeping(double rows) const {
+  const double share = rosters_ != nullptr ? kLargerIfAbridged : scans_ ? kSmallerIfScanned : 1;
   return static_cast<double>(setup_.family.slice_bytes(rosters_ != nullptr, rows)) <=
-         rows * sizes_.bytes_for_a_row * (rosters_ != nullptr ? kLargerIfAbridged : 1);
+         rows * sizes_.bytes_for_a_row * share;
+}
+
+// Beyond this a plain run is better, which has all the workers and takes turns with other calls.
+bool WindowSum::is_quick_to_scan(double rows) const {
+  return rows * std::max(setup_.family.selectivity(), kShareOfATalliedRow) <= sizes_.turn;
+}
+
+// Slices of this level and higher ones belong to a partition each, and so outlive a change of leader.
+Level WindowSum::lowest_base_level(const Moment& moment) const { return leaf_level(moment, sizes_) - (fine_ ? 1 : 0); }
+
+std::size_t WindowSum::owners_of(const Moment& moment, Level level) const {
+  return moment.ordered() && level >= lowest_base_level(moment) ? moment.members().size() : 1;
 }
 
 // Covers the range by its inside at this level, if that is asked for often. Otherwise a coarser inside may be.
@@ -121,7 +184,7 @@ Result<> WindowSum::add_inside(const Scope& scope, Range range, Level level, int
   if (!TH_TRY(add_kept(scope, inside, sum))) {
     Terms terms;
     if (!TH_TRY(add_neighbour(scope, inside, level, terms))) {
-      const bool wanted = std::exchange(slides_, false) ||
+      const bool wanted = (slides_ && tiers == kTiers) ||
                           shelf_.sightings.is_nth(
                               {setup_.family.id(), scope.timeline->id(), std::uint64_t(inside.min), inside.spread()},
                               kWishesForAnInside);
@@ -160,36 +223,35 @@ Result<bool> WindowSum::add_neighbour(const Scope& scope, Range inside, Level le
 // With slices of this level and lower ones, and edges where those would be too small.
 Result<> WindowSum::cover(const Scope& scope, Range range, Level level, Terms& terms) {
   if (range.empty()) return {};
+  if (scans_) level = std::min(level, leaf_level(*scope.moment, sizes_));
   const double rows = level < 0 ? 0 : scope.moment->density() * static_cast<double>(width(level));
-  if (rows > edge_rows_ && is_worth_keeping(rows)) {
+  if (rows > edge_rows_ && is_worth_keeping(rows / static_cast<double>(owners_of(*scope.moment, level)))) {
     const Cut parts = cut(range, level);
     if (parts.slices.empty()) return cover(scope, range, level - 1, terms);
     const auto parent = static_cast<std::uint64_t>(slice_at(range.min, std::min(level + 1, kTopLevel)).min);
-    if (rows >= sizes_.made_at_first_sight ||
-        shelf_.sightings.seen_before({setup_.family.id(), scope.timeline->id(), parent, std::uint64_t(level)})) {
+    if (level >= lowest_base_level(*scope.moment) || rows >= sizes_.made_at_first_sight || slides_ ||
+        shelf_.sightings.seen_often({setup_.family.id(), scope.timeline->id(), parent, std::uint64_t(level)},
+                                    kCutsForSmallSlices)) {
       TH_TRY(cover(scope, parts.after, level - 1, terms));
       TH_TRY(add_slices(scope, parts.slices, level, terms));
       return cover(scope, parts.before, level - 1, terms);
     }
   }
-  // Partials that are as large as their rows gain nothing here, and a plain run has all the workers.
+  // Partials that are as large as their rows gain nothing here.
   const double edge_rows = scope.moment->guess_rows(range);
-  if (edge_rows > (terms.slices.empty() && level >= level_within(length(range)) ? sizes_.turn : sizes_.largest_leaf)) {
-    return not_by_slices();
-  }
+  const bool whole_window = terms.slices.empty() && level >= level_within(length(range));
+  if (!is_quick_to_scan(edge_rows) && (whole_window || edge_rows > sizes_.largest_leaf)) return not_by_slices();
   terms.edges.push_back(range);
   return {};
 }
 
 Result<> WindowSum::add_slices(const Scope& scope, Range slices, Level level, Terms& terms) {
   const Moment& moment = *scope.moment;
-  const std::size_t members = moment.members().size();
-  const double rows = moment.ordered() ? moment.density() * static_cast<double>(width(level)) : 0;
-  const bool apart = members > 1 && rows >= sizes_.of_a_partition * static_cast<double>(members);
+  const std::size_t owners = owners_of(moment, level);
   for (Range each = slices;; each.max = each.min - 1) {
     if (moment.ordered()) each.min = each.max - (width(level) - 1);
-    for (std::size_t member = 0; member < (apart ? members : 1); ++member) {
-      TH_TRY(add_slice(apart ? member_scope(scope, member) : scope, each, level, terms));
+    for (std::size_t member = 0; member < owners; ++member) {
+      TH_TRY(add_slice(owners > 1 ? member_scope(scope, member) : scope, each, level, terms));
     }
     if (each.min <= slices.min) return {};
   }
@@ -210,42 +272,50 @@ Result<> WindowSum::add_slice(const Scope& scope, Range range, Level level, Term
   const double rows = scope.moment->estimate_rows(range);
   Terms terms;
   // The newest slices come into a window one by one, before their parent does.
-  const auto has_children = [&] {
-    return shelf_.store.find(key_of(scope, slice_at(range.min, level - 1))).slice != nullptr;
-  };
-  if (level > 0 && (rows > sizes_.leaf ? is_worth_keeping(rows / kChildren) : has_children())) {
+  const auto has_children = [&] { return find(scope, slice_at(range.min, level - 1)).second.slice != nullptr; };
+  if (level > 0 && ((rows > sizes_.leaf && is_worth_keeping(rows / kChildren)) || has_children())) {
     TH_TRY(add_slices(scope, range, level - 1, terms));
   } else if (rows > sizes_.largest_leaf) {
     return not_by_slices();
-  } else if (spent_rows_ >= setup_.allowance_rows && rows > sizes_.made_at_first_sight) {
-    stall_ = {range.max, scope.timeline};
+  } else if (spent_rows_ >= setup_.allowance_rows && rows > sizes_.small) {
+    stall_ = {scope.timeline, range, rows};
     return not_by_slices();
   } else {
     spent_rows_ += rows;
     terms.edges = {range};
   }
+  const bool has_parts = !terms.slices.empty();
   sum.slices.push_back(keep(scope, range, TH_TRY(add_up(scope, std::move(terms))), rows, rows));
+  if (setup_.stands_by && has_parts && rows <= sizes_.turn) slight_children(scope, range, level);
   return {};
+}
+
+void WindowSum::slight_children(const Scope& scope, Range range, Level level) {
+  for (Range each = slice_at(range.min, level - 1);; each = slice_at(each.max + 1, level - 1)) {
+    shelf_.store.slight(find(scope, each).first);
+    if (each.max >= range.max) return;
+  }
 }
 
 WindowSum::Shared WindowSum::keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows) {
   setup_.family.note_slice(rosters_ != nullptr, rows, made.partial.size_bytes());
   auto shared = std::make_shared<const Slice>(std::move(made));
-  shelf_.store.put(key_of(scope, range), {.slice = shared, .position = scope.moment->position()}, cost_rows);
+  shelf_.store.put(key_of(scope, range, shared->partial.abridged()),
+                   {.slice = shared, .position = scope.moment->position()}, cost_rows);
   return shared;
 }
 
 // False if the slice has to be made. One that only lacks a few rows stays as it is, and those are read with the edges.
 Result<bool> WindowSum::add_kept(const Scope& scope, Range range, Terms& terms) {
-  const SliceStore::Key key = key_of(scope, range);
-  SliceStore::Found found = shelf_.store.find(key);
+  auto [key, found] = find(scope, range);
   const std::uint64_t position = scope.moment->position();
   if (found.slice && found.position != position && !planted(PlantedFault::stale_slice)) {
     auto patch = scope.timeline->patch(range, found.position, position);
     if (!patch) return false;
     if (patch->removed.empty() && !patch->added.empty() && rows_in(patch->added) < sizes_.newer && patch->lasts) {
       std::ranges::move(patch->added, std::back_inserter(terms.newer));
-    } else if ((found.slice = TH_TRY(patched(scope, found.slice, *std::move(patch), rosters_.get())))) {
+    } else if ((found.slice =
+                    TH_TRY(patched(scope, found.slice, *std::move(patch), key.era != 0 ? rosters_.get() : nullptr)))) {
       shelf_.store.put(key, {.slice = found.slice, .position = position});
     }
   }
@@ -269,7 +339,7 @@ Result<WindowSum::Shared> WindowSum::patched(const Scope& scope, const Shared& o
   Slice sum = added.rows == 0 ? *old : TH_TRY(plus(*old, added, rosters));
   if (removed.rows == 0) return std::make_shared<const Slice>(std::move(sum));
 
-  if (!blank_) blank_ = TH_TRY(runner_.run({}, SlicePartial::kTallied));
+  if (!blank_) blank_ = TH_TRY(runner_.run({}, SlicePartial::kListed));
   const SlicePartial gone = TH_TRY(plus({}, removed, nullptr)).partial;
   auto rest = TH_TRY(sum.partial.minus(gone, blank_->partial, rosters, setup_.budget));
   TH_ENSURE(sum.rows >= removed.rows, "a slice has the rows that were removed from it");
@@ -302,35 +372,11 @@ Result<Slice> WindowSum::add_up(const Scope& scope, Terms terms, Range banded) {
     const Band& band = *setup_.band;
     pager_.add_band(scope, banded, band.axis, band.values, readings.emplace_back(band.input, moment.members()));
   }
-  const bool runs = terms.slices.empty() || !banded.empty() || !own.stretches.empty() || !own.ranges.empty();
-  // Few rows have few keys in common, and a roster's keys are looked up here anyway, so the function need not tally.
-  const bool few = edge_rows < sizes_.leaf / 2 &&
-                   (rosters_ != nullptr || edge_rows * setup_.family.selectivity() < sizes_.of_a_partition);
-  absl::InlinedVector<Slice, 2> steps;
-  Result<> folded;
-  // Abridged steps are folded together while they are in the CPU's cache.
-  const auto take = [&](Slice step) {
-    if (step.rows == 0 && !(steps.empty() && terms.slices.empty())) return;
-    if (rosters_ == nullptr || steps.empty() || !folded) return steps.push_back(std::move(step));
-    Result<Slice> sum = plus(steps.back(), step, rosters_.get());
-    if (!sum) return void(folded = std::unexpected(std::move(sum).error()));
-    steps.back() = *std::move(sum);
-  };
-  if (runs) {
-    TH_TRY(runner_.run_in_steps(readings, few ? SlicePartial::kListed : SlicePartial::kTallied,
-                                few ? sizes_.step : INFINITY, take));
-    TH_TRY(std::move(folded));
+  RowSum sum(runner_, sizes_, rosters_.get(), edge_rows * setup_.family.selectivity());
+  if (terms.slices.empty() || !banded.empty() || !own.stretches.empty() || !own.ranges.empty()) {
+    TH_TRY(sum.read(readings));
   }
-
-  absl::InlinedVector<const SlicePartial*, 16> parts;
-  std::uint64_t rows = 0;
-  const auto add = [&](const Slice& each) {
-    parts.push_back(&each.partial);
-    rows += each.rows;
-  };
-  for (const Shared& each : terms.slices) add(*each);
-  for (const Slice& each : steps) add(each);
-  return Slice{TH_TRY(SlicePartial::sum(parts, rosters_.get(), setup_.budget)), rows};
+  return sum.finish(terms.slices);
 }
 
 }  // namespace th::slices
