@@ -40,6 +40,7 @@ class Plant {
   // As on virtual machines: speeds wander, hosts take turns as relays, part of an order's cost is the same for any
   // number of partitions, and a host whose partitions have changed is slow for a while.
   bool restless = false;
+  double for_orders = 0.3;  // That part, as a share of `busy`.
 
   void vary_speeds() {
     for (auto& [id, factor] : slowness) factor = std::uniform_real_distribution(1.0, 2.0)(random_);
@@ -97,7 +98,7 @@ class Plant {
       drift_[id] = 0.93 * drift_[id] + std::normal_distribution(0.0, 0.06)(random_);
       moods[id] *= std::exp(drift_[id]) * (now_ < warm_at_[id] ? 1.5 : 1);
       samples[id].loop_us += std::lround(std::poisson_distribution(0.5)(random_) * 0.1 * factor * span_us);
-      samples[id].scan_us = std::lround(0.3 * busy * factor * moods[id] * span_us);
+      samples[id].scan_us = std::lround(for_orders * busy * factor * moods[id] * span_us);
     }
     for (PartitionId id; id.value < rows.size(); id = id.next()) {
       HostSample& host = samples.at(leader(id.value));
@@ -167,6 +168,22 @@ TEST(PlanningLeaders, AmongRestlessHostsRelievesTheBusiestFewAndThenStaysPut) {
     const std::size_t later = plant.run(28min);
     EXPECT_LE(at_first + later, most_moves) << nodes;
     EXPECT_LE(later, at_first / 3) << nodes;
+  }
+}
+
+TEST(PlanningLeaders, AHostThatWasSlowOnceGetsItsShareBackThoughEachOrderHasACost) {
+  Plant plant(9, 900, 10);
+  plant.restless = true;
+  plant.for_orders = 3;
+  for (const std::uint32_t slow : {1, 2, 3}) {
+    plant.slowness[NodeId(slow)] = 4;
+    plant.run(1min);
+    plant.slowness[NodeId(slow)] = 1;
+  }
+  plant.run(1h);
+  for (const auto& [id, factor] : plant.slowness) {
+    EXPECT_GE(plant.led_by(id), 50) << "the share is 100";
+    EXPECT_LE(plant.led_by(id), 135);
   }
 }
 

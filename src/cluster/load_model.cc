@@ -13,6 +13,12 @@ constexpr unsigned kWindowsAveraged = 75;
 constexpr double kLeastShare = 0.1;
 // As a factor, up or down. Virtual machines of one kind differ by up to two.
 constexpr double kBeyondWandering = 2.2;
+// Part of a host's time goes to each order, however many partitions it has. So one that leads many seems fast, and
+// would be given ever more, until its caches overflow. One that leads few seems slow, and would lose them all. Among
+// nine like machines, that left one with 252 partitions and one with 17. So no host counts as much faster than the
+// typical one, and one with less than this share of the typical work never gets slower.
+constexpr double kLeastSlowness = 0.8;
+constexpr double kLeastTellingWork = 0.7;
 // In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not
 // free.
 constexpr double kGuessedRunCost = 0.25;
@@ -123,6 +129,7 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
   partitions_.resize(partitions);
   const Tariff tariff(samples);
   std::map<NodeId, HostCost> costs;
+  std::map<NodeId, double> amounts;
   std::vector<double> bases;
   std::vector<double> slownesses;
   for (const auto& [node, host] : samples) {
@@ -132,6 +139,7 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
     }
     const double work = weigh(host, counted);
     if (work == 0 || host.scan_us <= 0) continue;
+    amounts[node] = work;
     costs[node] = {bases.emplace_back(share_of(host, host.loop_us)),
                    slownesses.emplace_back(share_of(host, host.scan_us) / work)};
   }
@@ -139,9 +147,11 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
 
   ++window_;
   typical_ = {median(bases), median(slownesses)};
+  const double telling = kLeastTellingWork * median(amounts | std::views::values);
   for (const auto& [node, cost] : costs) {
     Host& host = hosts_[node];
-    host.slowness.add(cost.slowness / typical_.slowness);
+    const double seeming = std::max(cost.slowness / typical_.slowness, kLeastSlowness);
+    host.slowness.add(amounts[node] < telling ? std::min(seeming, host.slowness.get_or(seeming)) : seeming);
     host.extra_base.add((cost.base - typical_.base) / typical_.slowness);
     host.window = window_;
   }
