@@ -25,9 +25,9 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
-// After a move, the next must gain this much more, or the leaders would chase the machines' wandering. With 0.18 those
-// of 100 hosts did, and from 0.22 to 0.40 none.
-constexpr double kExtraGain = 0.25;
+// After a move, the next must gain this much more, or the leaders would chase the machines' wandering. Made-up hosts
+// did that with 0.18. Among 52 virtual machines, a move for 35% only cost calls, and one for 46% was needed.
+constexpr double kExtraGain = 0.3;
 constexpr Duration kRecent = 30min;  // Six times what the model averages over, so that its errors have changed.
 
 }  // namespace
