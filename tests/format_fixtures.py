@@ -83,10 +83,21 @@ class Story:
         self.note(path="/v1/principals", token=token["token"])
         replacement = [{"key": name, "n": 1, "c0": 1}]
         self.note(path="/v1/tables/kinds/rows?on_conflict=replace", body=replacement, key=name, token=token["token"])
+        self.update(name)
         for number in range(8):
             self.note(path="/services/risk/summary", body=ALL_TIME, key=f"{name}-{number}", token=token["token"])
         self.answers()  # Uses the keys for the first time.
         self.ledger.write(10)  # So that a call that ran again would show.
+
+    def update(self, name: str) -> None:
+        columns = [*self.columns[:2], {"name": "version", "type": "int64"}, *self.columns[2:]]
+        keys = {"partition_by": "key", "primary_key": ["key", "n"], "version_by": "version"}
+        self.cluster.create_table("versions", {"columns": columns, **keys})
+        self.cluster.insert("versions", ({"key": name, "n": n, "version": 5, "c0": n, "c4": "x"} for n in range(3)))
+        path = "/v1/tables/versions/rows?on_conflict=update"
+        self.note(path=path, body=[{"key": name, "n": n, "version": 5 + n, "c4": None} for n in range(4)], key=name)
+        self.note(path=path, body=[{"key": name, "n": 0, "version": 4, "c0": 9}])
+        self.note(path=f"/v1/tables/versions/rows?key={name}")
 
     def answers(self) -> str:
         return json.dumps([[question, ask(self.cluster, question)] for question in self.questions], indent=1)

@@ -10,6 +10,8 @@ constexpr Duration kReadTimeout = 5s;
 HttpResponse render_inserted(const WriteOutcome& outcome) {
   Json body{{"inserted", outcome.inserted}, {"duplicates", outcome.duplicates}};
   if (outcome.replaced != 0) body["replaced"] = outcome.replaced;
+  if (outcome.updated != 0) body["updated"] = outcome.updated;
+  if (outcome.stale != 0) body["stale"] = outcome.stale;
   if (outcome.skipped != 0) body["skipped"] = outcome.skipped;
   return json_response(body);
 }

@@ -6,7 +6,7 @@ namespace th {
 namespace {
 
 struct CatalogFile {
-  std::uint32_t format = 2;
+  std::uint32_t format = 3;
   Catalog catalog;
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 constexpr const char* kIndexPath = "index";
 // Half of the snapshots that a node lends at a time, so that repairs go on.
 constexpr std::size_t kThreads = 4;

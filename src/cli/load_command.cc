@@ -18,6 +18,8 @@ namespace th {
 namespace {
 
 constexpr std::size_t kPieceBytes = 8_MiB;
+// A node lets the rows of one write take at least 128 MiB when whole, which is 64 times as much.
+constexpr std::size_t kUpdatePieceBytes = 2_MiB;
 
 struct LoadOptions {
   ClientOptions client;
@@ -28,6 +30,8 @@ struct LoadOptions {
   std::string format;
   unsigned jobs = 8;
   bool propose = false;
+
+  std::size_t piece_bytes() const { return on_conflict == "update" ? kUpdatePieceBytes : kPieceBytes; }
 };
 
 struct OpenFile {
@@ -38,7 +42,7 @@ struct OpenFile {
 
 Result<OpenFile> open_file(const LoadOptions& options, const std::string& path, const Schema* table) {
   OpenFile file{.input = TH_TRY(load::open_input(path, table))};
-  file.start = TH_TRY(file.input.source->read(kPieceBytes));
+  file.start = TH_TRY(file.input.source->read(options.piece_bytes()));
   if (file.input.parquet) {
     file.format = Format::json;
     if (file.start.empty()) file.start = "[]";
@@ -122,7 +126,7 @@ Result<> send_file(const LoadOptions& options, const Schema& schema, const ReadO
       });
   Cutter cutter(schema, file.format, read);
   Bytes bytes = std::move(file.start);
-  for (; bytes.size() == kPieceBytes; bytes = TH_TRY(file.input.source->read(kPieceBytes))) {
+  for (; bytes.size() == options.piece_bytes(); bytes = TH_TRY(file.input.source->read(options.piece_bytes()))) {
     if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(surveyor.add(*std::move(piece)));
   }
   TH_TRY(surveyor.add(cutter.finish(bytes)));
@@ -142,13 +146,14 @@ std::optional<load::Failure> send_files(const LoadOptions& options, const Schema
 }
 
 Result<> run_load(const LoadOptions& options) {
-  const ReadOptions read = TH_TRY(parse_read_options(options.read, find_system_zone));
+  ReadOptions read = TH_TRY(parse_read_options(options.read, find_system_zone));
   if (options.propose) return propose(options, read);
+  read.partial_rows = options.on_conflict == "update";
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
   for (const std::string& path : options.files) {
     if (path != "-" && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
   }
-  // With skip and replace, the order of the rows decides which values stay.
+  // With skip, replace and update, the order of the rows decides which values stay.
   std::vector<Client> clients;
   while (clients.size() < (options.on_conflict == "reject" ? options.jobs : 1))
     clients.push_back(TH_TRY(Client::open(options.client, clients.size())));
@@ -189,10 +194,10 @@ void add_load_command(CLI::App& app) {
   command.add_option("FILE", options->files, "Files, perhaps in gzip or zstd; - is standard input");
   command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
   command.add_option("--on-conflict", options->on_conflict, "For a primary key that is stored with other values")
-      ->check(CLI::IsMember({"reject", "skip", "replace"}));
+      ->check(CLI::IsMember({"reject", "skip", "replace", "update"}));
   command.add_option("--format", options->format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
-  command.add_option("--jobs", options->jobs, "Requests at a time; one with skip or replace")
+  command.add_option("--jobs", options->jobs, "Requests at a time; one with skip, replace or update")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
   add_read_options(command, options->read);

@@ -40,7 +40,7 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     }
   }
   for (std::size_t at = 0; at < named.size(); ++at) {
-    if (!named[at] && !schema.columns[at].nullable) found.missing.push_back(schema.columns[at].name);
+    if (!named[at] && is_needed(schema, schema.columns[at], options)) found.missing.push_back(schema.columns[at].name);
   }
   const auto rest = records.fields().subspan(1);
   found.header.padded =

@@ -45,7 +45,7 @@ Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone)
     : env_(env),
       cluster_(cluster),
       find_zone_(find_zone),
-      written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted or replaced")),
+      written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted, replaced or updated")),
       noted_(cluster.catalog()) {
   cluster.on_catalog([this] { note_tables(); });
 }
@@ -147,7 +147,7 @@ void Ingest::commit(const JobPtr& job) {
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   held_bytes_ -= job->held_bytes;
   count(env_.metrics, outcome, env_.loop.now() - job->start);
-  if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced);
+  if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
   job->done(std::move(outcome));
 }
 

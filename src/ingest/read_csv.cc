@@ -100,12 +100,16 @@ Result<DecimalMarks> read_csv(const Schema& schema, const ReadOptions& options, 
   if (header.start > 0) TH_TRY(check_title(rows, text.substr(0, header.start), header.delimiter, options.quotes));
   CsvRecords records(text.substr(header.end), header.delimiter, options.quotes,
                      header.next_line + options.skipped_lines);
+  std::vector<std::uint8_t> given(schema.columns.size());
+  for (const std::optional<std::size_t> column : header.columns) {
+    if (column) given[*column] = 1;
+  }
   while (TH_TRY(records.next())) {
     if (records.blank()) continue;
     Result<std::span<const Value>> row = rows.read(records);
     // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
     if (!row && records.empty() && records.fields().size() > 1) continue;
-    sink(TH_TRY(std::move(row)), records.line());
+    sink({TH_TRY(std::move(row)), given, records.line()});
   }
   return rows.marks();
 }

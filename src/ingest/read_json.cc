@@ -22,7 +22,7 @@ class JsonRows {
         row_(schema.columns.size()),
         named_(schema.columns.size()) {}
 
-  Result<std::span<const Value>> read(std::string_view object, std::uint64_t line) {
+  Result<ReadRow> read(std::string_view object, std::uint64_t line) {
     std::ranges::fill(row_, Value());
     std::ranges::fill(named_, 0);
     std::size_t position = 0;
@@ -39,11 +39,12 @@ class JsonRows {
       row_[*index] = *value;
     }
     for (std::size_t at = 0; at < row_.size(); ++at) {
-      if (std::holds_alternative<std::monostate>(row_[at]) && !schema_.columns[at].nullable) {
-        return at_place(line, schema_.columns[at].name, bad_value("there is no value, and the column is not nullable"));
-      }
+      const Column& column = schema_.columns[at];
+      if (!std::holds_alternative<std::monostate>(row_[at]) || column.nullable) continue;
+      if (named_[at] != 0 || is_needed(schema_, column, options_))
+        return at_place(line, column.name, bad_value("there is no value, and the column is not nullable"));
     }
-    return row_;
+    return ReadRow{row_, named_, line};
   }
 
   const DecimalMarks& marks() const { return cells_.marks(); }
@@ -83,7 +84,7 @@ class JsonRows {
 Result<DecimalMarks> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   JsonRecords records(text, 1 + options.skipped_lines);
   JsonRows rows(schema, options);
-  while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())), records.line());
+  while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())));
   return rows.marks();
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/contains.h"
 #include "ingest/bad_input.h"
 #include "ingest/timestamps.h"
 
@@ -80,6 +81,10 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
 }
 
 }  // namespace
+
+bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {
+  return options.partial_rows ? contains(schema.primary_key, column.id) : !column.nullable;
+}
 
 std::span<const ReadOptionName> read_option_names() { return kNames; }
 

@@ -9,8 +9,15 @@
 
 namespace th {
 
-// Takes one value for each column of the schema. Strings last until it returns.
-using RowSink = Fn<void(std::span<const Value> row, std::uint64_t line)>;
+// One row of a body. Both lists have an element for each column of the schema.
+struct ReadRow {
+  std::span<const Value> values;
+  std::span<const std::uint8_t> given;  // 1 for a column that the row has, be it with a null. The others are null.
+  std::uint64_t line = 0;
+};
+
+// The row and its strings last until it returns.
+using RowSink = Fn<void(const ReadRow& row)>;
 
 // Stops at the first bad row, with an error that names its line and column. After an error, rows that the sink already
 // took may have been misread.

@@ -21,8 +21,8 @@ using Rows = std::vector<std::string>;
 
 inline Result<Rows> whole(const Schema& schema, Format format, const ReadOptions& options, std::string_view body) {
   Rows rows;
-  RowSink sink = [&](std::span<const Value> row, std::uint64_t line) {
-    rows.push_back(fmt::format("{}: {}", line, spell(schema, row)));
+  RowSink sink = [&](const ReadRow& row) {
+    rows.push_back(fmt::format("{}: {}", row.line, spell(schema, row.values)));
   };
   TH_TRY(read_rows(schema, format, options, body, sink));
   return rows;

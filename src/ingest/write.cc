@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
+#include "ingest/bad_input.h"
 #include "ingest/cells.h"
 #include "rows/row_batch.h"
 
@@ -18,7 +19,7 @@ Result<OnConflict> parse_on_conflict(std::string_view rule) {
   if (rule == "reject") return OnConflict::reject;
   if (rule == "skip") return OnConflict::skip;
   if (rule == "replace") return OnConflict::replace;
-  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip or replace");
+  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip, replace or update");
 }
 
 std::size_t position_of(const Schema& schema, ColumnId column) {
@@ -41,13 +42,22 @@ abi::Values no_keys(const Schema& schema) {
   return std::vector<std::int64_t>();
 }
 
-std::string name_row(const Schema& schema, std::span<const Value> row, std::uint64_t line) {
+std::string name_row(const Schema& schema, const ReadRow& row) {
   std::vector<std::string> parts;
   for (const ColumnId id : schema.primary_key) {
     const std::size_t at = position_of(schema, id);
-    parts.push_back(fmt::format("{}={}", schema.columns[at].name, cell_to_json(schema.columns[at], row[at])));
+    parts.push_back(fmt::format("{}={}", schema.columns[at].name, cell_to_json(schema.columns[at], row.values[at])));
   }
-  return fmt::format("line {} ({})", line, fmt::join(parts, ", "));
+  return fmt::format("line {} ({})", row.line, fmt::join(parts, ", "));
+}
+
+// The columns that keep a row of an update from being inserted.
+std::string name_lacking(const Schema& schema, const ReadRow& row) {
+  std::vector<std::string_view> names;
+  for (std::size_t at = 0; at < schema.columns.size(); ++at) {
+    if (row.given[at] == 0 && !schema.columns[at].nullable) names.push_back(schema.columns[at].name);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -62,11 +72,13 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* fin
     }
   } else {
     auto options = request.options;
+    std::string rule = "reject";
     if (request.kind == WriteKind::insert) {
-      if (const auto rule = options.extract("on_conflict"))
-        write.on_conflict_ = TH_TRY(parse_on_conflict(rule.mapped()));
+      if (auto given = options.extract("on_conflict")) rule = std::move(given.mapped());
     }
+    if (rule != "update") write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
     write.options_ = TH_TRY(parse_read_options(options, find_zone));
+    write.options_.partial_rows = rule == "update";
     write.format_ = TH_TRY(format_of(request.content_type));
   }
   write.request_ = std::move(request);
@@ -94,38 +106,56 @@ Result<> Write::read(RowSink sink) const {
   Schema keys_only = table_->schema;
   for (Column& column : keys_only.columns) column.nullable = !contains(keys_only.primary_key, column.id);
   std::vector<Value> key;
-  RowSink keep_key = [&](std::span<const Value> row, std::uint64_t line) {
+  RowSink keep_key = [&](const ReadRow& row) {
     key.clear();
-    for (const Column& column : keys_only.columns) key.push_back(column.nullable ? Value() : row[key.size()]);
-    sink(key, line);
+    for (const Column& column : keys_only.columns) key.push_back(column.nullable ? Value() : row.values[key.size()]);
+    sink({key, row.given, row.line});
   };
   return read_rows(keys_only, format_, options_, request_.body, keep_key);
+}
+
+std::optional<std::size_t> Write::needed_version() const {
+  const Schema& schema = table_->schema;
+  if (!schema.version_by || (!is_update() && on_conflict_ != OnConflict::replace)) return std::nullopt;
+  return position_of(schema, schema.version_by);
 }
 
 Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const Schema& schema = table_->schema;
   const std::size_t key = position_of(schema, schema.partition_by);
+  const std::optional<std::size_t> version = needed_version();
   std::vector<RowBatchBuilder> batches;
+  std::vector<GivenColumns> given;  // Beside the batches of an update.
   std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
   // Even on a small node, a full body of ordinary rows must fit. A large node has room for more writes, not larger
   // ones.
   const std::uint64_t most_bytes = std::clamp(limits.write_bodies_bytes, 2 * limits.body_bytes, 4 * limits.body_bytes);
   std::uint64_t total_bytes = 0;
+  std::uint64_t total_rows = 0;
   Result<> fits;
-  TH_TRY(read([&](std::span<const Value> row, std::uint64_t /*line*/) {
+  TH_TRY(read([&](const ReadRow& row) {
     if (!fits) return;
-    const PartitionId partition = partition_of_key(row[key], partitions_);
+    if (version && row.values[*version] == Value()) {
+      fits = at_place(row.line, schema.columns[*version].name,
+                      bad_value("there is no value, and a replace or update needs one for the table's version_by"));
+      return;
+    }
+    const PartitionId partition = partition_of_key(row.values[key], partitions_);
     std::uint32_t& number = batch_numbers[partition.value];
     if (number == 0) {
       targets_.push_back(partition);
       batches.emplace_back(schema);
+      if (is_update()) given.emplace_back();
       number = static_cast<std::uint32_t>(batches.size());
     }
     RowBatchBuilder& batch = batches[number - 1];
-    const std::size_t bytes_before = batch.size_bytes();
-    batch.append(row);
-    total_bytes += batch.size_bytes() - bytes_before;
-    if (batch.size_bytes() > limits.body_bytes) {
+    const auto size_bytes = [&] { return batch.size_bytes() + (is_update() ? given[number - 1].bitmaps.size() : 0); };
+    const std::size_t bytes_before = size_bytes();
+    batch.append(row.values);
+    if (is_update()) given[number - 1].append(row.given);
+    ++total_rows;
+    total_bytes += size_bytes() - bytes_before;
+    if (size_bytes() > limits.body_bytes) {
       fits = too_large("partition_bytes", "the rows for one partition", limits.body_bytes);
     } else if (total_bytes > most_bytes) {
       fits = too_large("stored_bytes", "the rows", most_bytes);
@@ -135,10 +165,19 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
   for (std::size_t at = 0; at < batches.size(); ++at) {
+    const std::uint64_t count = batches[at].rows();
     Bytes rows = std::move(batches[at]).finish();
-    const PartitionCommand command = request_.kind == WriteKind::insert
-                                         ? PartitionCommand(WriteRows{id_, table_->id, on_conflict_, std::move(rows)})
-                                         : DeleteRows{id_, table_->id, no_keys(schema), std::move(rows)};
+    PartitionCommand command;
+    if (is_update()) {
+      // The rows that it makes whole have the limits of a replace, of which each partition gets its share.
+      const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
+      command = UpdateRows{id_, table_->id, std::move(rows), std::move(given[at]),
+                           std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
+    } else if (request_.kind == WriteKind::insert) {
+      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows)};
+    } else {
+      command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows)};
+    }
     proposals.push_back({group_of(targets_[at]), encode(command)});
   }
   return proposals;
@@ -175,6 +214,8 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
     total.inserted += outcome->inserted;
     total.duplicates += outcome->duplicates;
     total.replaced += outcome->replaced;
+    total.updated += outcome->updated;
+    total.stale += outcome->stale;
     total.skipped += outcome->skipped;
     total.deleted += outcome->deleted;
     total.conflicts += outcome->conflicts;
@@ -194,14 +235,26 @@ Error Write::explain(const WriteOutcome& total) const {
   std::vector<std::uint32_t> seen(partitions_);
   std::uint64_t unstored = 0;
   std::vector<std::string> named;
-  const Result<> again = read([&](std::span<const Value> row, std::uint64_t line) {
-    const auto conflict = conflicts_.find(partition_of_key(row[key], partitions_));
+  std::string lacking;  // Of the first row that is named.
+  const Result<> again = read([&](const ReadRow& row) {
+    const auto conflict = conflicts_.find(partition_of_key(row.values[key], partitions_));
     if (conflict == conflicts_.end()) return;
     ++unstored;
-    if (contains(conflict->second, seen[conflict->first.value]++) && named.size() < kNamedConflicts)
-      named.push_back(name_row(schema, row, line));
+    if (!contains(conflict->second, seen[conflict->first.value]++) || named.size() == kNamedConflicts) return;
+    if (named.empty()) lacking = name_lacking(schema, row);
+    named.push_back(name_row(schema, row));
   });
   if (!again) return again.error();
+  if (is_update()) {
+    return {Code::conflict, "row_missing",
+            fmt::format("{} no stored row to update, and too few columns to be inserted: {}{}. {} lacks {}. Not stored: "
+                        "all {} sent to the same partitions. In other partitions, updated: {}, inserted: {}, already "
+                        "there: {}, stale: {}",
+                        total.conflicts == 1 ? "1 row has" : fmt::format("{} rows have", total.conflicts),
+                        fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
+                        total.conflicts == 1 ? "It" : "The first", lacking, unstored, total.updated, total.inserted,
+                        total.duplicates, total.stale)};
+  }
   return {Code::conflict, "row_conflict",
           fmt::format(
               "{} {} the primary key of a row with other values: {}{}. Not stored: all {} sent to the same partitions. "

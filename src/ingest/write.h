@@ -56,12 +56,15 @@ class Write {
   Result<> read(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
   Result<std::vector<Proposal>> split_key();
+  bool is_update() const { return options_.partial_rows; }
+  // The position of the table's version_by, if this write must have a value of it.
+  std::optional<std::size_t> needed_version() const;
 
   WriteRequest request_;
   WriteId id_;
   Format format_ = Format::csv;
   ReadOptions options_;
-  OnConflict on_conflict_ = OnConflict::reject;
+  OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.
 
   const TableInfo* table_ = nullptr;
   std::uint32_t partitions_ = 0;

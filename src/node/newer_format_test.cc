@@ -93,13 +93,13 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer{3}));
-  expect_refusal("the catalog has format 3, and this release reads up to 2");
+  store(kCatalogGroup, "", encode(Newer{4}));
+  expect_refusal("the catalog has format 4, and this release reads up to 3");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
-  store(kPartition, encode(Newer()));
-  expect_refusal("has format 2");
+  store(kPartition, encode(Newer{3}));
+  expect_refusal("has format 3");
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replica/restore_step.h"
+#include "rows/row_batch.h"
 #include "rows/schema.h"
 #include "rows/write_outcome.h"
 
@@ -24,6 +25,15 @@ struct WriteRows {
   TableId table;
   OnConflict on_conflict = OnConflict::reject;
   Bytes rows;  // From RowBatchBuilder.
+};
+
+// Changes only the columns that each row has. See rows::plan_update().
+struct UpdateRows {
+  WriteId write;
+  TableId table;
+  Bytes rows;  // From RowBatchBuilder.
+  GivenColumns given;
+  std::uint64_t most_bytes = 0;  // Of the changed rows when whole. It travels with them so that replicas agree.
 };
 
 struct DeleteRows {
@@ -60,6 +70,6 @@ struct AgeWrites {
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
-using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep>;
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows>;
 
 }  // namespace th

@@ -38,6 +38,11 @@ void fuzz(std::string_view bytes) {
   TH_CHECK(rows.size() == (written ? written->inserted : 0));
   TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()) && sorted_rows() == rows);
 
+  // As an update of the rows that it has just stored, with its own bytes for the columns that are given.
+  if (const auto batch = EncodedRows::open(schema, bytes, 64)) {
+    const GivenColumns given{1, Bytes(bytes.substr(0, batch->rows()))};
+    TH_CHECK(replica.try_apply(UpdateRows{{}, kTable, Bytes(bytes), given, 1_KiB}).has_value());
+  }
   if (const auto command = decode<PartitionCommand>(bytes)) TH_CHECK(replica.try_apply(*command).has_value());
   // A peer's snapshot may describe anything.
   Checkpoint forged = replica.stored();

@@ -1,6 +1,7 @@
 #include "partition/contents.h"
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "partition/restore.h"
 #include "rows/scan_spec.h"
 
@@ -32,13 +33,24 @@ Result<Outcome> change(rows::Table& table, const WriteRows& write) {
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
 }
 
+Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes) {
+  return open_complete(table, bytes,
+                       [&](const Column& column) { return contains(table.shape().schema.primary_key, column.id); });
+}
+
+Result<Outcome> change(rows::Table& table, const UpdateRows& update) {
+  const auto batch = open_keyed(table, update.rows);
+  if (!batch) return Outcome(std::unexpected(batch.error()));
+  if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
+    return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
+  return table.update(*batch, update.given, update.most_bytes);
+}
+
 Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
   const Schema& schema = table.shape().schema;
   const auto keys = check_values(*schema.find(schema.partition_by), erase.partition_keys);
   if (!keys) return Outcome(std::unexpected(keys.error()));
-  const auto batch = open_complete(table, erase.primary_keys, [&](const Column& column) {
-    return std::ranges::count(schema.primary_key, column.id) > 0;
-  });
+  const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
   return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
 }
@@ -89,6 +101,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command) {
   using Applied = Result<Bytes>;
   return std::visit(Overloaded{
                         [&](const WriteRows& write) -> Applied { return apply_once(*this, write); },
+                        [&](const UpdateRows& update) -> Applied { return apply_once(*this, update); },
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },

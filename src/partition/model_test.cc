@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "base/contains.h"
 #include "partition/test_model.h"
 
 namespace th::rig {
@@ -42,7 +43,9 @@ class Trial {
     expect_outcome(PutTable{kTable, ++schema_version_, model_.schema}, {});
   }
 
-  void run() {
+  // Returns the counts of all writes.
+  WriteOutcome run() {
+    if (random_.chance(0.5)) change_version_by();
     for (int step = 0; step < (large_ ? 50 : 150) && !testing::Test::HasFailure(); ++step) {
       change();
       disturb(nodes_[random_.below(2)]);
@@ -52,15 +55,18 @@ class Trial {
       EXPECT_EQ(node.replica->partition().version()->stored_rows(), model_.rows.size());
       EXPECT_TRUE(node.replica->host().damage.empty());
       finish_checkpoint(node);
-      ASSERT_TRUE(node.replica->checkpoint());
+      EXPECT_TRUE(node.replica->checkpoint());
       const auto is_primary = [](const std::string& path) { return !path.ends_with(kDerivedSuffix); };
       EXPECT_EQ(std::ranges::count_if(node.host.disk().paths("groups/30/"), is_primary),
                 node.replica->stored().files.size());
     }
+    return seen_;
   }
 
  private:
   void change() {
+    if (random_.chance(0.3)) update();
+    if (random_.chance(0.02)) change_version_by();
     const std::uint64_t kind = random_.below(100);
     if (kind < 75) return write();
     if (kind < 87) return erase();
@@ -88,6 +94,9 @@ class Trial {
 
   void expect_once(PartitionCommand command, WriteOutcome expected) {
     expect_outcome(command, expected);
+    seen_.updated += expected.updated;
+    seen_.replaced += expected.replaced;
+    seen_.stale += expected.stale;
     remembered_.emplace_back(std::move(command), std::move(expected));
   }
 
@@ -102,11 +111,83 @@ class Trial {
         row = random_.chance(0.3) ? random_.pick(rows) : draws_.stored_row(model_);
         row.resize(schema.columns.size());
         if (random_.chance(0.5)) row.back() = other;
+        if (random_.chance(0.7)) move_version(schema, row);
       }
       rows.push_back(std::move(row));
     }
     const auto on_conflict = random_.one_of({OnConflict::reject, OnConflict::skip, OnConflict::replace});
     expect_once(WriteRows{write_id(), kTable, on_conflict, batch_of(schema, rows)}, model_.write(rows, on_conflict));
+  }
+
+  // To just below, at or just above the value that it has.
+  void move_version(const Schema& schema, Row& row) {
+    const Column* column = schema.find(model_.schema.version_by);
+    if (column == nullptr) return;
+    auto* version = std::get_if<std::int64_t>(&row[column->id.value - 1]);
+    if (version == nullptr) return;
+    const std::uint64_t moved = static_cast<std::uint64_t>(*version) + random_.below(4) - 1;
+    *version = column->type == ColumnType::int32 ? static_cast<std::int32_t>(moved) : static_cast<std::int64_t>(moved);
+  }
+
+  // The key of a stored, repeated or new row, with values that it has or that are new.
+  Row draw_change(const Schema& schema, const Rows& earlier, double strangers) {
+    const Row fresh = draws_.row(schema);
+    if (model_.rows.empty() || random_.chance(strangers)) return fresh;
+    Row row = !earlier.empty() && random_.chance(0.2) ? random_.pick(earlier) : draws_.stored_row(model_);
+    row.resize(fresh.size());
+    for (const Column& column : schema.columns) {
+      if (!contains(schema.primary_key, column.id) && random_.chance(0.4))
+        row[column.id.value - 1] = fresh[column.id.value - 1];
+    }
+    move_version(schema, row);
+    return row;
+  }
+
+  void update() {
+    const Schema& schema = random_.chance(0.1) ? first_schema_ : model_.schema;
+    const double strangers = random_.one_of({0.0, 0.0, 0.0, 0.02, 0.5});
+    const double named = random_.one_of({0.2, 0.6, 0.6, 1.0});
+    UpdateRows command{write_id(), kTable};
+    command.most_bytes = random_.chance(0.1) ? random_.below(2000) : 1_GiB;
+    Rows whole;
+    Rows sent;
+    std::vector<ModelTable::Changes> batch;
+    for (auto left = random_.one_of<std::uint64_t>({0, 1, 1, 3, 30, large_ ? 3000ULL : 200ULL}); left > 0; --left) {
+      Row& row = sent.emplace_back(whole.emplace_back(draw_change(schema, whole, strangers)));
+      ModelTable::Changes& changes = batch.emplace_back();
+      std::vector<std::uint8_t> given(row.size());
+      for (std::size_t at = 0; at < row.size(); ++at) {
+        const ColumnId id = schema.columns[at].id;
+        if (contains(schema.primary_key, id) || random_.chance(id == model_.schema.version_by ? 0.9 : named)) {
+          given[at] = 1;
+          changes[at] = row[at];
+        } else {
+          row[at] = {};
+        }
+      }
+      command.given.append(given);
+    }
+    command.rows = batch_of(schema, sent);
+    const Result<WriteOutcome> expected = model_.update(batch, command.most_bytes);
+    if (expected) return expect_once(std::move(command), *expected);
+    refused_.insert(log_.size());
+    log_.emplace_back(command);
+    for (Node& node : nodes_) {
+      const auto outcome = node.replica->apply(command);
+      EXPECT_EQ(outcome ? "stored" : outcome.error().reason, expected.error().reason);
+    }
+  }
+
+  // To any column that can be it, or to none.
+  void change_version_by() {
+    Schema& schema = model_.schema;
+    std::vector<ColumnId> allowed{ColumnId()};
+    for (const Column& column : schema.columns) {
+      schema.version_by = column.id;
+      if (validate(schema)) allowed.insert(allowed.end(), 3, column.id);
+    }
+    schema.version_by = random_.pick(allowed);
+    expect_outcome(PutTable{kTable, ++schema_version_, schema}, {});
   }
 
   void erase() {
@@ -145,7 +226,7 @@ class Trial {
 
   void replay_log(Node& node) {
     for (std::size_t at = node.replica->stored().index.value; at < log_.size(); ++at)
-      ASSERT_TRUE(node.replica->apply(log_[at]));
+      ASSERT_EQ(node.replica->apply(log_[at]).has_value(), !refused_.contains(at));
   }
 
   void disturb(Node& node) {
@@ -225,16 +306,23 @@ class Trial {
   Schema first_schema_;
   std::uint64_t schema_version_ = 0;
   std::vector<PartitionCommand> log_;
+  std::set<std::size_t> refused_;  // Places in the log.
   std::vector<std::pair<PartitionCommand, WriteOutcome>> remembered_;
+  WriteOutcome seen_;
 };
 
 TEST(PartitionModel, ReplicasMatchANaiveTableWhateverTheirLayout) {
   const char* wanted = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread runs.
   const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 60;
+  WriteOutcome seen;
   for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Trial(seed).run();
+    const WriteOutcome counts = Trial(seed).run();
+    seen.updated += counts.updated;
+    seen.replaced += counts.replaced;
+    seen.stale += counts.stale;
   }
+  EXPECT_GT(std::min({seen.updated, seen.replaced, seen.stale}), seeds);
 }
 
 }  // namespace

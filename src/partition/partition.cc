@@ -118,6 +118,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   publish();
 
   if (frees_files) host_->request_checkpoint();
+  contents_->for_each_table([&](rows::Table& table) { written_bytes += table.take_updated_bytes(); });
   upkeep_->count_written(written_bytes);
   bool untidy = false;
   contents_->for_each_table([&](rows::Table& table) {

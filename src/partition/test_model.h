@@ -32,6 +32,8 @@ struct ModelTable {
       const Row* old = staged.contains(key) ? &staged[key] : rows.contains(key) ? &rows[key] : nullptr;
       if (old != nullptr && *old == row) {
         ++outcome.duplicates;
+      } else if (old != nullptr && on_conflict == OnConflict::replace && is_stale(row, *old)) {
+        ++outcome.stale;
       } else if (old == nullptr || on_conflict == OnConflict::replace) {
         ++(old == nullptr ? outcome.inserted : outcome.replaced);
         staged[key] = row;
@@ -44,6 +46,47 @@ struct ModelTable {
     if (outcome.conflicts > 0) return {.conflicts = outcome.conflicts, .conflicting_rows = outcome.conflicting_rows};
     for (auto& [key, row] : staged) rows[key] = std::move(row);
     return outcome;
+  }
+
+  // Positions of columns, with their new values.
+  using Changes = std::map<std::size_t, Cell>;
+
+  Result<WriteOutcome> update(const std::vector<Changes>& batch, std::uint64_t most_bytes) {
+    WriteOutcome outcome;
+    std::map<Row, Row> staged;
+    for (std::uint32_t at = 0; at < batch.size(); ++at) {
+      Row key;
+      for (const ColumnId column : schema.primary_key) key.push_back(batch[at].at(column.value - 1));
+      const Row* old = staged.contains(key) ? &staged[key] : rows.contains(key) ? &rows[key] : nullptr;
+      Row row = old != nullptr ? *old : Row(schema.columns.size());
+      for (const auto& [position, value] : batch[at]) row[position] = value;
+      const auto lacks = [&](const Column& column) { return !column.nullable && cell(row, column.id).index() == 0; };
+      if (std::ranges::any_of(schema.columns, lacks)) {
+        if (++outcome.conflicts <= 10) outcome.conflicting_rows.push_back(at);
+      } else if (old != nullptr && *old == row) {
+        ++outcome.duplicates;
+      } else if (old != nullptr && is_stale(row, *old)) {
+        ++outcome.stale;
+      } else {
+        ++(old == nullptr ? outcome.inserted : outcome.updated);
+        staged[key] = row;
+      }
+    }
+    Rows changed;
+    for (const auto& [key, row] : staged) changed.push_back(row);
+    if (!changed.empty() && batch_of(schema, changed).size() > most_bytes)
+      return fail(Code::too_large, "updated_bytes", "too large");
+    if (outcome.conflicts > 0)
+      return WriteOutcome{.conflicts = outcome.conflicts, .conflicting_rows = outcome.conflicting_rows};
+    for (auto& [key, row] : staged) rows[key] = std::move(row);
+    return outcome;
+  }
+
+  bool is_stale(const Row& row, const Row& old) const {
+    if (!schema.version_by) return false;
+    const auto* version = std::get_if<std::int64_t>(&cell(row, schema.version_by));
+    const auto* stored = std::get_if<std::int64_t>(&cell(old, schema.version_by));
+    return version == nullptr || (stored != nullptr && *version <= *stored);
   }
 
   template <class Doomed>

@@ -82,11 +82,19 @@ void RowBatchBuilder::append(std::span<const Value> row) {
   });
 }
 
+void GivenColumns::append(std::span<const std::uint8_t> given) {
+  row_bytes = static_cast<std::uint32_t>(bitmap_bytes(given.size()));
+  for (std::size_t at = 0; at < given.size(); ++at) {
+    if (at % 8 == 0) bitmaps.push_back('\0');
+    if (given[at] != 0) bitmaps.back() = static_cast<char>(bitmaps.back() | (1 << (at % 8)));
+  }
+}
+
 Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view bytes, std::size_t slice_cells) {
   EncodedRows rows;
   const std::size_t columns = rows.head_.columns = schema.columns.size();
   if (bytes.empty()) return rows;
-  if (bytes.size() < kHeaderBytes || bytes.size() > 2_GiB || bytes[0] != kFormat) return malformed();
+  if (bytes.size() < kHeaderBytes || bytes.size() > kMostBytes || bytes[0] != kFormat) return malformed();
   const std::size_t stored = std::size_t{static_cast<std::uint8_t>(bytes[1])} + 1;
   if (stored > columns) {
     return fail(Code::unavailable, "schema_behind", "a new column has not reached this partition yet");

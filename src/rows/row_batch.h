@@ -26,6 +26,21 @@ class RowBatchBuilder {
   std::uint32_t rows_ = 0;
 };
 
+// Which columns each row of an update has. In a batch, a column that a row lacks is null, as is one that it clears.
+struct GivenColumns {
+  std::uint32_t row_bytes = 0;
+  Bytes bitmaps;  // Row after row.
+
+  // One flag for each column of the schema.
+  void append(std::span<const std::uint8_t> given);
+  bool fits(std::uint32_t rows) const { return bitmaps.size() == std::size_t{rows} * row_bytes; }
+  // No row has a column that was added after it was encoded.
+  bool has(std::size_t row, std::size_t position) const {
+    return position / 8 < row_bytes &&
+           ((static_cast<std::uint8_t>(bitmaps[row * row_bytes + position / 8]) >> (position % 8)) & 1) != 0;
+  }
+};
+
 // Decoded rows. Strings point into the encoded bytes.
 struct RowBatch {
   std::size_t columns = 0;
@@ -39,6 +54,8 @@ struct RowBatch {
 // so rows are decoded a slice at a time. Only the first slice, which is all of most writes, stays decoded.
 class EncodedRows {
  public:
+  static constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 31;  // Rows are found by offsets of 32 bits.
+
   // Columns that were added after the rows were encoded are null. Values are checked against their types, but any may
   // be null. Rows of a later version of the schema are Code::unavailable, and malformed ones Code::bad_request. A slice
   // has at most `slice_cells` cells, or one row. The schema and the bytes outlive the result.

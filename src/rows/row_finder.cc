@@ -46,24 +46,20 @@ class Finder {
   }
 
  private:
-  bool same_key(std::span<const Value> left, std::span<const Value> right) const {
-    return std::ranges::all_of(shape_.primary_key, [&](std::uint32_t at) { return left[at] == right[at]; });
-  }
-
   void link_repeats() {
     for (std::uint32_t row = 0; row < matches_.size(); ++row) matches_[row].hash = hash_key(shape_, batch_.row(row));
     if (matches_.size() < 2) return;
     firsts_.emplace(batch_.rows());
     for (std::uint32_t row = 0; row < matches_.size(); ++row) {
       matches_[row].first = firsts_->find_or_add(matches_[row].hash, row, [&](std::uint32_t earlier) {
-        return same_key(batch_.row(earlier), batch_.row(row));
+        return same_key(shape_, batch_.row(earlier), batch_.row(row));
       });
     }
   }
 
   // The first row of the batch with this primary key.
   std::optional<std::uint32_t> first_with(std::span<const Value> key) const {
-    const auto has_it = [&](std::uint32_t row) { return same_key(batch_.row(row), key); };
+    const auto has_it = [&](std::uint32_t row) { return same_key(shape_, batch_.row(row), key); };
     if (firsts_) return firsts_->find(hash_key(shape_, key), has_it);
     return has_it(0) ? std::optional(0U) : std::nullopt;
   }

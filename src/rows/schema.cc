@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "base/contains.h"
 #include "base/hash.h"
 
 namespace th {
@@ -85,6 +86,20 @@ Result<> validate_order(const Schema& schema) {
   return {};
 }
 
+Result<> validate_version(const Schema& schema) {
+  if (!schema.version_by) return {};
+  const Column* column = schema.find(schema.version_by);
+  if (column == nullptr) return bad_schema("version_by must name a column of the table");
+  using enum ColumnType;
+  if (!contains(std::array{int32, int64, timestamp, decimal}, column->type)) {
+    return bad_schema("column '{}' is in version_by, so it must be an int32, int64, timestamp or decimal", column->name);
+  }
+  if (contains(schema.primary_key, column->id)) {
+    return bad_schema("column '{}' is in primary_key, so it never changes and cannot be in version_by", column->name);
+  }
+  return {};
+}
+
 }  // namespace
 
 const Column* Schema::find(std::string_view name) const {
@@ -100,6 +115,7 @@ const Column* Schema::find(ColumnId id) const {
 Result<> validate(const Schema& schema) {
   TH_TRY(validate_columns(schema));
   TH_TRY(validate_keys(schema));
+  TH_TRY(validate_version(schema));
   return validate_order(schema);
 }
 

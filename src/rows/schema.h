@@ -31,6 +31,7 @@ struct Schema {
   ColumnId order_by;  // Or none.
   std::vector<ColumnId> primary_key;
   std::int64_t retention_s = 0;  // Rows whose order column is older are dropped. Zero keeps them.
+  ColumnId version_by;  // Or none. A replace or update applies only if it raises this column.
 
   const Column* find(std::string_view name) const;
   const Column* find(ColumnId id) const;
@@ -45,6 +46,9 @@ std::string type_name(ColumnType type);
 
 // One cell. Integers also stand for booleans, timestamps (microseconds) and decimals (unscaled); monostate is null.
 using Value = std::variant<std::monostate, std::int64_t, double, std::string_view>;
+
+// For two values of Schema::version_by. A null is older than any other value.
+inline bool is_newer(const Value& version, const Value& stored) { return version > stored; }
 
 // Fixed for ever. A partition column is an integer or a string; equal keys of different tables share a partition.
 PartitionId partition_for(std::int64_t key, std::uint32_t partitions);

@@ -12,6 +12,7 @@ std::shared_ptr<const Shape> make_shape(const Schema& schema, const Shape* relat
   auto shape = std::make_shared<Shape>(Shape{.schema = schema});
   shape->partition = shape->position_of(schema.partition_by).value_or(0);
   shape->order = shape->position_of(schema.order_by);
+  shape->version = shape->position_of(schema.version_by);
   if (relative != nullptr) shape->dictionaries = relative->dictionaries;
   shape->dictionaries.resize(std::max(shape->dictionaries.size(), schema.columns.size()));
   for (std::uint32_t position = 0; position < shape->columns(); ++position) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -16,6 +17,7 @@ struct Shape {
   Schema schema;
   std::uint32_t partition = 0;
   std::optional<std::uint32_t> order;
+  std::optional<std::uint32_t> version;
   std::vector<std::uint32_t> primary_key;                       // Ascending.
   std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
   std::uint32_t memory_row_bytes = 0;                           // At most, in a MemoryTable, without its text.
@@ -53,5 +55,9 @@ std::int64_t token_of(const Value& key);
 // What stands for it in ranges: an integer itself, or the first bytes of a string.
 std::int64_t rank_of(const Value& key);
 std::uint64_t hash_key(const Shape& shape, std::span<const Value> row);
+
+inline bool same_key(const Shape& shape, std::span<const Value> left, std::span<const Value> right) {
+  return std::ranges::all_of(shape.primary_key, [&](std::uint32_t at) { return left[at] == right[at]; });
+}
 
 }  // namespace th::rows

@@ -7,6 +7,7 @@
 #include "rows/key_files.h"
 #include "rows/key_places.h"
 #include "rows/predicate.h"
+#include "rows/update_plan.h"
 #include "rows/write_plan.h"
 
 namespace th::rows {
@@ -123,6 +124,20 @@ Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflic
     append(row, hash_key(shape(), row), rows_to_come--);
   }
   return std::move(plan.outcome);
+}
+
+Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given,
+                                           std::uint64_t most_bytes) {
+  UpdatePlan plan = TH_TRY(plan_update(version_, locators_, rows, given, most_bytes));
+  const EncodedRows whole = TH_TRY(open_rows(plan.rows));
+  kill(std::move(plan.replaced));
+  std::vector<Value> scratch;
+  for (std::uint32_t index = 0; index < whole.rows(); ++index) {
+    const std::span<const Value> row = whole.row(index, scratch);
+    append(row, hash_key(shape(), row), whole.rows() - index);
+  }
+  updated_bytes_ += plan.rows.size();
+  return Result<Result<WriteOutcome>>(std::in_place, std::move(plan.outcome));
 }
 
 void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come) {

@@ -23,6 +23,8 @@ class Table {
   Result<EncodedRows> open_rows(std::string_view bytes) const;
   // Nulls are in nullable columns only.
   Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict);
+  // As plan_update() describes it. The inner error is a refusal, which leaves the table as it was too.
+  Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes);
   // Adds a row whose primary key is known to be new.
   void add_new(std::span<const Value> row) { append(row, hash_key(shape(), row), 1); }
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and
@@ -46,6 +48,8 @@ class Table {
   // Whether rows were deleted, or deleted rows purged, since clear_shed().
   bool has_shed() const { return shed_; }
   void clear_shed() { shed_ = false; }
+  // The size of the whole rows that updates have stored since the last call.
+  std::uint64_t take_updated_bytes() { return std::exchange(updated_bytes_, 0); }
   std::size_t memory_text_bytes() const { return memory_ ? memory_->text_bytes() : 0; }
   // The memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
@@ -64,6 +68,7 @@ class Table {
   std::shared_ptr<MemoryTable> memory_;
   bool changed_ = false;
   bool shed_ = false;
+  std::uint64_t updated_bytes_ = 0;
   std::uint32_t sealed_rows_ = 0;  // Of the last memory table: a guess at the size of the next.
 };
 

@@ -8,15 +8,20 @@ namespace th {
 // What to do with a row whose primary key is there with other values. Rows of one batch count in turn.
 enum class OnConflict : std::uint8_t { reject, skip, replace };
 
+inline constexpr std::size_t kConflictsListed = 10;
+
 struct WriteOutcome {
   std::uint32_t inserted = 0;
   std::uint32_t duplicates = 0;
   std::uint32_t replaced = 0;
   std::uint32_t skipped = 0;
   std::uint64_t deleted = 0;
-  // With OnConflict::reject, a conflict stores nothing of the batch. These are the first few, as positions in it.
+  // A conflict stores nothing of the batch. It is a row that OnConflict::reject refuses, or a row of an update that is
+  // not stored and lacks a column for an insert. The first few are listed, as positions in the batch.
   std::uint32_t conflicts = 0;
   std::vector<std::uint32_t> conflicting_rows;
+  std::uint32_t updated = 0;
+  std::uint32_t stale = 0;  // Not applied, as their value of Schema::version_by was not above the stored one.
   bool operator==(const WriteOutcome&) const = default;
 };
 

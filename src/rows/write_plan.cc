@@ -5,8 +5,6 @@
 namespace th::rows {
 namespace {
 
-constexpr std::size_t kConflictsListed = 10;
-
 // A row of a slice, and the stored row with its primary key.
 struct Rival {
   Place stored;
@@ -32,10 +30,24 @@ Result<std::vector<bool>> compare_with_stored(const TableVersion& version, const
   return equal;
 }
 
+// For the first row of each key that is stored, the stored value of the table's version_by.
+Result<std::vector<Value>> read_versions(const TableVersion& version, std::span<const Match> matches) {
+  std::vector<Rival> all;
+  for (std::uint32_t row = 0; row < matches.size(); ++row) {
+    if (const auto& stored = matches[row].stored) all.push_back({*stored, row});
+  }
+  std::ranges::sort(all);
+  RowReader reader(version);
+  std::vector<Value> versions(matches.size());
+  for (const auto& [stored, row] : all) versions[row] = TH_TRY(reader.cell(stored, *version.layout->shape->version));
+  return versions;
+}
+
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict)
-      : version_(version), locators_(locators), rows_(rows), on_conflict_(on_conflict) {}
+      : version_(version), locators_(locators), rows_(rows), on_conflict_(on_conflict),
+ versioned_(on_conflict == OnConflict::replace && version.layout->shape->version) {}
 
   Result<WritePlan> run() && {
     TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::add_slice, this)));
@@ -55,6 +67,7 @@ class Planner {
     }
     const std::vector<Match> matches = TH_TRY(find_rows(version_, locators_, slice, Comparing::values));
     const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches));
+    if (versioned_) stored_versions_ = TH_TRY(read_versions(version_, matches));
     std::vector<Winner> winners(matches.size());  // For the slice's first row of each key.
     for (std::uint32_t row = 0; row < matches.size(); ++row) {
       const Match& key = matches[matches[row].first];
@@ -62,22 +75,28 @@ class Planner {
       if (key.first == row && first > 0) winner = find_winner(slice.row(row), key.hash);
       const bool same =
           winner ? std::ranges::equal(row_of(*winner), slice.row(row), same_value) : key.stored && as_stored[row];
-      add_row(first + row, key, same, winner);
+      if (versioned_ && !same && is_stale(slice.row(row), key, winner)) {
+        ++plan_.outcome.stale;
+      } else {
+        add_row(first + row, key, same, winner);
+      }
     }
     return {};
   }
 
   Winner find_winner(std::span<const Value> row, std::uint64_t hash) {
     return winners_by_key_.and_then([&](const HashIndex& index) {
-      return index.find(hash, [&](std::uint32_t winner) {
-        const auto other = row_of(winner);
-        return std::ranges::all_of(version_.layout->shape->primary_key,
-                                   [&](std::uint32_t position) { return other[position] == row[position]; });
-      });
+      return index.find(hash, [&](std::uint32_t winner) { return same_key(*version_.layout->shape, row_of(winner), row); });
     });
   }
 
   std::span<const Value> row_of(std::uint32_t winner) { return rows_.row(plan_.winners[winner], scratch_); }
+
+  bool is_stale(std::span<const Value> row, const Match& key, Winner winner) {
+    const std::uint32_t at = *version_.layout->shape->version;
+    if (winner) return !is_newer(row[at], row_of(*winner)[at]);
+    return key.stored && !is_newer(row[at], stored_versions_[key.first]);
+  }
 
   // `same` says whether the row equals the one that has its key so far.
   void add_row(std::uint32_t index, const Match& key, bool same, Winner& winner) {
@@ -110,6 +129,8 @@ class Planner {
   Locators& locators_;
   const EncodedRows& rows_;
   const OnConflict on_conflict_;
+  const bool versioned_;
+  std::vector<Value> stored_versions_;  // Of the slice at hand.
   WritePlan plan_;
   std::optional<HashIndex> winners_by_key_;  // Only if there are several slices: find_rows() links the rows of one.
   std::vector<Value> scratch_;

@@ -17,6 +17,12 @@ Ledger::Version Ledger::begin_put(RowId row, std::int64_t bucket, std::int64_t a
   return versions_.emplace_back(Version{rows_[row].account, row, mark, bucket, amount});
 }
 
+std::optional<Ledger::Version> Ledger::written(RowId row, std::size_t back) const {
+  const std::vector<State>& states = rows_[row].states;
+  const std::int64_t mark = back < states.size() ? states[states.size() - 1 - back].mark : kAbsent;
+  return mark == kAbsent ? std::nullopt : std::optional(versions_[mark]);
+}
+
 void Ledger::begin_delete(RowId row) { rows_[row].states.push_back({kAbsent}); }
 
 void Ledger::acknowledge(RowId row) {

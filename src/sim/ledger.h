@@ -62,6 +62,8 @@ class Ledger {
   RowId add_row(std::int64_t account);
   std::int64_t account_of(RowId row) const { return rows_[row].account; }
   Version begin_put(RowId row, std::int64_t bucket, std::int64_t amount);
+  // The version that the row's last write but `back` put, unless there is none or that was a delete.
+  std::optional<Version> written(RowId row, std::size_t back = 0) const;
   void begin_delete(RowId row);
   void acknowledge(RowId row);
   // The deadline of the row's only write has passed. If an answer to a later question lacks the row, none may have it.

@@ -83,6 +83,8 @@ class RandomRun {
   }
 
   bool suffer() {
+    versioned_ = random_.chance(0.5);
+    if (versioned_ && !stage_.insist(with_versions(create_table()))) return false;
     suffering_ = true;
     stage_.writers.on_acknowledgement([this] { nemesis_.on_acknowledgement(); });
     every(random_.one_of<Duration>({100ms, 200ms, 1s}), &RandomRun::write);
@@ -156,6 +158,8 @@ class RandomRun {
   void write() {
     if (stage_.writers.pending() >= kMostPending) return;
     if (random_.chance(0.1)) stage_.writers.repeat_one();
+    if (random_.chance(0.2)) stage_.writers.update_some();
+    if (versioned_ && random_.chance(0.15)) stage_.writers.send_stale();
     if (random_.chance(0.25)) return stage_.writers.replace_some();
     if (random_.chance(0.15)) return stage_.writers.delete_some();
     stage_.writers.insert(some_accounts());
@@ -211,7 +215,7 @@ class RandomRun {
 
   void change_catalog() {
     if (random_.chance(0.5)) return redeploy();
-    HttpRequest request = random_.chance(0.3)   ? add_column()
+    HttpRequest request = random_.chance(0.3)   ? (versioned_ ? with_versions(add_column()) : add_column())
                           : random_.chance(0.6) ? create_table("scratch")
                                                 : drop_table("scratch");
     auto judge = judge_change(fmt::format("{} {}", request.method, request.target));
@@ -234,6 +238,7 @@ class RandomRun {
   fake::Random& random_ = bed_.random();
   Nemesis nemesis_{bed_, stage_.counts};
   bool suffering_ = false;
+  bool versioned_ = false;  // The table has a version_by.
 };
 
 }  // namespace

@@ -41,6 +41,11 @@ HttpRequest add_column() {
   return request;
 }
 
+HttpRequest with_versions(HttpRequest definition) {
+  definition.body.insert(1, R"("version_by": "mark", )");
+  return definition;
+}
+
 HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/v1/tables/{}", name)}; }
 
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table) {
@@ -52,6 +57,19 @@ HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace,
   }
   return with_body("POST", fmt::format("/v1/tables/{}/rows{}", table, replace ? "?on_conflict=replace" : ""),
                    "text/csv", std::move(csv));
+}
+
+HttpRequest update_rows(const std::vector<std::pair<Ledger::Version, std::optional<Ledger::Version>>>& changes) {
+  Bytes lines;
+  for (const auto& [now, before] : changes) {
+    json row{{"account", now.account}, {"row", now.row}, {"mark", now.mark}};
+    if (!before || before->minute() != now.minute()) row["ts"] = fmt::format("2026-01-01T00:{:02}:00Z", now.minute());
+    if (!before || before->bucket != now.bucket) row["bucket"] = now.bucket;
+    if (!before || before->amount != now.amount) row["amount"] = now.amount;
+    lines += row.dump() + '\n';
+  }
+  return with_body("POST", fmt::format("/v1/tables/{}/rows?on_conflict=update", kTable), "application/x-ndjson",
+                   std::move(lines));
 }
 
 HttpRequest delete_rows(const std::vector<Ledger::Version>& keys) {

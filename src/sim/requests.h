@@ -14,8 +14,12 @@ HttpRequest get(std::string target);
 HttpRequest create_table(std::string_view name = kTable);
 // Appends a nullable column to the table. Harmless to repeat.
 HttpRequest add_column();
+// The same definition of a table, with the marks as its versions.
+HttpRequest with_versions(HttpRequest definition);
 HttpRequest drop_table(std::string_view name);
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table = kTable);
+// Each version with the one before it, if the row is there. It leaves out the columns in which they agree.
+HttpRequest update_rows(const std::vector<std::pair<Ledger::Version, std::optional<Ledger::Version>>>& changes);
 // Uses only the account and the row of each.
 HttpRequest delete_rows(const std::vector<Ledger::Version>& keys);
 HttpRequest read_key(std::int64_t account);

@@ -8,6 +8,11 @@ namespace {
 constexpr std::uint64_t kBuckets = 300;
 constexpr std::size_t kRememberedWrites = 32;
 
+Bytes reply_with(std::size_t inserted, std::string_view name, std::size_t count) {
+  const std::string more = count == 0 ? "" : fmt::format(R"(,"{}":{})", name, count);
+  return fmt::format("{{\"inserted\":{},\"duplicates\":0{}}}\n", inserted, more);
+}
+
 }  // namespace
 
 void Writers::insert(const std::vector<std::int64_t>& accounts, NodeId via) {
@@ -54,6 +59,43 @@ void Writers::replace_some() {
   begin(put_rows(versions, true), std::move(rows), true);
 }
 
+void Writers::update_some() {
+  std::vector<Ledger::RowId> rows = take_idle_rows();
+  if (rows.empty()) return;
+  std::vector<std::pair<Ledger::Version, std::optional<Ledger::Version>>> changes;
+  std::size_t inserted = 0;
+  for (const Ledger::RowId row : rows) {
+    const std::optional<Ledger::Version> before = ledger_.written(row);
+    inserted += before ? 0 : 1;
+    if (!before || bed_.random().chance(0.2)) {
+      changes.emplace_back(new_version(row), before);
+    } else {
+      const std::int64_t amount = before->amount + (flat_ ? 0 : bed_.random().one_of({-1, 0, 1}));
+      changes.emplace_back(ledger_.begin_put(row, before->bucket, amount), before);
+    }
+  }
+  ++counts_["write.updated"];
+  Bytes expected = reply_with(inserted, "updated", rows.size() - inserted);
+  begin(update_rows(changes), std::move(rows), true, {}, std::move(expected));
+}
+
+void Writers::send_stale() {
+  std::vector<Ledger::RowId> rows;
+  std::vector<Ledger::Version> versions;
+  std::vector<std::pair<Ledger::Version, std::optional<Ledger::Version>>> changes;
+  for (const Ledger::RowId row : take_idle_rows()) {
+    const std::optional<Ledger::Version> now = ledger_.written(row);
+    const std::optional<Ledger::Version> earlier = ledger_.written(row, 1);
+    (now && earlier ? rows : idle_rows_).push_back(row);
+    if (now && earlier) changes.emplace_back(versions.emplace_back(*earlier), now);
+  }
+  if (rows.empty()) return;
+  ++counts_["write.stale"];
+  Bytes expected = reply_with(0, "stale", rows.size());
+  begin(bed_.random().chance(0.5) ? put_rows(versions, true) : update_rows(changes), std::move(rows), true, {},
+        std::move(expected));
+}
+
 void Writers::delete_some() {
   std::vector<Ledger::RowId> rows = take_idle_rows();
   if (rows.empty()) return;
@@ -96,12 +138,12 @@ std::vector<Ledger::RowId> Writers::take_idle_rows() {
   return rows;
 }
 
-void Writers::begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via) {
+void Writers::begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via, Bytes expected) {
   ++pending_;
   ++last_number_;
   if (keyed) request.headers.emplace_back("idempotency-key", fmt::format("write-{}", last_number_));
   log::debug("write {}: {} {:?}", last_number_, request.target, request.body);
-  attempt({last_number_, std::move(request), std::move(rows), keyed, bed_.world().elapsed()}, via);
+  attempt({last_number_, std::move(request), std::move(rows), keyed, bed_.world().elapsed(), std::move(expected)}, via);
 }
 
 void Writers::attempt(Write write, NodeId via) {
@@ -121,6 +163,9 @@ void Writers::attempt(Write write, NodeId via) {
 void Writers::finish(Write write, const HttpResponse& response) {
   --pending_;
   ++counts_["write.acknowledged"];
+  if (!write.expected.empty() && response.body != write.expected) {
+    bed_.verdict().violate("write once", "write {} got {} and not {}", write.number, response.body, write.expected);
+  }
   for (const Ledger::RowId row : write.rows) {
     ledger_.acknowledge(row);
     if (write.keyed) idle_rows_.push_back(row);

@@ -8,7 +8,7 @@
 
 namespace th::sim {
 
-// Clients that insert, replace and delete rows. Each repeats its write, through random nodes, until it is acknowledged.
+// Clients that insert, replace, update and delete rows. Each repeats its write, through random nodes, until it is acknowledged.
 class Writers {
  public:
   Writers(Testbed& bed, Ledger& ledger, Counts& counts) : bed_(bed), ledger_(ledger), counts_(counts) {}
@@ -19,7 +19,10 @@ class Writers {
   void insert_once(std::int64_t account, Duration deadline, NodeId via, Task then);
   // Each takes rows that no other write is working on, and does nothing if there are none.
   void replace_some();
+  void update_some();
   void delete_some();
+  // For a table with versions: sends earlier versions of rows again, which must be counted as stale and change nothing.
+  void send_stale();
   // Sends a finished write again under its key. It must get the same reply and change nothing.
   void repeat_one();
   // From now on rows have many buckets and equal amounts, which defeats top-K thresholds.
@@ -35,11 +38,12 @@ class Writers {
     std::vector<Ledger::RowId> rows;
     bool keyed = false;
     Duration begun{0};
+    Bytes expected;  // The reply, if only one is right.
   };
 
   Ledger::Version new_version(Ledger::RowId row);
   std::vector<Ledger::RowId> take_idle_rows();
-  void begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via = {});
+  void begin(HttpRequest request, std::vector<Ledger::RowId> rows, bool keyed, NodeId via = {}, Bytes expected = {});
   void await_deadline(Ledger::RowId row, Duration due, Task then);
   void attempt(Write write, NodeId via);
   void finish(Write write, const HttpResponse& response);

@@ -103,9 +103,9 @@ class Run:
         random = self._random
         # Each table has its own mix, without most kinds of change: together they would keep all caches cold.
         writes = {self._append: 6, self._backfill: 2, self._replace: 2, self._delete: 2, self._delete_key: 0.5}
-        writes[self._expire] = 0.5
+        writes |= {self._expire: 0.5, self._update: 2}
         rare = {self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
-        rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05}
+        rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05, self._change_version_by: 0.2}
         steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
         steps |= {step: weight for step, weight in writes.items() if random.random() < 0.5}
         steps |= {step: weight for step, weight in rare.items() if random.random() < 0.3}
@@ -138,6 +138,8 @@ class Run:
             schema = schema.with_column(at, replace(schema.columns[at], type=Type.DECIMAL, scale=scale))
         self._note(f"table {number}: about {size} rows in {schema}")
         self._table = Table(random, self._target, schema, len(self._schema.columns), size)
+        if random.random() < 0.35:
+            self._change_version_by()
         if number == 0:
             self._deploy(0)
         pieces = random.choice([1, 1, 3, 10])
@@ -177,7 +179,7 @@ class Run:
     def _ask_during_write(self) -> None:
         """The write changes one partition, so a call with one round must see all of it or none."""
         table = self._table
-        write = self._random.choice([table.append, table.backfill, table.replace, table.delete])
+        write = self._random.choice([table.append, table.backfill, table.replace, table.update, table.delete])
         questions = [each for each in self._several_questions() if self._stages[each.stage].then is None]
         self._note(f"{write.__name__} 1 during calls")
         self._ask(questions, meanwhile=lambda: write(1))
@@ -190,7 +192,7 @@ class Run:
         sent = [(self._prepare(question)[1], random.choice([1, 2, 4, 1000])) for question in questions * 2]
         pending = [self._pool.submit(self._target.call_once, *each) for each in sent]
         for _ in range(random.randrange(3)):
-            self._write(random.choice([table.append, table.backfill, table.replace, table.delete]))
+            self._write(random.choice([table.append, table.backfill, table.replace, table.update, table.delete]))
         for each in pending:
             each.result()
         self._ask(questions)
@@ -271,6 +273,12 @@ class Run:
 
     def _replace(self) -> None:
         self._write(self._table.replace)
+
+    def _update(self) -> None:
+        self._write(self._table.update)
+
+    def _change_version_by(self) -> None:
+        self._note(f"version_by {self._table.change_version_by()}")
 
     def _delete(self) -> None:
         self._write(self._table.delete)

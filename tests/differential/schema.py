@@ -6,6 +6,7 @@ A cell is None, a float, a str, or an int: microseconds for a timestamp, units f
 from __future__ import annotations
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from enum import Enum
@@ -102,10 +103,10 @@ class Schema:
 
     def body(self, rows: list[Row]) -> str:
         """The rows as NDJSON. Cells of columns that the table does not have yet are left out."""
-        return "".join(
-            "{" + ",".join(f'"{c.name}":{c.json(cell)}' for c, cell in zip(self.columns, row, strict=False)) + "}\n"
-            for row in rows
-        )
+        return "".join(self.line(row, range(len(self.columns))) for row in rows)
+
+    def line(self, row: Row, given: Iterable[int]) -> str:
+        return "{" + ",".join(f'"{self.columns[at].name}":{self.columns[at].json(row[at])}' for at in given) + "}\n"
 
     def with_column(self, at: int, column: Column) -> Schema:
         return replace(self, columns=(*self.columns[:at], column, *self.columns[at + 1 :]))

@@ -8,12 +8,13 @@ from operator import itemgetter
 from random import Random
 from urllib.parse import quote
 
-from .schema import AXIS, KEY, SERIAL, TABLE, Cell, Row, Schema
+from .schema import AXIS, EXACT_NUMBERS, KEY, SERIAL, TABLE, Cell, Row, Schema, Type
 from .shapes import Rows, any_size
 from .target import Broken, Target
 
 PATH = f"/v1/tables/{TABLE}"
 NDJSON = "application/x-ndjson"
+COUNTS = ("inserted", "duplicates", "updated", "stale")
 
 
 class Table:
@@ -26,10 +27,21 @@ class Table:
         self.rows: dict[object, Row] = {}
         self._key_of = itemgetter(*schema.primary_key)
         self._written: list[Row] = []  # In order, and also those that have gone since.
+        self._version_by: int | None = None
         self.put()
 
     def put(self, retention_s: int = 0) -> None:
-        self._target.change("PUT", PATH, json.dumps(self.schema.definition(retention_s)))
+        definition = self.schema.definition(retention_s)
+        if self._version_by is not None:
+            definition["version_by"] = self.schema.columns[self._version_by].name
+        self._target.change("PUT", PATH, json.dumps(definition))
+
+    def change_version_by(self) -> int | None:
+        """To any column that can be it, or to none."""
+        numbers = [at for at in self._free() if self.schema.columns[at].type in (*EXACT_NUMBERS, Type.TIME)]
+        self._version_by = self._random.choice([*numbers, None])
+        self.put()
+        return self._version_by
 
     def drop(self) -> None:
         self._target.change("DELETE", PATH)
@@ -52,13 +64,33 @@ class Table:
 
     def replace(self, count: int) -> None:
         """Gives rows other cells, or another place on the axis, or the same again. Deleted ones come back."""
-        free = [at for at in range(SERIAL, len(self.schema.columns)) if at not in self.schema.primary_key]
+        free = self._free()
         changing = self._random.sample(free, self._random.choice([0, 1, 1, 3, len(free), len(free)]))
         rows = [
             tuple(self.source.cell(at) if at in changing else cell for at, cell in enumerate(row))
             for row in self._victims(count)
         ]
-        self._write(rows, self._random.choice(["replace"] * 7 + ["skip"]))
+        self._write([self._near_version(row) for row in rows], self._random.choice(["replace"] * 7 + ["skip"]))
+
+    def update(self, count: int) -> None:
+        """Gives rows some other cells, perhaps twice in one body. Deleted ones are sent whole, and come back."""
+        random, free = self._random, self._free()
+        usual = random.sample(free, random.choice([0, 1, 1, 3, len(free)]))
+        lines, counts = [], Counter(dict.fromkeys(COUNTS, 0))
+        for victim in self._victims(count):
+            key = self._key_of(victim)
+            stored = self.rows.get(key)
+            changing = usual if random.random() < 0.8 else random.sample(free, 2)
+            row = tuple(self.source.cell(at) if at in changing else cell for at, cell in enumerate(stored or victim))
+            row = self._near_version(row)
+            if self._lacks_version(row):
+                continue
+            needed = [*self.schema.primary_key, *([] if self._version_by is None else [self._version_by])]
+            lines.append(self.schema.line(row, sorted({*needed, *(changing if stored else free)})))
+            counts[self._overwrite(key, row, "updated")] += 1
+        if lines:
+            path = f"{PATH}/rows?decimal_mark=point&on_conflict=update"
+            self._check(self._target.change("POST", path, "".join(lines), NDJSON), counts)
 
     def delete(self, count: int) -> None:
         self.delete_rows(self._victims(count))
@@ -75,6 +107,30 @@ class Table:
         given = self._target.change("DELETE", f"{PATH}/rows?key={quote(self.schema.columns[KEY].text(key), safe='')}")
         before, self.rows = len(self.rows), {name: row for name, row in self.rows.items() if row[KEY] != key}
         self._check(given, Counter(deleted=before - len(self.rows)))
+
+    def _free(self) -> list[int]:
+        return [at for at in range(SERIAL, len(self.schema.columns)) if at not in self.schema.primary_key]
+
+    def _near_version(self, row: Row) -> Row:
+        """Mostly with a version just below, at or just above the stored one."""
+        at, stored = self._version_by, self.rows.get(self._key_of(row))
+        if at is None or stored is None or stored[at] is None or self._random.random() < 0.2:
+            return row
+        return (*row[:at], self.schema.columns[at].clamp(stored[at] + self._random.randint(-1, 3)), *row[at + 1 :])
+
+    def _lacks_version(self, row: Row) -> bool:
+        return self._version_by is not None and row[self._version_by] is None
+
+    def _overwrite(self, key: object, row: Row, word: str) -> str:
+        """Replaces or updates in the model, and returns the name under which the row is counted."""
+        at, stored = self._version_by, self.rows.get(key)
+        if repr(stored) == repr(row):  # Unlike ==, this tells 0.0 from -0.0.
+            return "duplicates"
+        if stored is not None and at is not None and stored[at] is not None and row[at] <= stored[at]:
+            return "stale"
+        self.rows[key] = row
+        self._written.append(row)
+        return "inserted" if stored is None else word
 
     def _victims(self, count: int) -> list[Row]:
         """Rows of any age, the latest, a run of neighbours, or those that hold the extreme of a column."""
@@ -94,18 +150,19 @@ class Table:
         return sorted(filled, key=itemgetter(at), reverse=random.random() < 0.5)[:count]
 
     def _write(self, given_rows: list[Row], on_conflict: str) -> None:
-        rows = {self._key_of(row): row for row in given_rows}
+        rows = {self._key_of(row): row for row in given_rows if on_conflict == "skip" or not self._lacks_version(row)}
         if not rows:
             return
         path = f"{PATH}/rows?decimal_mark=point&on_conflict={on_conflict}"
         given = self._target.change("POST", path, self.schema.body(list(rows.values())), NDJSON)
-        self._check(given, Counter(inserted=sum(key not in self.rows for key in rows)))
+        counts = Counter(inserted=0, stale=0)
         for key, row in rows.items():
             if on_conflict == "replace" or key not in self.rows:
-                self.rows[key] = row
-                self._written.append(row)
+                counts[self._overwrite(key, row, "replaced")] += 1
+        self._check(given, counts)
 
     @staticmethod
     def _check(given: dict[str, int], counts: Counter[str]) -> None:
-        if any(given.get(name) != count for name, count in counts.items()):
+        told = {"updated": 0, "stale": 0, **given}
+        if any(told.get(name) != count for name, count in counts.items()):
             raise Broken(f"a write was answered with {given}, but the model counts {dict(counts)}")

@@ -73,6 +73,8 @@ class Written:
     duplicates: int
     replaced: int = 0
     skipped: int = 0
+    updated: int = 0
+    stale: int = 0
 
 
 def _spell(value: object) -> str:
@@ -187,10 +189,13 @@ class Client:
         table: str,
         rows: Iterable[Row],
         *,
-        on_conflict: Literal["reject", "skip", "replace"] = "reject",
+        on_conflict: Literal["reject", "skip", "replace", "update"] = "reject",
         key: str | None = None,
     ) -> Written:
-        """Returns once every row is durable. A datetime needs its time zone."""
+        """Returns once every row is durable. A datetime needs its time zone.
+
+        With "update", a row changes only the columns that it has, and None clears one.
+        """
         path = _table(table, "/rows", on_conflict=on_conflict, decimal_mark="point")
         return Written(**self._request("POST", path, list(rows), _key_or_new(key)).json())
 

@@ -37,7 +37,7 @@ ProgressBar::ProgressBar(const Uploader& uploader) {
 std::string describe(const Totals& totals) {
   auto counts = totals.counts;
   std::string text = fmt::format("{} inserted, {} already there", counts["inserted"], counts["duplicates"]);
-  for (const char* name : {"replaced", "skipped"}) {
+  for (const char* name : {"replaced", "updated", "stale", "skipped"}) {
     if (counts[name] != 0) text += fmt::format(", {} {}", counts[name], name);
   }
   return text;
