@@ -39,7 +39,7 @@ def ask(cluster: Cluster, question: Question) -> Any:
     if "key" in question:
         return [response.headers.get("tallyhost-call-id"), response.body.decode()]
     body = response.json()
-    return sorted(body["rows"], key=json.dumps) if "/rows?" in question["path"] else body
+    return sorted(body["rows"], key=json.dumps) if "/rows?key=" in question["path"] else body
 
 
 class Story:

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tallyhost
+from harness import ROOT
 from small_tables import create, create_with, refusal, stored
 
 SCHEMA = {
@@ -198,6 +199,17 @@ def test_load_updates_from_every_format(cluster, tmp_path, name):
         path.write_text({".csv": as_csv, ".ndjson": as_ndjson, ".json": json.dumps}[path.suffix](changes))
     assert "2 updated, 1 stale" in cluster.cli("load", table.name, path, "--on-conflict=update").stdout
     assert table.rows() == [row(0, note=None, version=6), row(1), row(2, note="x", version=7)]
+
+
+def test_the_status_changes_of_the_payments_example(cluster):
+    example = ROOT / "examples" / "payments"
+    cluster.cli("table", "put", "payments", example / "tables/payments.json")
+    cluster.cli("load", "payments", example / "tables/payments.csv")
+    cluster.cli("table", "put", "payments", example / "with-status.json")
+    loaded = cluster.cli("load", "payments", example / "status-changes.csv", "--on-conflict=update")
+    assert "2 updated, 1 stale" in loaded.stdout
+    statuses = {each["merchant"]: each["status"] for each in stored(cluster, "payments", 11)}
+    assert statuses == {"Corner Bakery": "settled", "Northline Rail": "charged_back"}
 
 
 def test_load_keeps_the_order_of_a_file_of_many_pieces_and_names_its_lines(cluster, tmp_path):
