@@ -30,7 +30,7 @@ struct ReadOptions {
   std::optional<std::string> null_text;
   bool trim_spaces = false;
   bool ignore_unknown_columns = false;
-  bool partial_rows = false;  // Those of an update, which may leave out any column but the primary key.
+  bool partial_rows = false;        // Those of an update, which may leave out any column but the primary key.
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::uint64_t skipped_rows = 0;   // The RowRun of those lines, for a table that numbers its rows.
   std::uint64_t skipped_digest = 0;

@@ -91,7 +91,8 @@ Result<Json> parse_json(std::string_view text) {
 
 Result<Schema> parse_schema(std::string_view text) {
   Json json = TH_TRY(parse_json(text));
-  TH_TRY(only_fields(json, "a schema", {"columns", "partition_by", "order_by", "primary_key", "retention_s", "version_by"}));
+  TH_TRY(only_fields(json, "a schema",
+                     {"columns", "partition_by", "order_by", "primary_key", "retention_s", "version_by"}));
   Schema schema;
   if (!json["columns"].is_array()) return bad_schema("a schema needs 'columns' as a list");
   for (const Json& column : json["columns"]) {

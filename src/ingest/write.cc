@@ -125,7 +125,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const std::size_t key = position_of(schema, schema.partition_by);
   const std::optional<std::size_t> version = needed_version();
   std::vector<RowBatchBuilder> batches;
-  std::vector<GivenColumns> given;  // Beside the batches of an update.
+  std::vector<GivenColumns> given;                        // Beside the batches of an update.
   std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
   // Even on a small node, a full body of ordinary rows must fit. A large node has room for more writes, not larger
   // ones.
@@ -246,14 +246,15 @@ Error Write::explain(const WriteOutcome& total) const {
   });
   if (!again) return again.error();
   if (is_update()) {
-    return {Code::conflict, "row_missing",
-            fmt::format("{} no stored row to update, and too few columns to be inserted: {}{}. {} lacks {}. Not stored: "
-                        "all {} sent to the same partitions. In other partitions, updated: {}, inserted: {}, already "
-                        "there: {}, stale: {}",
-                        total.conflicts == 1 ? "1 row has" : fmt::format("{} rows have", total.conflicts),
-                        fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
-                        total.conflicts == 1 ? "It" : "The first", lacking, unstored, total.updated, total.inserted,
-                        total.duplicates, total.stale)};
+    return {
+        Code::conflict, "row_missing",
+        fmt::format("{} no stored row to update, and too few columns to be inserted: {}{}. {} lacks {}. Not stored: "
+                    "all {} sent to the same partitions. In other partitions, updated: {}, inserted: {}, already "
+                    "there: {}, stale: {}",
+                    total.conflicts == 1 ? "1 row has" : fmt::format("{} rows have", total.conflicts),
+                    fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
+                    total.conflicts == 1 ? "It" : "The first", lacking, unstored, total.updated, total.inserted,
+                    total.duplicates, total.stale)};
   }
   return {Code::conflict, "row_conflict",
           fmt::format(

@@ -70,6 +70,7 @@ struct AgeWrites {
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
-using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows>;
+using PartitionCommand =
+    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows>;
 
 }  // namespace th

@@ -55,7 +55,8 @@ Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
   return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
 }
 
-// A refused write changed nothing and is not remembered, so that it can be tried again.
+// A refused write changed nothing and is not remembered, so that it can be tried again. But whether an update is too
+// large depends on the stored rows, and a late copy of it must not apply after its client was refused.
 template <class Write>
 Result<Bytes> apply_once(Contents& contents, const Write& write) {
   if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
@@ -63,7 +64,7 @@ Result<Bytes> apply_once(Contents& contents, const Write& write) {
   if (table == contents.tables.end()) return encode(unknown_table(write.table));
   const Outcome outcome = TH_TRY(change(table->second.rows, write));
   Bytes encoded = encode(outcome);
-  if (outcome) contents.writes.remember(write.write, encoded);
+  if (outcome || outcome.error().code == Code::too_large) contents.writes.remember(write.write, encoded);
   return encoded;
 }
 

@@ -131,7 +131,7 @@ class Trial {
 
   // The key of a stored, repeated or new row, with values that it has or that are new.
   Row draw_change(const Schema& schema, const Rows& earlier, double strangers) {
-    const Row fresh = draws_.row(schema);
+    Row fresh = draws_.row(schema);
     if (model_.rows.empty() || random_.chance(strangers)) return fresh;
     Row row = !earlier.empty() && random_.chance(0.2) ? random_.pick(earlier) : draws_.stored_row(model_);
     row.resize(fresh.size());
@@ -170,11 +170,17 @@ class Trial {
     command.rows = batch_of(schema, sent);
     const Result<WriteOutcome> expected = model_.update(batch, command.most_bytes);
     if (expected) return expect_once(std::move(command), *expected);
+    expect_refusal(command, expected.error());
+    command.most_bytes = 1_GiB;  // A late copy must not apply, even if it would fit by then.
+    expect_refusal(command, expected.error());
+  }
+
+  void expect_refusal(const UpdateRows& command, const Error& expected) {
     refused_.insert(log_.size());
     log_.emplace_back(command);
     for (Node& node : nodes_) {
       const auto outcome = node.replica->apply(command);
-      EXPECT_EQ(outcome ? "stored" : outcome.error().reason, expected.error().reason);
+      EXPECT_EQ(outcome ? "stored" : outcome.error().reason, expected.reason);
     }
   }
 

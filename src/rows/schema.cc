@@ -92,7 +92,8 @@ Result<> validate_version(const Schema& schema) {
   if (column == nullptr) return bad_schema("version_by must name a column of the table");
   using enum ColumnType;
   if (!contains(std::array{int32, int64, timestamp, decimal}, column->type)) {
-    return bad_schema("column '{}' is in version_by, so it must be an int32, int64, timestamp or decimal", column->name);
+    return bad_schema("column '{}' is in version_by, so it must be an int32, int64, timestamp or decimal",
+                      column->name);
   }
   if (contains(schema.primary_key, column->id)) {
     return bad_schema("column '{}' is in primary_key, so it never changes and cannot be in version_by", column->name);

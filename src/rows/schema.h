@@ -31,7 +31,7 @@ struct Schema {
   ColumnId order_by;  // Or none.
   std::vector<ColumnId> primary_key;
   std::int64_t retention_s = 0;  // Rows whose order column is older are dropped. Zero keeps them.
-  ColumnId version_by;  // Or none. A replace or update applies only if it raises this column.
+  ColumnId version_by;           // Or none. A replace or update applies only if it raises this column.
 
   const Column* find(std::string_view name) const;
   const Column* find(ColumnId id) const;

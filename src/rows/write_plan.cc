@@ -46,8 +46,11 @@ Result<std::vector<Value>> read_versions(const TableVersion& version, std::span<
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict)
-      : version_(version), locators_(locators), rows_(rows), on_conflict_(on_conflict),
- versioned_(on_conflict == OnConflict::replace && version.layout->shape->version) {}
+      : version_(version),
+        locators_(locators),
+        rows_(rows),
+        on_conflict_(on_conflict),
+        versioned_(on_conflict == OnConflict::replace && version.layout->shape->version) {}
 
   Result<WritePlan> run() && {
     TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::add_slice, this)));
@@ -86,7 +89,8 @@ class Planner {
 
   Winner find_winner(std::span<const Value> row, std::uint64_t hash) {
     return winners_by_key_.and_then([&](const HashIndex& index) {
-      return index.find(hash, [&](std::uint32_t winner) { return same_key(*version_.layout->shape, row_of(winner), row); });
+      return index.find(hash,
+                        [&](std::uint32_t winner) { return same_key(*version_.layout->shape, row_of(winner), row); });
     });
   }
 

@@ -8,7 +8,8 @@
 
 namespace th::sim {
 
-// Clients that insert, replace, update and delete rows. Each repeats its write, through random nodes, until it is acknowledged.
+// Clients that insert, replace, update and delete rows. Each repeats its write, through random nodes, until it is
+// acknowledged.
 class Writers {
  public:
   Writers(Testbed& bed, Ledger& ledger, Counts& counts) : bed_(bed), ledger_(ledger), counts_(counts) {}
