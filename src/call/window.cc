@@ -18,7 +18,7 @@ void Window::advance(Instant now) {
   for (; !lapses_.empty() && lapses_.top().first <= now; lapses_.pop()) places_ -= lapses_.top().second;
   if (lapses_.empty()) places_ = 0;  // Without the errors of rounding.
   if (const auto spans = (now - peak_since_) / memory_; spans > 0) {
-    last_peak_ = spans == 1 ? peak_ : 0;
+    last_peak_ = spans == 1 ? peak_ : std::max(peak_, last_peak_);  // An idle spell says nothing of the pace.
     peak_ = 0;
     peak_since_ = now;
   }

@@ -32,7 +32,7 @@ class Window {
   // A flow that gives way aims at a shorter wait, so that others get their share of any queue that they have in common.
   enum class Manner : std::uint8_t { ordinary, giving_way };
 
-  // `memory` is how long a stall may last before the pace from before it is forgotten.
+  // `memory` is how long calls must end at a lower pace before the earlier one is forgotten.
   Window(Duration target, Duration memory) : target_(target), memory_(memory) {}
 
   // Lets the places that are due lapse. The other functions go by the last such time.

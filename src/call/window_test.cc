@@ -70,12 +70,14 @@ TEST_F(WindowTest, ShrinksABatchThatEndsTogetherButLate) {
   }
 }
 
-TEST_F(WindowTest, AStallLeavesThePaceOfTheLineAsItWas) {
+TEST_F(WindowTest, OnlyALastingSlowdownChangesThePaceOfTheLine) {
   run(2s, 50ms, {Kind::finished});
   const Duration before = window_.time_to_end(400);
   window_.advance(now_ += 600ms);
   EXPECT_LT(window_.time_to_end(400), 1.01 * before);
-  window_.advance(now_ += 2s);
+  window_.advance(now_ += 1min);
+  EXPECT_LT(window_.time_to_end(400), 1.01 * before);
+  run(2s, 800ms, {Kind::timed_out});
   EXPECT_GT(window_.time_to_end(400), 3 * before);
 }
 
