@@ -19,6 +19,7 @@ PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
 CALM_S, STORM_S = 6, 15
 STUTTER_S = 0.12
 BETWEEN_STAGES_S = 20  # longer than any pause in the moves of one resize
+RESIZE_WARM_UP_S = 20  # for the slices of the menu
 NORMAL_TENTHS = 30  # in a row; longer than a pause, so that its end counts too
 
 
@@ -123,16 +124,25 @@ def slow_node(cluster: Cluster) -> str:
 
 
 def resize(cluster: Cluster) -> str:
-    """Doubles the nodes, then drains the new ones at once. They stay in the cluster's folder, so this runs last."""
+    """Doubles the nodes, then drains the new ones at once. They stay in the cluster's folder, so this runs last.
+
+    A run without any change comes first, since a busy machine misses calls by itself.
+    """
     old = cluster.node_ids()
+    gateways = [node["id"] for node in cluster.status()["nodes"] if node["role"] == "gateway"]
+    options = ["--rate", cluster.args.peak, "--mix", cluster.args.resize_mix, "--menu-seed", 1, "--timeline"]
+    options += ["--through", *gateways] if gateways else []
+
+    def no_change() -> float:
+        return time.monotonic()
 
     def grow() -> float:
         cluster.cli("cluster", "up", "--nodes", 2 * cluster.args.nodes)
-        calm_since = time.monotonic()
+        dry_runs, calm_since = 0.0, time.monotonic()
         while time.monotonic() - calm_since < BETWEEN_STAGES_S:
             time.sleep(1)
-            if cluster.total("moving_groups"):
-                calm_since = time.monotonic()
+            if (latest := cluster.total("dry_runs_total")) > dry_runs or cluster.total("moving_groups"):
+                dry_runs, calm_since = latest, time.monotonic()
         return calm_since
 
     def shrink() -> float:
@@ -140,8 +150,8 @@ def resize(cluster: Cluster) -> str:
         return time.monotonic()
 
     def run(change: Callable[[], float]) -> str:
-        """`change` returns when its last replica arrived."""
-        with cluster.under_load("--rate", cluster.args.peak, "--seconds", seconds, "--timeline") as load:
+        """`change` returns when its last replica arrived or its last leader changed."""
+        with cluster.under_load(*options, "--seconds", seconds) as load:
             load.sleep_until(CALM_S)
             start = time.monotonic()
             took_s = change() - start
@@ -149,7 +159,8 @@ def resize(cluster: Cluster) -> str:
         return f"{change.__name__} {took_s:.0f} s{outlasted}, {describe([load.report])}"
 
     seconds = cluster.args.resize_seconds
-    return f"{run(grow)}; {run(shrink)}"
+    cluster.drive("run", *options, "--seconds", RESIZE_WARM_UP_S, "--unchecked")
+    return "; ".join(map(run, (no_change, grow, shrink)))
 
 
 def pause(cluster: Cluster) -> str:

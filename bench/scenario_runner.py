@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--kills", type=int, default=20)
     parser.add_argument("--steady-seconds", type=int, default=600)
     parser.add_argument("--resize-seconds", type=int, default=180, help="of load, for growing and again for shrinking")
+    parser.add_argument("--resize-mix", choices=["recent", "history"], default="recent")
     add_cluster_options(parser)
     args = parser.parse_args()
     resolve_cluster_options(args)
