@@ -107,3 +107,25 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
     year.await_round((1, 2, 3))
     year.ask_warm((1, 2, 3))
     assert all(cluster.metric("reuse_differences_total", node) == 0 for node in (1, 2, 3))
+
+
+def test_a_new_node_runs_dry_before_it_leads_and_no_call_waits_after_a_resize(start_cluster):
+    limits = LIMITS | {"slice_rows": 1024, "table_copy_bytes": 0}
+    cluster = start_cluster(partitions=12, limits=limits)
+    year = Year(cluster)
+
+    def is_settled():
+        return all(partition["leader"] == partition["preferred"] for partition in cluster.status()["partitions"])
+
+    eventually(is_settled, "the preferred leaders")
+    for _ in range(6):
+        year.ask()
+    assert all(cluster.metric("slice_waits_total", node) > 0 for node in (1, 2, 3))
+
+    cluster.up(limits, nodes=4)
+    eventually(lambda: 4 in leaders(cluster) and is_settled(), "the new node to lead")
+    year.ask_warm((1, 2, 3, 4))
+    assert cluster.metric("dry_runs_total", 4) > 0
+
+    cluster.cli("drain", 1)
+    year.ask_warm((2, 3, 4))
