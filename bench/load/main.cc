@@ -66,6 +66,13 @@ void add_ledger_options(CLI::App& app, State& state) {
   app.add_option("--refund-share", shape.refund_share, "Rows with a negative amount")->check(CLI::Range(0.0, 1.0));
   app.add_option("--slice", shape.slice, "Rows arrive this many times more slowly, as on one node of many")
       ->check(CLI::Range(1, 1'000'000));
+  const auto set_one_in = [&state](uint32_t parts) {
+    state.ledger.slice = state.ledger.rank_stride = parts;
+    state.rows /= parts;
+  };
+  app.add_option_function<uint32_t>("--one-in", set_one_in,
+                                    "For a cluster this many times smaller: every Nth account, from the busiest on")
+      ->check(CLI::Range(1, 1200));
   app.add_flag("--random-ids", shape.random_ids, "Scatter the transaction ids");
   app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
 }
