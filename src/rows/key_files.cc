@@ -33,14 +33,27 @@ std::shared_ptr<const KeyCover> KeyFiles::cover_of(const std::shared_ptr<const L
   if (!has_files_) return nullptr;
   std::unique_lock lock(mutex_);
   if (same_owner(covered_layout_, layout) && same_owner(covered_files_, files_)) return cover_;
+  if (same_owner(covered_files_, files_)) {
+    for (const auto& [older, cover] : older_covers_) {
+      if (same_owner(older, layout)) return cover;
+    }
+  }
   const auto files = files_;
   const auto earlier = cover_;
   lock.unlock();
   auto cover = std::make_shared<const KeyCover>(*layout, *files, earlier.get());
   lock.lock();
-  // Scans of an older layout are about to end.
-  if (layout == layout_ && files == files_)
-    std::tie(cover_, covered_layout_, covered_files_) = std::tie(cover, layout, files);
+  if (files != files_) return cover;
+  if (!same_owner(covered_files_, files_)) {
+    if (layout != layout_) return cover;
+    older_covers_.clear();
+  } else if (layout == layout_) {
+    older_covers_.emplace_back(covered_layout_, cover_);
+  } else {
+    older_covers_.emplace_back(layout, cover);
+  }
+  std::erase_if(older_covers_, [](const auto& each) { return each.first.expired(); });
+  if (layout == layout_) std::tie(cover_, covered_layout_, covered_files_) = std::tie(cover, layout, files);
   return cover;
 }
 
@@ -135,6 +148,7 @@ void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> a
   has_files_ = !files_->empty();
   if (!removed.empty()) freed_after_unlock.swap(cover_);
   covered_files_.reset();
+  const auto older_freed_after_unlock = std::exchange(older_covers_, {});
   wake();
   lock.unlock();
   for (const auto& file : removed) KeyFile::remove(*home_, file->name());

@@ -58,6 +58,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   std::shared_ptr<const KeyCover> cover_;  // Of those files and the next. It may be stale.
   std::weak_ptr<const Layout> covered_layout_;
   std::weak_ptr<const Files> covered_files_;
+  // Of the same files, for the layouts that orders in the queue still hold. Each replace makes a new layout.
+  std::vector<std::pair<std::weak_ptr<const Layout>, std::shared_ptr<const KeyCover>>> older_covers_;
   std::optional<KeyDemand> demand_;
   bool purge_due_ = false;
   bool queued_ = false;
