@@ -83,8 +83,11 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
     WindowSum sums(*shelf, scope, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
     const Result<Slice> whole = sum_and_remember(sums, scope, window);
     family->note_failure(rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
-    // The coordinator then orders the partitions again, and that order does not abridge.
-    if (!whole) return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
+    if (!whole) {
+      // The coordinator then orders the partitions again, and that order does not abridge.
+      sums.forget(scope, window);
+      return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
+    }
     learn_from(*shelf, *family, window, *whole);
     return whole->partial.listed();
   };
@@ -115,8 +118,9 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   Family& family = *order.family;
   const Scope scope = scope_of(*shelf, order);
   const double rows = order.rows = scope.moment->guess_rows(order.window);
-  const double expected_rows = rows * family.selectivity();
-  if (!order.abridges) order.abridges = family.should_abridge(expected_rows);
+  // Doubts go by this estimate, however poor, since the next such order will look them up by it.
+  const auto expected_rows = [&] { return rows * family.selectivity(); };
+  if (!order.abridges) order.abridges = family.should_abridge(expected_rows());
 
   WindowSum sums(
       *shelf, scope,
@@ -133,7 +137,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   // Bounds that would not prove this host's own top will not prove that of all hosts.
   if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
     TH_PROBE("slices.bounds_too_loose");
-    family.note_failure(sum ? static_cast<double>(sum->rows) : expected_rows, Family::Failure::mended);
+    family.note_failure(expected_rows(), Family::Failure::mended);
     order.abridges = false;
     sums.stop_abridging();
     sum = add_up();
@@ -144,7 +148,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, *sum);
 
   Abridgement abridgement = sum->partial.abridgement(sum->rows);
-  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, static_cast<double>(sum->rows));
+  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows());
   OrderRun::Outcome outcome{
       .disclosure =
           sum->partial.listed().disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement)),

@@ -93,14 +93,17 @@ void Builder::start_turn(const Chore& first) {
   auto turn = [this, shelf = shelf_, leaf = first.next, keys = std::move(keys),
                errands = std::move(errands)]() mutable {
     const Instant began = shelf->env.loop.now();
-    std::vector<Leaf> next = sweep(*shelf, leaf, errands);
-    shelf->env.loop.post([this, keys = std::move(keys), errands = std::move(errands), next = std::move(next),
+    Swept swept = sweep(*shelf, leaf, errands);
+    shelf->env.loop.post([this, keys = std::move(keys), errands = std::move(errands), swept = std::move(swept),
                           took = shelf->env.loop.now() - began] {
       worked_s_.Increment(std::chrono::duration<double>(took).count());
       rest_.start(kGentleRest * took, [this] { start_turns(); });
       --running_;
       std::vector<std::shared_ptr<Waiter>> served;
-      for (std::size_t at = 0; at < keys.size(); ++at) end_errand(keys[at], errands[at].window, next[at], served);
+      for (std::size_t at = 0; at < keys.size(); ++at) {
+        chores_.at(keys[at]).read_rows += swept.rows;
+        end_errand(keys[at], errands[at].window, swept.next[at], served);
+      }
       start_turns();
       for (const std::shared_ptr<Waiter>& waiter : served) {
         if (--waiter->chores_left == 0) waiter->done();
@@ -115,7 +118,6 @@ void Builder::end_errand(const Key& key, Range window, Leaf next, std::vector<st
   Chore& chore = chores_.at(key);
   chore.running = false;
   chore.next = std::move(next);
-  if (chore.next) chore.read_rows += chore.next->rows;
   if (const auto moment = chore.timeline->moment(); chore.next &&
                                                     chore.read_rows > kMostPasses * moment->guess_rows(window) &&
                                                     chore.read_rows > kMostPasses * moment->estimate_rows(window)) {

@@ -58,8 +58,8 @@ class Builder {
 
     Wish wish;  // Its window contains those of all its waiters.
     std::shared_ptr<Timeline> timeline;
-    Leaf next;             // Nothing until a turn has found out.
-    double read_rows = 0;  // With those of the next leaf.
+    Leaf next;  // Nothing until a turn has found out.
+    double read_rows = 0;
     int wishes = 0;
     bool running = false;
     std::vector<std::shared_ptr<Waiter>> waiters;

@@ -35,6 +35,10 @@ Result<std::optional<Slice>> WindowSum::recall(const Scope& scope, Range window)
   return proves_its_tops(found.slice->partial) ? std::optional(*found.slice) : std::nullopt;
 }
 
+void WindowSum::forget(const Scope& scope, Range window) {
+  shelf_.store.erase(fixed_key(setup_.family, scope, window));
+}
+
 void WindowSum::remember(const Scope& scope, Range window, const Slice& whole) {
   // With fewer rows, a host's own leaders too often lack a key that leads on all hosts together.
   if (setup_.band != nullptr || static_cast<double>(whole.rows) < sizes_.many) return;

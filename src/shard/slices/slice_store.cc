@@ -75,6 +75,11 @@ void SliceStore::drop(std::size_t at) {
   entries_.pop_back();
 }
 
+void SliceStore::erase(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto place = places_.find(key); place != places_.end()) drop(place->second);
+}
+
 void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {
   const std::lock_guard lock(mutex_);
   for (std::size_t at = entries_.size(); at-- > 0;) {

@@ -52,6 +52,7 @@ class SliceStore {
   void put(const Key& key, Found kept, double cost_rows = 0);
   // Until its next use, it is among the first to go.
   void slight(const Key& key);
+  void erase(const Key& key);
   void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
 
   // Moves the hand by this share of a turn, so that unused slices go even while there is room. `other_bytes` count

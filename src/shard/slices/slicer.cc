@@ -32,6 +32,13 @@ bool suits(const Job& job, const Program& program) {
          job.inputs.size() == 1 && !job.inputs[0].grouped;
 }
 
+double stored_rows(const OrderRun::Setup& setup) {
+  double rows = 0;
+  for (const OrderRun::Shard& shard : setup.shards)
+    rows += static_cast<double>(shard.version->find(setup.job.inputs[0].table)->live_rows());
+  return rows;
+}
+
 }  // namespace
 
 Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<void(Setup, Done)> run_plainly)
@@ -178,10 +185,7 @@ double Slicer::rows_of(const Setup& setup, Range window) const {
     name.partitions.push_back(setup.order.targets.partitions[shard.position]);
   if (const auto timeline = shelf_->timelines.find(name, env_.loop.now()))
     return timeline->moment()->guess_rows(window);
-  double rows = 0;
-  for (const OrderRun::Shard& shard : setup.shards)
-    rows += static_cast<double>(shard.version->find(name.table)->live_rows());
-  return rows;
+  return stored_rows(setup);
 }
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {
@@ -228,7 +232,11 @@ void Slicer::wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& s
                    env_.loop.cancel_timer(still->expiry);
                    submit(still);
                  });
-  pending->expiry = env_.loop.start_timer(std::max(order.setup.deadline - env_.loop.now(), 0us), [this, pending] {
+  // With a small slice_rows, or behind many other chores, slices can take far longer than a scan of a small table.
+  const bool can_scan = stored_rows(order.setup) <= Sizes(Limits()).leaf;
+  const Duration left = std::max(order.setup.deadline - env_.loop.now(), 0us);
+  pending->expiry = env_.loop.start_timer(can_scan ? left / 2 : left, [this, pending, can_scan] {
+    if (can_scan) return run_plainly_(std::move(pending->order.setup), std::exchange(pending->done, nullptr));
     std::exchange(pending->done, nullptr)(
         {.disclosure = fail(Code::deadline, "slow_partitions",
                             "node {} is still reading this window for the first time, and goes on doing so", env_.self),

@@ -7,6 +7,10 @@
 namespace th::slices {
 namespace {
 
+// Handing a turn to a worker and back can take a millisecond on a busy host. The count serves where no time passes.
+constexpr Duration kLeastTurn = 2ms;
+constexpr int kMostLeavesOfATurn = 16;
+
 // An errand during one turn. After an error it does nothing more.
 class Maker {
  public:
@@ -99,22 +103,28 @@ void make_leaf(Shelf& shelf, const WindowSum::Stall& stall, std::span<const Erra
 
 }  // namespace
 
-std::vector<std::optional<WindowSum::Stall>> sweep(Shelf& shelf, const std::optional<WindowSum::Stall>& leaf,
-                                                   std::span<const Errand> errands) {
+Swept sweep(Shelf& shelf, std::optional<WindowSum::Stall> leaf, std::span<const Errand> errands) {
+  const Instant began = shelf.env.loop.now();
   rows::PassingPages pages(rows::PassingPages::Holding::until_cleared);
   std::deque<Maker> makers;
   for (const Errand& errand : errands) {
     makers.emplace_back(shelf, errand, pages);
     pages.clear();
   }
-  if (leaf) make_leaf(shelf, *leaf, errands, makers, pages);
-
-  std::vector<std::optional<WindowSum::Stall>> next(errands.size());
-  for (std::size_t at = 0; at < errands.size(); ++at) {
-    next[at] = makers[at].next_leaf();
-    pages.clear();
+  Swept swept{std::vector<std::optional<WindowSum::Stall>>(errands.size())};
+  for (int leaves = 1;; ++leaves) {
+    if (leaf) {
+      make_leaf(shelf, *leaf, errands, makers, pages);
+      swept.rows += leaf->rows;
+    }
+    for (std::size_t at = 0; at < errands.size(); ++at) {
+      swept.next[at] = makers[at].next_leaf();
+      pages.clear();
+    }
+    leaf = swept.next[0];
+    const bool in_step = leaf && std::ranges::count(swept.next, leaf) == std::ssize(errands);
+    if (!in_step || leaves == kMostLeavesOfATurn || shelf.env.loop.now() - began >= kLeastTurn) return swept;
   }
-  return next;
 }
 
 }  // namespace th::slices

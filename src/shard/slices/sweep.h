@@ -14,11 +14,14 @@ struct Errand {
   bool stands_by = false;  // See WindowSum::Setup.
 };
 
+struct Swept {
+  // By errand: the leaf that it lacks next, or nothing if it is done or cannot be done.
+  std::vector<std::optional<WindowSum::Stall>> next;
+  double rows = 0;  // About how many the leaves had.
+};
+
 // One turn of the Builder, on a worker. It makes the leaf, if there is one, for all the errands together: the rows are
-// decoded once, and each family reads them while they are in the CPU's cache.
-//
-// Returns the leaf that each errand lacks next, or nothing if it is done or cannot be done.
-std::vector<std::optional<WindowSum::Stall>> sweep(Shelf& shelf, const std::optional<WindowSum::Stall>& leaf,
-                                                   std::span<const Errand> errands);
+// decoded once, and each family reads them while they are in the CPU's cache. A short turn goes on to the next leaf.
+Swept sweep(Shelf& shelf, std::optional<WindowSum::Stall> leaf, std::span<const Errand> errands);
 
 }  // namespace th::slices

@@ -45,6 +45,7 @@ class WindowSum {
   // See fixed_windows.cc. `whole` is a sum() without rosters.
   Result<std::optional<Slice>> recall(const Scope& scope, Range window);
   void remember(const Scope& scope, Range window, const Slice& whole);
+  void forget(const Scope& scope, Range window);
   // Only makes the slices that sum() needs.
   Result<> prepare(const Scope& scope, Range window);
   // For a caller who makes a stall's leaf by itself. There is nothing to begin if it is made.
