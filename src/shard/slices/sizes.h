@@ -12,6 +12,9 @@ struct Sizes {
   explicit Sizes(const Limits& limits)
       : leaf(limits.slice_rows), cached(static_cast<double>(limits.row_cache_bytes) / 32) {}
 
+  // However small the slices are, fewer rows than this are not worth a run of the function of their own.
+  static constexpr double kRowsLikeAnInvocation = 16;
+
   // 262,144. A slice with more is made from its children. A partition's year then has some thousands of slices.
   double leaf;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.
@@ -26,7 +29,7 @@ struct Sizes {
   // 8,192. A function that lists its rows gets about this many at a time, which stay in the CPU's cache.
   double step = leaf / 32;
   // 32,768. Families that make a leaf together take this many rows in turn, which stay in the CPU's second cache.
-  double shared = leaf / 8;
+  double shared = std::max(leaf / 8, kRowsLikeAnInvocation);
   // 4,096. With fewer rows that match, tops stay whole (see Rosters).
   double abridged = leaf / 64;
   // 1,024. An edge of up to this many costs about as much as the invocation that reads it.

@@ -93,7 +93,8 @@ void make_leaf(Shelf& shelf, const WindowSum::Stall& stall, std::span<const Erra
   if (distinct.size() > 1) TH_PROBE("slices.leaf_shared");
   const std::vector<Range> children = children_of(*scope.moment, stall.leaf);
   const auto count = static_cast<double>(children.size());
-  const auto together = static_cast<std::size_t>(std::clamp(count * shelf.sizes.shared / stall.rows, 1.0, count));
+  const auto together = static_cast<std::size_t>(
+      distinct.size() > 1 ? std::clamp(count * shelf.sizes.shared / stall.rows, 1.0, count) : count);
   for (std::size_t first = 0; first < children.size(); first += together) {
     const auto part = std::span(children).subspan(first, std::min(together, children.size() - first));
     for (Maker* maker : distinct) maker->read(scope, stall.leaf, part, stall.rows / count);

@@ -52,7 +52,9 @@ class WindowSum {
   Result<std::optional<RowSum>> begin_leaf(const Scope& scope, Range leaf);
   Result<> end_leaf(const Scope& scope, Range leaf, RowSum& rows);
   // Whether that caller is to make the leaf's children instead, which have about this many rows each.
-  bool wants_fine_slices(double rows) const { return fine_ && is_worth_keeping(rows); }
+  bool wants_fine_slices(double rows) const {
+    return fine_ && rows >= Sizes::kRowsLikeAnInvocation && is_worth_keeping(rows);
+  }
 
   const Scope& member_scope(const Scope& scope, std::size_t member);
   const std::optional<Stall>& stall() const { return stall_; }
@@ -92,7 +94,8 @@ class WindowSum {
   rows::PassingPages own_pages_{rows::PassingPages::Holding::none};
   StageRunner runner_;
   Pager pager_{shelf_};
-  const bool fine_ = !setup_.stands_by && setup_.family.deserves_fine_slices(shelf_.odd_windows);
+  const bool fine_ = !setup_.stands_by && sizes_.many >= Sizes::kRowsLikeAnInvocation &&
+                     setup_.family.deserves_fine_slices(shelf_.odd_windows);
   double edge_rows_ = sizes_.edge;  // Smaller slices are not used.
   std::shared_ptr<const Rosters> rosters_;
   std::vector<Scope> member_scopes_;
