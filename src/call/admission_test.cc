@@ -112,6 +112,12 @@ TEST_P(AdmissionTest, AFailoverRefusesNothing) {
   EXPECT_EQ(run(capacity_ / 3, 2s).refused, 0);
 }
 
+TEST_P(AdmissionTest, NorDoesOneThatTakesNearlyAllOfTheDeadline) {
+  run(capacity_ / 3, 2s);
+  stall(620ms);
+  EXPECT_EQ(run(capacity_ / 3, 2s).refused, 0);
+}
+
 TEST_P(AdmissionTest, AGreedyPrincipalLeavesAModestOneItsCalls) {
   run(capacity_ / 5, 2s);
   offer(5 * capacity_, 6s, PrincipalId(2));

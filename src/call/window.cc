@@ -37,10 +37,9 @@ double Window::size(double places) const {
 // Nearer to no wait than to the target.
 bool Window::is_quick() const { return 2 * (took_ - work_) < target_; }
 
-// Twice the usual in a full cluster, and less while calls are quick. Fewer places than before mean a stall, after which
-// calls end all the faster.
-Duration Window::time_to_allow() const {
-  return time_when_full() + std::chrono::duration_cast<Duration>(size(places_) / size(most_places()) * likely_time());
+// Fewer places than before mean a stall. Calls end all the faster after it, whatever those that it held up took.
+Duration Window::unless_stalled(Duration time) const {
+  return std::chrono::duration_cast<Duration>(size(places_) / size(most_places()) * time);
 }
 
 Duration Window::time_to_end(std::size_t calls) const {

@@ -45,10 +45,10 @@ class Window {
   bool has_room() const { return static_cast<double>(running_) < size(places_); }
   // How long a call takes while the window is full.
   Duration time_when_full() const { return target_ + work_; }
-  // How long the next call is likely to take. If the last ones took longer, that may have been a failover that is over.
-  Duration likely_time() const { return std::min(took_, time_when_full()); }
+  // How long the next call is likely to take.
+  Duration likely_time() const { return unless_stalled(std::min(took_, time_when_full())); }
   // What a call must have left when it starts, to be nearly sure of finishing.
-  Duration time_to_allow() const;
+  Duration time_to_allow() const { return unless_stalled(time_when_full()) + likely_time(); }
   // How long it takes for this many calls to end.
   Duration time_to_end(std::size_t calls) const;
 
@@ -61,6 +61,7 @@ class Window {
 
   double size(double places) const;
   double most_places() const { return std::max({places_, peak_, last_peak_}); }
+  Duration unless_stalled(Duration time) const;
   bool is_quick() const;
   void add_place(Duration lasts, double share);
 
