@@ -41,10 +41,10 @@ one seed, before the trial waited for leaders to settle, which harms their `rela
 - **A second try waited for a wave that could not return.** In the loss of a zone the slowest call took 658-717 ms, against 487-686 before. Now it leaves at once: 444-629.
 - **Half of the loop's time for a refusal** went into building its JSON.
 
-## Stalls
+## Stalls in the simulator
 
 In the simulator no call misses when a gateway's link to a relay or to another gateway is cut, or when one connection stands for 1.4 s. So a single silent link
-does not explain the lost seconds on 300 machines, and their cause is **not found**. A whole gateway that stalls would fit, as the client repeated no silent
+does not explain the lost seconds on 300 machines. A whole gateway that stalls would fit, as the client repeated no silent
 call, but that was not tested. One real stall was found: each doubling of the table of descriptors stops the caller for 24-36 ms, and the loop met seven as a storm's clients connected.
 
 ## Twelve doors on real processes
@@ -58,21 +58,51 @@ kept 83 to 87%. **The simulator had three gateways, and so hid it.** A door hold
 | `call_wait_target` of 80 or 100 ms | No gain in the storm, and 7,000 calls/s no longer held |
 | `wave_gap` of 0.1 ms; of 5 ms | Worse; a third better in one run, but waves would be 87 ms apart on 300 hosts |
 | Hold every refusal of a flow that has retried early | No retry then comes back to the same door, so the sign of a storm vanishes. Not built |
-| Let the key's coordinator remember refusals, as dd4aff7 did | First refusals stay quick, at a message for each. Not built, and the next thing to try |
+| Let the key's coordinator remember refusals, as dd4aff7 did | First refusals stay quick, at a message for each. Built later |
 | **With more than four doors, hold half of such a flow's refusals** | One retry for each refused call instead of 5.6. Half of that flow's first refusals come late |
 
-[Performance](../docs/performance.md#the-recent-mix) has what is left of the gap. Even without retries, 3,000 to 5,600 admitted calls miss in a storm's first second, and the windows then undershoot for several more.
+Even without retries, 3,000 to 5,600 admitted calls missed in a storm's first second, and the windows then undershot for several more. The next section replaced both these windows and the holding of half.
+
+## Places instead of estimates
+
+The first runs on separate machines (22, then 52 one-core hosts) showed what the simulator had not. Each window was the greatest of many noisy estimates, so a storm's first
+second let in several times too much. Then the windows closed, and calls were refused while the median took 85 ms. Real hosts also change speed from second to second, and
+answer more the deeper their queues are. The window is now a count of lately finished calls (15ea3db), which needs no medians, rounds or confirmation.
+
+Figures are calls on time a second, of 12,000 offered for 10 s to 52 hosts. Each is one run, and like runs differ by a fifth.
+
+| Question | Options | Chosen |
+|---|---|---|
+| A slow call's place | With whole places, calls that started together ended together and the batch never shrank: 2,531, at a median of 300-400 ms. With parts of places: 3,174 | Parts |
+| The line in a storm's first second | With the same target, judged by the greatest window, 457 to 746 admitted calls missed in three runs of five. Judged by the pace before the line and cut for longer, 0-215 in ten | The second |
+| The target | 200 ms: 3,941. 266 ms: 4,150. 320 ms: 4,734. At 6,000 offered: 3,746 and 3,928; 4,085 and 4,622; 4,535 and 4,643 | 250 ms. With 300, the simulator's burst lost 38 of 523 calls, as too little time was left for the line |
+| A window for each route, or one for a principal | 3,646 and 3,099, against 3,594 and 3,901. Hosts give a principal's routes equal time, so the dear routes' share grows in a storm | Each route. One window would let a flood of dear calls shut out the same principal's cheap route |
+| When the next wave leaves | After half of all answers, hosts were full in 2.6% and 3.0% of their seconds at 4,400 calls/s. After half of each node's, in 0.2% and 0.4%, and a host used 0.51 cores at 2,000 calls/s instead of 0.56 | Each node's |
+| Longer gaps or holds | A gap 2.5 times as long left 1.3% and 1.5% full. A hold twice as long changed nothing beyond noise | Neither |
+| Recognising a retry at another door | Asking the call's coordinator (0f3930a) took three turns of full loops, and the simulator's p99 of refusals was 148 ms. Telling the other doors (cb75849): 60 ms | Telling. A storm makes 1.7 attempts a call through three gateways, and 2.1 through twelve hosts |
+
+Three guesses were wrong. The gateways' refusals were never the limit: at 40,000 calls/s a gateway was 45% idle, and it was the one driver's link that dropped packets.
+Refusing early retries at once when connections ran short freed none, as each came straight back. And a window that closed on the first timeout made a cut-off gateway refuse calls
+that its clients would have moved elsewhere, so trust is now lost one call at a time.
+
+## Stalls on separate machines
+
+`bench/machines.py` now samples how long each machine stood still. In ten minutes on 52 hosts none stood for more than 70 ms. A minute at 4,000 calls/s had two bad spells:
+
+- For 20 s one host was full while the median was half idle. Its node took 0.57 cores instead of 0.38, and its kernel and tunnel 0.33 instead of 0.20, with the same leaders. So the machine itself
+  had become 1.6 times slower. Every wide call waits for that host, and its scans get only what its messages leave. The planner needed 17 s to act.
+- For 3 s after the planner had moved 86 leaders, 3,000 calls missed.
+
+That explains these spells. It does not show what happened on 300 machines.
+
+## Constants
+
+Counting every named or inline number, admission has 12, waves and relays 13, and balancing 21: 46, against 89 at dd4aff7 and 59 at 50e48d5. The planner's six numbers for rests became
+two (694f79e): for half an hour after a move, the next must gain 30% more. The made-up clusters pass with anything from 22% to 40%, and not with 18%.
 
 ## Still missed
 
-- Nothing here was measured on separate machines. Before the runs above, the one machine was too busy to find a goodput on. Three hosts and three gateways there, offered 3,600
-  calls/s for 6 s, one run each, answered on time: 2,900 a second at dd4aff7; 2,090 (800-3,200) with this controller and the same caches (03fc61b); and 980 with
-  slices as well, where a partition's part in a call took 2.3 times the workers' time. Pinned to cores that compilers also used, that last build kept 4-24% of 1,200 calls/s,
-  and dd4aff7 kept 32-65%. **No gain has been shown on real processes.**
-- With six doors, 1,100 calls were admitted and missed their deadline in that storm's first second. Probably the 18 windows, each safe alone, all count on the
-  whole cluster. The first size of 64 was suspected: replacing it by the first measurement left 960, and a size of 32 refused a tenth of a burst.
-- At 1.5x and 3x with full loops, over 1% of refusals come late in some seeds, and writes reach a p99 of 256 ms.
-- Spikes to twice the goodput for half a second lose up to 5% of the calls. Spikes to the goodput lose none.
+[Overload](../docs/overload.md#measured) has the figures and their misses. Beyond those:
+
 - Dear calls that alone need 2.5 times the hosts take over half of the same principal's cheap calls to that route with them.
-- Counting every named or inline number, admission went from 35 to 20, waves and relays from 22 to 15, and balancing from 32 to 24. One fading gain in place of
-  the leader planner's six numbers for rests (7b91269) either left 12 hosts uneven or kept moving the leaders of 100, and was dropped.
+- The planner first measures hosts while their caches are cold. Ignoring windows in which a row cache grows was not built.
