@@ -20,6 +20,8 @@ outline that was written before the code.
 | [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
 | [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost |
 | [slices.md](slices.md) | reuse for windows of any length, and how it stays fresh |
+| [one-pass.md](one-pass.md) | making the slices of many families at once, and what else a cold host spent its time on |
+| [updates.md](updates.md) | where a partial row is made whole, and the rules of versions |
 | [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 

@@ -64,8 +64,6 @@ A roster only grows, and a slice records which edition it has. Starting a new ro
 - **A wrong answer, before any release:** an abridged `LocalTop` by `Min` ranked a key that had only nulls first. The ranking of whole tallies had just been mended, and the abridged one had
   a comparison of its own. The differential test found it in seed 20008, and both now share one.
 
-## Where it stands
+## Where it stood
 
-On `share`, one core nearly holds 1,200 calls/s, not 2,000 ([the figures](../docs/performance.md#long-windows)). A call costs the host about 0.7 ms. The repeated windows are cheap. What fills the core is the one call in twenty
-whose window and filter are new, which reads its rows once at 5 ns each, and the minute or two in which the slices are first made. The next things to try are slices on disk, and
-letting a family that starts late join the others' pass over the rows, which now decode each page three or four times.
+At 50e48d5, one core nearly held 1,200 calls/s of `share`, not 2,000. [One pass for all families](one-pass.md) has what followed.
