@@ -8,8 +8,9 @@ import pytest
 from faultrun.caller import census
 from faultrun.checker import judge
 from faultrun.ledger import LEDGER
-from faultrun.record import Exchange, Record, Request, time_text
+from faultrun.record import PLAIN, VERSIONED, Exchange, Record, Request, time_text
 from faultrun.steward import fresh, keyed, notes_schema
+from faultrun.updater import read_updated
 from faultrun.verdict import PROMISES
 from faultrun.writer import TABLE, read_rows
 
@@ -110,6 +111,16 @@ def hurried_rows(at, *ids):
     return answered(fresh("hurried rows", "GET", "?key=1"), at, {"rows": [{"id": each} for each in ids]})
 
 
+def update(table, at, counts, **fields):
+    body = json.dumps([{"account": 1, "id": 1, **fields}])
+    return answered(keyed("update", "POST", f"{table}/rows?on_conflict=update", body), at, counts)
+
+
+def updated_rows(table, at, **fields):
+    stored = {"account": 1, "id": 1, "mark": 5, "version": 1, **dict.fromkeys("abcd"), **fields}
+    return answered(read_updated(table, 1), at, {"rows": [stored]})
+
+
 def restored(exchange):
     return dataclasses.replace(exchange, request=dataclasses.replace(exchange.request, restored=True))
 
@@ -119,6 +130,7 @@ MOVED = {**F, "mark": 11, "ts": time_text(1000)}
 PADDED = dataclasses.replace(result("padded", 58, A, B, C, D), request=census("padded", None, 2, pad=2))
 PADDED.answer = json.dumps(json.loads(PADDED.answer) | {"accepted": time_text(58), "pad": [58, 59]})
 DROP = keyed("change", "DELETE", "")
+NEWER = update(VERSIONED, 81, {"updated": 1}, version=3, a=7)
 CALL = result("call", 5, A, B, C)
 SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
 SETUP |= {"ledger_homes": {3: 0}, "expiring": [3]}
@@ -173,6 +185,7 @@ CORRECT = {
     "erasure": answered(Request("erase", "id-padded", "DELETE", ""), 59, {}),
     "erased": refused(PADDED.request, 60, 410, "expired"),
     "restored rows": restored(listing(1, 120, A, C)),
+    "restored version": restored(update(VERSIONED, 121, {"stale": 1}, version=-3)),
     "alter": answered(fresh("alter", "PUT", "", notes_schema(1)), 40, {}),
     "columns": answered(fresh("columns", "GET", ""), 41, {"rows": [{"account": 1, "c0": None}]}),
     "schema": Exchange(fresh("schema", "GET", ""), "node", 41, 41.1, 200, {}, notes_schema(1)),
@@ -184,6 +197,15 @@ CORRECT = {
     "token on an old disk": guest("read", 52, 401),
     "detour": answered(Request("note", "note", "POST", ""), 55, {}),
     "expired": refused(CALL.request, 70, 410, "expired"),
+    "row to update": update(PLAIN, 80, {"inserted": 1}, version=1, mark=5),
+    "update of one column": update(PLAIN, 81, {"updated": 1}, a=7),
+    "update of another": update(PLAIN, 81, {"updated": 1}, b=8),
+    "both columns": updated_rows(PLAIN, 82, a=7, b=8),
+    "row with a version": update(VERSIONED, 80, {"inserted": 1}, version=1, mark=5),
+    "newer version": NEWER,
+    "older version": update(VERSIONED, 82, {"stale": 1}, version=2, b=8),
+    "newer version again": again(NEWER, 83),
+    "newest version": updated_rows(VERSIONED, 84, version=3, a=7),
     "last rows": listing(1, 101, A, C),
     "other last rows": listing(2, 102, B, D),
     "last call": result("last", 103, A, B, C, D),
@@ -234,6 +256,7 @@ DOCTORED = {
     "a row that expires unasked": ("expiry", {"before the expiry": booked(24, E, MOVED)}),
     "an expired row that returns": ("expiry", {"read": booked(28, OLD, E, MOVED)}),
     "a backup that lacks a write": ("restore", edited("restored rows", rows=[A])),
+    "a backup that lacks version_by": ("restore", edited("restored version", stale=0, updated=1)),
     "another answer to a change": ("change once", edited("drop again", version=2)),
     "a drop applied again": ("change once", edited("table after the drop", rows=[])),
     "a write applied late": ("not late", {"long past it": hurried_rows(38, 9)}),
@@ -245,6 +268,11 @@ DOCTORED = {
     "a wrong winner": ("top-K", edited("last call", top=[{"bucket": 0, "sum": 100}, {"bucket": 47, "sum": 10}])),
     "a write applied again": ("write once", edited("late write", inserted=0, duplicates=2)),
     "an altered write taken": ("write once", {"altered write": answered(CORRECT["altered write"].request, 11, {})}),
+    "a lost column": ("updates", {"both columns": updated_rows(PLAIN, 82, b=8)}),
+    "a lower version that wins": ("versions", {"newest version": updated_rows(VERSIONED, 84, version=2, a=7, b=8)}),
+    "a column of a stale update": ("versions", {"newest version": updated_rows(VERSIONED, 84, version=3, a=7, b=8)}),
+    "a stale update counted as done": ("versions", edited("older version", stale=0, updated=1)),
+    "an update applied again": ("update once", edited("newer version again", updated=0, duplicates=1)),
     "mixed versions": ("artifact", edited("last call", versions=[2, 1, 2, 2])),
     "an old version": ("deploy", edited("last call", {"tallyhost-artifact": "one"}, versions=[1] * 4)),
     "a read without a new column": ("columns", edited("columns", rows=[{"account": 1}])),

@@ -95,7 +95,7 @@ def check_restore(record: Record, history: History, verdict: Verdict) -> None:
     for failure in (event["failure"] for event in record.named("restore")):
         verdict.expect("restore", not failure, functools.partial(str, failure))
     for exchange in record.restored:
-        if exchange.status == 200:
+        if exchange.status == 200 and exchange.request.kind != "update":
             with verdict.also_under("restore"):
                 read = Read(exchange, backups[-1]["began"], backups[-1]["at"])
                 check_read(read, history, verdict)

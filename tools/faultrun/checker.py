@@ -9,6 +9,7 @@ from .check_calls import CallChecker
 from .check_catalog import TokenChecker, check_columns, check_detours
 from .check_rows import account_of, check_last_rows, check_reads, check_restore, check_writes
 from .check_stale import check_changes, check_late_writes
+from .check_updates import check_updates
 from .history import History, by_op
 from .meter import ALARMS, totals
 from .record import Exchange, Record
@@ -22,6 +23,7 @@ FINAL = {
     "lookup": {(404, "not_found"), (410, "expired")},
     "receipt": {(404, "not_found"), (410, "expired")},
     "misuse": {(422, "key_reused"), (409, "conflict")},
+    "update": {(409, "conflict")},
     "erase": {(404, "not_found"), (410, "expired")},
     "change misuse": {(422, "key_reused")},
     "revoke": {(404, "not_found")},
@@ -44,6 +46,7 @@ def judge(record: Record) -> Verdict:
     check_detours(record, verdict)
     check_changes(record, verdict)
     check_late_writes(record, verdict)
+    check_updates(record, verdict)
     check_restore(record, history, verdict)
     for purge in record.named("purge"):
         check_purge(purge, record, verdict)

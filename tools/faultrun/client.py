@@ -69,7 +69,7 @@ class Client:
             headers["Tallyhost-Deadline-Ms"] = str(request.deadline_ms)
         body = payload or request.body.encode()
         timeout_s = TIMEOUT_S.get(request.kind, USUAL_TIMEOUT_S)
-        if request.kind in ("write", "misuse", "hurried") and random.random() < HASTY_SHARE:
+        if request.kind in ("write", "misuse", "hurried", "update") and random.random() < HASTY_SHARE:
             timeout_s = HASTY_TIMEOUT_S
         sent = self.record.now()
         response = http_request(url, request.method, request.path, headers, body, timeout_s, self._tls)

@@ -30,6 +30,10 @@ class Row(NamedTuple):
         order = time_us(fields["ts"]) if "ts" in fields else fields["id"]
         return Row(fields["mark"], fields["bucket"], fields["amount"], order)
 
+    def updated(self, fields: dict[str, Any]) -> "Row":
+        row = self._replace(**{name: fields[name] for name in self._fields if name in fields})
+        return row._replace(order=time_us(fields["ts"])) if "ts" in fields else row
+
     def digits(self) -> int:
         return ((self.amount << COUNT_BITS) + 1) << (DIGIT_BITS * self.bucket)
 
@@ -146,15 +150,16 @@ class History:
         if request.method == "DELETE":
             account = int(request.path.rpartition("=")[2])
             changes[account] = dict.fromkeys(self.accounts[account].rows)
+        updates = request.path.endswith("on_conflict=update")
         for row in json.loads(request.body or "[]"):
-            values = Row.of(row) if "mark" in row else None
+            read = self.accounts[row["account"]].rows[row["id"]].updated if updates else Row.of
+            values = read(row) if "mark" in row else None
             changes[row["account"]][row["id"]] = values
         acknowledged = min((attempt.done for attempt in attempts if attempt.status == 200), default=math.inf)
         counts: collections.Counter[str] = collections.Counter()
+        changed = "updated" if updates else "replaced"
         for account, rows in changes.items():
             stored = self.accounts[account].rows
-            counts.update(
-                "deleted" if not new else "replaced" if at in stored else "inserted" for at, new in rows.items()
-            )
+            counts.update("deleted" if not new else changed if at in stored else "inserted" for at, new in rows.items())
             self.accounts[account].apply(rows, attempts[0].sent, acknowledged)
         return Write(attempts, dict(counts))

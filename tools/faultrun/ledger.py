@@ -19,7 +19,7 @@ from .writer import Writer, read_rows
 LEDGER = "/v1/tables/faultrun_ledger"
 HISTORY_DAYS, SHORT_RETENTION_DAYS, EXPIRING_DAYS, LONG_RETENTION_DAYS = 395, 400, (405, 500), 1000
 FILLS = 6
-ACTIONS = {"append": 40, "late": 20, "correct": 20, "move": 8, "delete": 11.5, "erase": 0.5}
+ACTIONS = {"append": 40, "late": 20, "correct": 20, "move": 8, "delete": 11.5, "erase": 0.5, "update": 12}
 SLIDING_DAYS = (1 / 24, 1, 7, 30, 30, 120, HISTORY_DAYS, 600)
 WHALE_SHARE = 0.03  # Of corrections. Such an amount makes a small shop a leader, and is a slice's extreme.
 POLL_S = 0.5
@@ -72,6 +72,8 @@ class Bookkeeper(Writer):
             for row in chosen:
                 del times[row]
             return self._write("POST", "deletions", [{"account": account, "id": row} for row in chosen])
+        if action == "update":
+            return self._write("POST", "rows?on_conflict=update", [self._update(account, row) for row in chosen])
         if action == "move":
             times.update({row: now_us() - any_span_us(draw) for row in chosen})
         rows = [self._entry(account, row, draw.random() < WHALE_SHARE) for row in chosen]
@@ -95,6 +97,15 @@ class Bookkeeper(Writer):
         values = {"mark": draw.getrandbits(28) << 12 | shop, "bucket": draw.randrange(BUCKETS), "amount": amount}
         fee = amount if values["bucket"] == FEE_BUCKET else None
         return {"account": account, "id": row, "ts": time_text(self._times[account][row]), "fee": fee, **values}
+
+    def _update(self, account: int, row: int) -> dict[str, object]:
+        """It has a new mark, and either a new time or new values."""
+        moves = self._random.random() < 0.3
+        if moves:
+            self._times[account][row] = now_us() - any_span_us(self._random)
+        entry = self._entry(account, row, self._random.random() < WHALE_SHARE)
+        kept = ("bucket", "amount", "fee") if moves else ("ts",)
+        return {name: value for name, value in entry.items() if name not in kept}
 
     def _write(self, method: str, path: str, rows: list[dict[str, object]]) -> bool:
         self._count += 1

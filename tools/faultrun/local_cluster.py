@@ -16,7 +16,8 @@ from .client import http_request
 from .record import RecordWriter
 from .switchboard import Switchboard
 
-CLIENT_PORT, PEER_PORT, RELAY_PORT = 17001, 17002, 17003
+FIRST_PORT = int(os.environ.get("TALLYHOST_TEST_PORTS", "17001").partition("-")[0])
+CLIENT_PORT, PEER_PORT, RELAY_PORT = range(FIRST_PORT, FIRST_PORT + 3)
 STOP_PATIENCE_S = 60
 # Small enough that a short run makes blocks, checkpoints, snapshots and scrubs.
 LIMITS = {

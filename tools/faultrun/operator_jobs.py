@@ -15,6 +15,7 @@ from .client import Client
 from .ledger import LEDGER, question
 from .local_cluster import LocalCluster
 from .steward import ATTEMPTS, fresh, keyed
+from .updater import too_old
 from .writer import TABLE, read_rows
 
 SECRETS = "/v1/tables/faultrun_secrets"
@@ -66,6 +67,7 @@ class Operator:
         client = Client(cluster.urls(), cluster.token, self._record)
         requests = [read_rows(account, TABLE) for account in accounts]
         requests += [read_rows(account, LEDGER) for account in ledger_accounts]
+        requests += [too_old(account) for account in accounts]
         draw = random.Random()
         requests += [question(secrets.token_hex(), ledger_accounts, draw) for _ in range(RESTORED_CALLS)]
         for request in [] if failure else requests:

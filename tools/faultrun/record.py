@@ -16,6 +16,8 @@ IDS_A_SECOND = 2**30  # Ids order the rows, and grow with the time of the record
 FEE_BUCKET = 0  # In the ledger, a row of this bucket has its amount as its fee, and any other has a null.
 DAY_US = 86400 * 10**6
 LATE_AFTER_S = 1  # Beyond its deadline, for a write that a leader took in time to be committed.
+VERSIONED, PLAIN = "/v1/tables/faultrun_versioned", "/v1/tables/faultrun_updated"
+OPTIONAL_COLUMNS = ("a", "b", "c", "d")  # Of those two tables.
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
 MICROSECOND = datetime.timedelta(microseconds=1)
 

@@ -17,9 +17,10 @@ from .caller import SERVICE, Browser, Caller, burst, census
 from .client import Client
 from .ledger import LEDGER, LONG_RETENTION_DAYS, Analyst, Bookkeeper, Keeper, ledger_schema
 from .meter import Meter
-from .record import Request
+from .record import PLAIN, VERSIONED, Request
 from .stale import LATE, PLAIN_SCHEMA, SCRATCH, Latecomer, Repeater
 from .steward import GUEST, NOTES, RIGHTS, Steward, notes_schema
+from .updater import Updater, updates_schema
 from .writer import SCHEMA, TABLE, Writer, read_rows
 
 WRITERS = 12
@@ -30,6 +31,7 @@ READERS = 24
 BOOKKEEPERS = 6
 ANALYSTS = 24
 LATECOMERS = 12
+UPDATERS = 12
 LONE_CLIENTS = 7
 FIRST_LEDGER_ACCOUNT = 10**6
 KEEPER_EVERY_S = 5
@@ -78,16 +80,18 @@ class Recorder:
         self._latecomer = Latecomer(client, [])
         self._last_keyed_deploy: tuple[Request, bytes] | None = None
         self._writers: list[Writer] = []
+        self._updaters: list[Updater] = []
         self._steward = Steward(client, [])
         self._stopping = threading.Event()
         self._pool = ThreadPoolExecutor(
-            WRITERS + CALLERS + BROWSERS + READERS + BOOKKEEPERS + ANALYSTS + LATECOMERS + LONE_CLIENTS
+            WRITERS + CALLERS + BROWSERS + READERS + BOOKKEEPERS + ANALYSTS + LATECOMERS + UPDATERS + LONE_CLIENTS
         )
         self._loops: list[Future[None]] = []
 
     def prepare(self) -> None:
         self._set_up("DELETE", f"/v1/services/{SERVICE}", may_be_absent=True)
         tables = {TABLE: json.dumps(SCHEMA), LEDGER: ledger_schema(LONG_RETENTION_DAYS)}
+        tables |= {table: updates_schema(table) for table in (VERSIONED, PLAIN)}
         for path, schema in (tables | {LATE: PLAIN_SCHEMA, SCRATCH: PLAIN_SCHEMA}).items():
             self._set_up("DELETE", path, may_be_absent=True)
             self._set_up("PUT", path, schema)
@@ -112,7 +116,12 @@ class Recorder:
         ]
         self._hire_bookkeepers(list(ledger_homes), kept)
         self._latecomer = Latecomer(self._client, self._accounts)
-        if not self._deploy() or not all(self._pool.map(lambda each: each.fill(), self._writers + self._bookkeepers)):
+        self._updaters = [
+            Updater(self._client, f"{self._run}-u{at}", self._accounts[at::UPDATERS], self._workload.retention_s)
+            for at in range(UPDATERS)
+        ]
+        fills = [each.fill for each in self._writers + self._bookkeepers] + [each.fill for each in self._updaters]
+        if not self._deploy() or not all(self._pool.map(lambda fill: fill(), fills)):
             raise SetupError("the first deploy or write was refused; the record has the answer")
         self._steward = Steward(self._client, self._accounts)
         for path, body in ((NOTES, notes_schema(0)), (GUEST, RIGHTS)):
@@ -162,6 +171,7 @@ class Recorder:
         loops += [(bookkeeper.step, 4 * BOOKKEEPERS / rate) for bookkeeper in bookkeepers]
         loops += [(analyst.step, browser_gap_s) for analyst in analysts]
         loops += [(self._latecomer.step, 4 * LATECOMERS / rate)] * LATECOMERS
+        loops += [(updater.step, 10 * UPDATERS / rate) for updater in self._updaters]
         loops += [(lambda: burst(self._client, min(MOST_IN_A_BURST, int(BURST_OF_S * rate) + 1)), BURST_EVERY_S)]
         self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
 
@@ -174,6 +184,7 @@ class Recorder:
         jobs = [self._pool.submit(self._last_read, account, TABLE) for account in self._accounts]
         jobs += [self._pool.submit(self._last_read, account, LEDGER) for account in self._ledger_accounts]
         jobs += [self._pool.submit(self._latecomer.read, account) for account in self._accounts]
+        jobs += [self._pool.submit(updater.read_all) for updater in self._updaters]
         jobs += [self._pool.submit(self._last_call, at, url) for at, url in enumerate(self._client.urls)]
         self._within_patience(jobs)
         for url in self._client.urls:
