@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from .client import Client
@@ -24,12 +25,16 @@ def census(op: str, accounts: list[int] | None, k: int = 1000, route: str = "com
     return Request("call", op, "POST", f"/services/{SERVICE}/{route}", json.dumps(body, separators=(",", ":")), op)
 
 
-def burst(client: Client, size: int) -> bool:
+def cheap_call(op: str) -> Request:
+    return census(op, None, 3, "separate")
+
+
+def burst(client: Client, size: int, call: Callable[[str], Request]) -> bool:
     """More calls at once than one node can answer by their deadline. Some that it refuses are sent again."""
     url, together = random.choice(client.urls), threading.Barrier(size)
 
     def send(number: int) -> None:
-        request = census(f"burst-{uuid.uuid4().hex}", None, 3, "separate")
+        request = call(f"burst-{uuid.uuid4().hex}")
         together.wait()
         exchange = client.once(dataclasses.replace(request, deadline_ms=BURST_DEADLINE_MS), url)
         if exchange.inconclusive() and number % 8 == 0:

@@ -172,6 +172,11 @@ def question(op: str, accounts: list[int], draw: random.Random) -> Request:
     return census(op, listed, draw.choice(TOPS), route, **filters)
 
 
+def dear_call(op: str) -> Request:
+    """Its threshold is new, so most of the ledger is read for it."""
+    return census(op, None, 10, "ledger/tops", **{"from": 0, "to": now_us(), "least": -random.randrange(200, 10**6)})
+
+
 def window(draw: random.Random) -> tuple[int, int]:
     """It slides with the clock, follows the calendar, or lies anywhere."""
     kind, now = draw.random(), now_us()

@@ -1,6 +1,7 @@
 """Runs the clients against any cluster. It needs only URLs and an admin's token, and knows nothing of the faults."""
 
 import dataclasses
+import functools
 import hashlib
 import itertools
 import json
@@ -13,9 +14,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from .caller import SERVICE, Browser, Caller, burst, census
+from .caller import SERVICE, Browser, Caller, burst, census, cheap_call
 from .client import Client
-from .ledger import LEDGER, LONG_RETENTION_DAYS, Analyst, Bookkeeper, Keeper, ledger_schema
+from .ledger import LEDGER, LONG_RETENTION_DAYS, Analyst, Bookkeeper, Keeper, dear_call, ledger_schema
 from .meter import Meter
 from .record import PLAIN, VERSIONED, Request
 from .stale import LATE, PLAIN_SCHEMA, SCRATCH, Latecomer, Repeater
@@ -32,7 +33,7 @@ BOOKKEEPERS = 6
 ANALYSTS = 24
 LATECOMERS = 12
 UPDATERS = 12
-LONE_CLIENTS = 7
+LONE_CLIENTS = 8
 FIRST_LEDGER_ACCOUNT = 10**6
 KEEPER_EVERY_S = 5
 BURST_EVERY_S, BURST_OF_S = 25, 5  # A burst has as many calls as the callers make in that time.
@@ -172,7 +173,8 @@ class Recorder:
         loops += [(analyst.step, browser_gap_s) for analyst in analysts]
         loops += [(self._latecomer.step, 4 * LATECOMERS / rate)] * LATECOMERS
         loops += [(updater.step, 10 * UPDATERS / rate) for updater in self._updaters]
-        loops += [(lambda: burst(self._client, min(MOST_IN_A_BURST, int(BURST_OF_S * rate) + 1)), BURST_EVERY_S)]
+        bursts = functools.partial(burst, self._client, min(MOST_IN_A_BURST, int(BURST_OF_S * rate) + 1))
+        loops += [(lambda: bursts(cheap_call), BURST_EVERY_S), (lambda: bursts(dear_call), 2 * BURST_EVERY_S)]
         self._loops = [self._pool.submit(self._repeat, step, gap_s) for step, gap_s in loops]
 
     def finish(self) -> None:
