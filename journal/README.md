@@ -59,6 +59,7 @@ outline that was written before the code.
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
 | [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts |
+| [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank |
 | [placement.md](placement.md) | where replicas and leaders go |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
 | [transport.md](transport.md) | the loop, sockets, threads and the allocator |
@@ -75,6 +76,7 @@ outline that was written before the code.
 | [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |
 | [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
+| [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |
 | [bugs-cluster.md](bugs-cluster.md) | bugs that tests found in the catalog and cluster |

@@ -66,7 +66,29 @@ With 1% of the rows matching, a month has too few rows for a bound, so its top n
 - **A turn made one leaf, in five runs of the function.** With `slice_rows=4` that took minutes, and five more seeds failed. A turn now goes on for 2 ms, a leaf is divided only where that pays, and a call
   on a small table scans once it has waited for half of its time.
 
+## The timed runs
+
+Each is 60 s of `history` with checked answers, and none had a wrong one. "Fresh" is straight after the load; the others follow a restart on the same data, with new filters.
+
+| Commit | Machine | Ledger | Calls/s; warm-up | On time |
+|---|---|---|---|---|
+| 50e48d5 | the busy one | `share` | 2,000; 60 s | 93.2% |
+| ba91036 | the busy one | `share`, fresh | 2,000; 60 s | 100% |
+| ba91036 | virtual | `share`, the first fresh | 2,000; 60 s | 98.1%, 99.999%, 100% |
+| ba91036 | virtual | `hot-share`, the first fresh | 1,000; 60 s | 87.2%, 90.0%, 85.9% |
+| 1ec22f7 | virtual | `share` | 2,600; 110 s | 97.9% |
+| 1ec22f7 | virtual | `share`, H alone and I alone, for 30 s | 2,500 and 400; 100 s | 100% and 100% |
+| 1ec22f7 | virtual | `hot-share` | 2,000; 300 s | 85.4% |
+| e54a3e7 | virtual | `share` | 2,000; 60 s | 100%, 99.999%, 100% |
+| e54a3e7 | virtual | `hot-share` | 1,000; 240 s | 99.3% |
+
+On [50 machines](../docs/scaling.md#long-windows-on-50-machines), a first run's report was lost, because we ended it while the oracle was still checking. Eight pinned hosts on one machine, at ba91036 and unchecked, missed no call at
+2,000 a second from their 18th second on, none for a kill, and about 640 for a pause.
+
 ## What is left
 
 The profile is flat. A warm host spends about two fifths of its time on windows that are asked for once, mostly in reading pages that no cache holds. `hot-share` has 2.75 times the rows, so its first
 pass and its key files do not fit a warm-up of 60 s. Slices on disk would not help there, since each run draws new filters.
+
+On many machines a kill costs almost nothing and a pause about 2,000 calls. So cold caches alone do not explain the pause. The orders that pile up until the failover probably reach the stand-ins just as those lose the slices of their
+whole set of partitions. A new set could take over the old set's slices and add only the new partition; that is the next thing to try. A deploy has the same gap, as it prepares only the slices of single partitions.
