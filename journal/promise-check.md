@@ -19,7 +19,8 @@ had written none of the product, and each got a client and a check.
 | Large answers | An answer counts up from the time of its call over as many as four pieces, so a piece of another run would show |
 | Erased results | After the `200`, neither the key nor the id may give the result |
 | Purge | A random string is written, deleted and purged during the faults. It counts only if the nodes' files held it before, and none may hold it after |
-| Restore | Backups are taken during the faults. A read of the restored cluster is judged as if it had lasted as long as the last backup |
+| Restore | Backups are taken during the faults. A read of the restored cluster is judged as if it had lasted as long as the last backup. An update with a low version must be stale there |
+| Updates and versions | Up to four updates, replaces and deletes race with a read for three rows, in a table with `version_by` and in one without. Some order that real time allows must give every count, every `row_missing` and every read. Changes are repeated under their keys, and versioned ones also without. The ledger gets updates of values or of times, so slices are judged after them |
 
 Judging `tallybench`'s own `history` mix was the other way. Its oracle checks a sample of the answers, and the fault run is meant to share no
 code with the product or the benchmark, so it stays as unjudged load (`--load`).
@@ -99,4 +100,55 @@ The second run of f719cdb was repeated once with the same command, on 20 cores t
 after 88 s, in which replicas were moving and then a node was killed.
 
 `detour` broke in 39 of 2,408 checks, all of them calls during one long cut. Those that were looked at were refused as `overloaded` or ran out of time. In the seconds before
-the cut, a write already took 130 to 200 ms, and about a third of the calls through every node did not get `200`. So the machine was probably just too busy, but that is not shown, and the failure is open.
+the cut, a write already took 130 to 200 ms, and about a third of the calls through every node did not get `200`. A later look at the record, by someone else, shows that the cause was overload and not the cut:
+
+| Time | Calls that failed through the link's ends | Through other nodes | Median write | Median `401`, which needs no other node |
+|---|---|---|---|---|
+| The 10 s before the cut | 25% | 27% | 180 ms | 87 ms |
+| During it | 40% | 39% | 184 ms | 120 ms |
+| During a cut of the same kind, 96 s later | 0 of 791 | 2 of 2,871 | 37 ms | 33 ms |
+
+All 39 were calls over every partition, and 105 of their 117 attempts were refused as `overloaded`. Every write, read and change through the two ends was served. A backup and a deploy
+ran meanwhile. The record cannot tell whether they, other work on the machine, or the cost of the detour raised the share from 27% to 39%. The check stays as it is.
+
+## Updates, and bursts that no longer overloaded
+
+Answers in a real record were spoiled one at a time, 20 of each kind. The check caught every lost column, every lowered version and every repeat with other counts, and 19 of the
+counts that were changed from `stale` to `updated`. The other one raced with a higher replace of the same row, so either count was right.
+
+Two trial runs of a minute (seeds 21 and 22) were clean, but judged no refusal as `overloaded`: in the second, a node answered all 301 calls of each burst within 150 ms. Bursts of dear calls
+were added beside the cheap ones, and a third trial (seed 23) was clean with 299 refusals.
+
+## The check on ffca13c
+
+The two commands of f719cdb ran once each, with the added clients, side by side on 20 cores at a load of about 50. Nothing broke. The benchmark's own sample of answers had none wrong either.
+
+| Faults | Seed 11, 6 nodes | Seed 12, 9 nodes |
+|---|---|---|
+| Kills and stops; of all nodes; reboots of one | 19; 2; 2 | 11; 2; 2 |
+| Pauses, also of leaders that are deposed meanwhile | 18 | 18 |
+| Cuts, splits and ambushes | 22 | 32 |
+| Old disks; empty disks; flipped bits | 9; 1; 2 | 9; 2; 2 |
+| Nodes added and drained | 4 | 4 |
+
+| Promise | Checks, seed 11 | Seed 12 | Promise | Checks, seed 11 | Seed 12 |
+|---|---|---|---|---|---|
+| `P1` | 111,045 | 116,738 | `not late` | 555 | 397 |
+| `P2` | 94,367 | 101,743 | `erased` | 1,171 | 1,330 |
+| `P2 order` | 93,923 | 101,263 | `purge` | 11 | 4 |
+| `P3` | 108,463 | 116,045 | `overload` | 4,677 | 3,991 |
+| `P3 reuse` | 6,923 | 7,249 | `write once` | 46,044 | 48,394 |
+| `P3 expiry` | 8,892 | 10,186 | `updates` | 8,454 | 8,691 |
+| `P4` | 102,396 | 110,086 | `versions` | 8,724 | 9,043 |
+| `P4 receipt` | 48,360 | 52,485 | `update once` | 1,194 | 1,258 |
+| `top-K` | 66,966 | 71,319 | `artifact` | 88,820 | 94,180 |
+| `slices` | 14,772 | 16,245 | `deploy` | 74,401 | 79,046 |
+| `key lists` | 5,118 | 5,224 | `columns` | 5,874 | 7,879 |
+| `large answer` | 294 | 316 | `revoked` | 5,144 | 9,999 |
+| `expiry` | 3,537 | 4,937 | `detour` | 3,440 | 3,784 |
+| `restore` | 517 | 553 | `errors` | 288,683 | 311,612 |
+| `audits` | 2,743 | 2,787 | `progress` | 60 | 61 |
+| `change once` | 1,148 | 1,193 | | | |
+
+Dry runs before a change of leader, the new making of slices and the holding of early retries have no check of their own, as they must change no answer. The runs had 669 and 684 hand-overs of leaders, and
+144,610 and 355,333 orders from slices. The run does not judge how long a retry is held, goodput under overload, updates in CSV or through `load`, `updated_bytes`, or a change of `version_by` on a live table.
