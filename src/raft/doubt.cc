@@ -59,9 +59,14 @@ bool Doubt::confirmed_as_learner() const {
   });
 }
 
+// A learner never stands, so a floor that only its log reaches would stop every election. A leader may have counted it
+// under a promotion that it has not received. But with an odd number of voters, a majority of them was then needed too.
 Position Doubt::longest_log() const {
   Position longest;
-  for (const auto& [member, answer] : answers_) longest = std::max(longest, answer.held);
+  for (const auto& [member, answer] : answers_) {
+    const bool voter = answer.settled.members.has_voter(member) || answer.latest.members.has_voter(member);
+    if (voter || answer.latest.members.voters.size() % 2 == 0) longest = std::max(longest, answer.held);
+  }
   return longest;
 }
 

@@ -34,6 +34,7 @@ class Doubt {
 
   Term highest_term() const { return highest_term_; }
   Position highest_position() const { return highest_position_; }
+  // Among the replicas whose acknowledgement can have decided a commit.
   Position longest_log() const;
 
  private:

@@ -294,6 +294,49 @@ TEST(Doubt, AReviewOfTheFloorRemembersWhoCalled) {
   EXPECT_TRUE(asks(D));
 }
 
+TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group[A].change_members({{A, B, C}, {D}});
+  group.settle();
+  group.beat();
+  group.only({A});
+  group[A].change_members({{A, B, C, D}});
+  group.settle();
+  const Raft old = group[B];
+  group.only({B, C, D});
+  group.drops = [](Member to, const Body& body) { return to == C && std::holds_alternative<Append>(body); };
+  group.elect(B);
+  group.beat();
+  ASSERT_EQ(group[D].log().last().term, group[B].term());
+
+  group.boot(B, old, true);
+  group.only({});
+  group.drops = [](Member, const Body&) { return false; };
+  group.elect(B);
+  ASSERT_EQ(group[B].state().floor, group[D].log().last());
+  const auto led = [&] { return group[A].leading() || group[B].leading() || group[C].leading(); };
+  for (int round = 0; round < 50 && !led(); ++round) {
+    for (const Member candidate : {A, B, C}) {
+      if (!led()) group.elect(candidate);
+    }
+  }
+  EXPECT_TRUE(led());
+}
+
+TEST(Doubt, ALearnerBesideAnEvenNumberOfVotersKeepsTheFloor) {
+  const Position held{Term(2), LogIndex(9)};
+  const auto longest = [&](std::vector<Member> voters) {
+    const Configuration known{.index = LogIndex(1), .members = {std::move(voters), {D}}};
+    Doubt review(A, 1, held.term, {.nonce = 1, .settled = known, .latest = known});
+    review.take(D, held.term, {.nonce = 1, .last = held, .settled = known, .latest = known, .held = held});
+    return review.longest_log();
+  };
+  EXPECT_EQ(longest({A, B}), held);
+  EXPECT_EQ(longest({A, B, C}), Position());
+}
+
 TEST(Doubt, NeedsEveryVoterAndNoEarlierAnswer) {
   Group group({A, B, C, D, E});
   group.elect(A);
