@@ -137,7 +137,13 @@ void KeyReader::serve(ReadKey request, Done<KeyRows> done) {
         }
         offload(
             env_, Pool::storage,
-            [version, hint, request = std::move(request)] { return scan(*version, request, hint); }, std::move(reply));
+            [version, hint, request = std::move(request)]() -> Result<KeyRows> {
+              Result<KeyRows> rows = scan(*version, request, hint);
+              // A replica that finds damage hands over its group, and the next leader is asked.
+              if (!rows && rows.error().code == Code::corrupt) return KeyRows{.leader = hint};
+              return rows;
+            },
+            std::move(reply));
       });
 }
 
