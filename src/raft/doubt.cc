@@ -59,13 +59,13 @@ bool Doubt::confirmed_as_learner() const {
   });
 }
 
-// A learner never stands, so a floor that only its log reaches would stop every election. A leader may have counted it
-// under a promotion that it has not received. But with an odd number of voters, a majority of them was then needed too.
+// A learner never stands, so a floor that only its log reaches would stop every election. No commit rests on it: until
+// its promotion is committed, a leader needs a majority of the earlier voters too.
 Position Doubt::longest_log() const {
   Position longest;
   for (const auto& [member, answer] : answers_) {
     const bool voter = answer.settled.members.has_voter(member) || answer.latest.members.has_voter(member);
-    if (voter || answer.latest.members.voters.size() % 2 == 0) longest = std::max(longest, answer.held);
+    if (voter) longest = std::max(longest, answer.held);
   }
   return longest;
 }

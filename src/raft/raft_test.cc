@@ -325,16 +325,34 @@ TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
   EXPECT_TRUE(led());
 }
 
-TEST(Doubt, ALearnerBesideAnEvenNumberOfVotersKeepsTheFloor) {
-  const Position held{Term(2), LogIndex(9)};
-  const auto longest = [&](std::vector<Member> voters) {
-    const Configuration known{.index = LogIndex(1), .members = {std::move(voters), {D}}};
-    Doubt review(A, 1, held.term, {.nonce = 1, .settled = known, .latest = known});
-    review.take(D, held.term, {.nonce = 1, .last = held, .settled = known, .latest = known, .held = held});
-    return review.longest_log();
-  };
-  EXPECT_EQ(longest({A, B}), held);
-  EXPECT_EQ(longest({A, B, C}), Position());
+TEST(Doubt, AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing) {
+  for (const bool b_hears_of_it : {false, true}) {
+    SCOPED_TRACE(b_hears_of_it);
+    Group group({A, B});
+    group.add(D);
+    group.elect(A);
+    group[A].change_members({{A, B}, {D}});
+    group.settle();
+    group.beat();
+    const Raft old = group[A];
+    if (!b_hears_of_it) group.only({A, D});
+    group[A].change_members({{A, B, D}});
+    group.settle();
+    group.only({A, D});
+    const LogIndex index = group[A].propose("x");
+    group.beat();
+    const bool committed = group[A].commit() >= index;
+    EXPECT_TRUE(committed || !b_hears_of_it);
+
+    group.boot(A, old, true);
+    const auto led = [&] { return group[A].leading() || group[B].leading() || group[D].leading(); };
+    for (const std::vector<Member>& reachable : {std::vector{A, B}, std::vector{A, B, D}}) {
+      group.only(reachable);
+      for (int round = 0; round < 50 && !led(); ++round) group.elect(reachable[round % reachable.size()]);
+    }
+    EXPECT_TRUE(led());
+    for (const Member one : {A, B, D}) EXPECT_TRUE(!committed || !group[one].leading() || holds(group[one], "x"));
+  }
 }
 
 TEST(Doubt, NeedsEveryVoterAndNoEarlierAnswer) {

@@ -130,27 +130,37 @@ void Raft::on(Member from, const Refused& reply) {
 
 // The leader's own sync is always among those counted for its first entry and for a change of members.
 void Raft::advance_commit() {
-  absl::InlinedVector<LogIndex, 8> matches;
-  for (const Member voter : members().voters) {
-    matches.push_back(voter == self_ ? log_.last_index() : follower(voter)->match);
-  }
-  std::ranges::sort(matches, std::greater());
+  const auto matches_of = [&](const Membership& among) {
+    absl::InlinedVector<LogIndex, 8> sorted;
+    for (const Member voter : among.voters) {
+      sorted.push_back(voter == self_ ? log_.last_index() : follower(voter)->match);
+    }
+    std::ranges::sort(sorted, std::greater());
+    return sorted;
+  };
+  const auto matches = matches_of(members());
   acknowledged_ = matches[members().majority() - 1];
   LogIndex agreed = std::min(acknowledged_, durable_);
   const bool steady = durable_ >= std::max(term_start_, log_.configuration().index);
   if (commits_before_own_sync_ && steady && matches.size() > members().majority()) {
     agreed = std::max(agreed, matches[members().majority()]);  // The leader was sorted first.
   }
+  // Of two voters and a new third, the leader and the third must not commit alone. If the leader then came back on a
+  // disk from before the promotion, neither it nor the second would know to ask the third.
+  const Membership& earlier = settled_configuration().members;
+  const bool joint = !earlier.voters.empty() && members().voters.size() > earlier.voters.size() &&
+                     members().majority() == earlier.majority();
+  if (joint) agreed = std::min(agreed, matches_of(earlier)[earlier.majority() - 1]);
   if (agreed > commit_ && agreed >= term_start_) {
     const Configuration& latest = log_.configuration();
     if (latest.index > commit_ && latest.index <= agreed) {
-      for (const Member member : settled_configuration().members.all()) {
+      for (const Member member : earlier.all()) {
         if (!latest.members.has(member)) send(member, Removed{latest});
       }
       // The commit index is stored only with entries. Without one more, an idle group that loses power would not know
-      // that this configuration is committed, and would wait for the voter that it dropped.
+      // that this configuration is committed, and would wait for a voter that it no longer needs.
       const auto dropped = [&](Member voter) { return !latest.members.has_voter(voter); };
-      if (std::ranges::any_of(settled_configuration().members.voters, dropped)) propose({});
+      if (joint || std::ranges::any_of(earlier.voters, dropped)) propose({});
     }
     commit_ = agreed;
   }
