@@ -63,3 +63,6 @@ passed a node that still had no leader after two seconds. Seeds 1 to 100,000 but
 Those 1,180, the two above and the first 2,000 were then run under the strict one.
 
 Seeds 1 to 100,000 passed on 0902f05, under the strict form of that rule and with relays in about half of them. Seeds 200,001 to 230,000 passed on 78a358b.
+
+**A read of one key answered 500 for a damaged block.** The replica reported the damage and handed over its group, but the reader took the error for final. About one seed in 2,000 at e54a3e7, among them 126021 and 3000895.
+The read now asks the next leader, as a call does. The same run found [a stall after a promotion](old-disks.md#promotions).

@@ -52,3 +52,21 @@ The plain rule needed three additions, each with a test:
 
 It costs a sync before the first answer to a node that has rebooted, and a number in each message. A move that is abandoned half way
 leaves the original in doubt as well. Moves that were made under 0.2.0 are not known.
+
+## Promotions
+
+Simulator seed 188001, one of about 15,000 at e54a3e7, left a group without a leader for good. A leader had sent its last entries only to a learner, and came back on an old disk. A deposed leader's log named that learner as a voter,
+so it was asked, and its entry became the floor. No voter reached the floor, the learner never stands, and each review found the floor still held.
+
+| Option | Outcome |
+|---|---|
+| Let a learner stand when someone names it a voter | It would count votes under a configuration that it does not have. Not built |
+| A review ignores learners, if the voters are odd in number (67bf8a3) | Ends the stall. The exception was needed because a leader of two could commit with its new third alone |
+| **A review ignores learners, and a promotion needs a majority of the earlier voters too** | Chosen |
+| Doubt also awaits the learners | A learner may have no replica that could answer. Not built |
+
+We took the exception for a harmless corner. Its reviewer saw that it was a hole in P1, and showed it on the Raft core: A and B vote, as after every empty disk. B is cut off, and A promotes D and commits a write with it.
+A returns on a copy from before the promotion and asks only B, who knows of no voter D. They elect a leader without the write. No simulator seed or fault run had met this.
+`AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing` fails without the rule.
+
+The price is that B stays needed for one more round trip, as it was throughout D's copy. An empty entry follows the promotion, so that an idle group remembers that it is committed.

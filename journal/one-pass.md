@@ -85,6 +85,13 @@ Each is 60 s of `history` with checked answers, and none had a wrong one. "Fresh
 On [50 machines](../docs/scaling.md#long-windows-on-50-machines), a first run's report was lost, because we ended it while the oracle was still checking. Eight pinned hosts on one machine, at ba91036 and unchecked, missed no call at
 2,000 a second from their 18th second on, none for a kill, and about 640 for a pause.
 
+`recent` ran in turn against dd4aff7 twice, three pairs each, on 12 nodes with `day`. Goodput was held for 8 s.
+
+| Commit | Its goodput | dd4aff7's | p99 at those rates, ms |
+|---|---|---|---|
+| 840b295 | 7,272; 7,336; 8,000 | 8,000; 7,930; 7,272 | |
+| ffca13c | 7,207; 8,724; 8,000 | 6,608; 5,557; 6,060 | 247-405, against 70-251 |
+
 ## What is left
 
 The profile is flat. A warm host spends about two fifths of its time on windows that are asked for once, mostly in reading pages that no cache holds. `hot-share` has 2.75 times the rows, so its first
