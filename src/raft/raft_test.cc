@@ -304,6 +304,7 @@ TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
   group.only({A});
   group[A].change_members({{A, B, C, D}});
   group.settle();
+  group.boot(A, group[A], false);
   const Raft old = group[B];
   group.only({B, C, D});
   group.drops = [](Member to, const Body& body) { return to == C && std::holds_alternative<Append>(body); };
