@@ -66,3 +66,4 @@ Seeds 1 to 100,000 passed on 0902f05, under the strict form of that rule and wit
 
 **A read of one key answered 500 for a damaged block.** The replica reported the damage and handed over its group, but the reader took the error for final. About one seed in 2,000 at e54a3e7, among them 126021 and 3000895.
 The read now asks the next leader, as a call does. The same run found [a stall after a promotion](old-disks.md#promotions).
+`AReadOfOneKeyGoesOnToTheNextLeader`.
