@@ -356,6 +356,25 @@ TEST(Doubt, AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing) {
   }
 }
 
+TEST(Raft, ANewLeaderLearnsFromTheThirdVoterThatItsPromotionIsCommitted) {
+  Group group({A, B});
+  group.add(D);
+  group.elect(A);
+  group[A].change_members({{A, B}, {D}});
+  group.beat();
+  group[A].change_members({{A, B, D}});
+  group.beat();
+  group.beat();
+  ASSERT_GE(group[D].commit(), group[D].log().configuration().index);
+  group.boot(B, group[B], false);  // Forgets what is committed.
+  group.only({B, D});
+  group.elect(B);
+  ASSERT_TRUE(group[B].leading());
+  const LogIndex index = group[B].propose("x");
+  group.beat();
+  EXPECT_GE(group[B].commit(), index);
+}
+
 TEST(Doubt, NeedsEveryVoterAndNoEarlierAnswer) {
   Group group({A, B, C, D, E});
   group.elect(A);

@@ -150,7 +150,10 @@ void Raft::advance_commit() {
   const Membership& earlier = settled_configuration().members;
   const bool joint = !earlier.voters.empty() && members().voters.size() > earlier.voters.size() &&
                      members().majority() == earlier.majority();
-  if (joint) agreed = std::min(agreed, matches_of(earlier)[earlier.majority() - 1]);
+  const auto knows_it_committed = [&](const Follower& one) { return one.commit >= log_.configuration().index; };
+  if (joint && std::ranges::none_of(followers_, knows_it_committed)) {
+    agreed = std::min(agreed, matches_of(earlier)[earlier.majority() - 1]);
+  }
   if (agreed > commit_ && agreed >= term_start_) {
     const Configuration& latest = log_.configuration();
     if (latest.index > commit_ && latest.index <= agreed) {

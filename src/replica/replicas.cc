@@ -17,6 +17,8 @@ bool is_caught_up(const Replica& replica) {
   const raft::Raft& raft = replica.raft;
   if (!raft.leader().node || raft.state().in_doubt || replica.health != Health::ready) return false;
   if (raft.leading()) return raft.log().position(replica.applied).term == raft.term();
+  // A new voter does not make up for the loss of another until it knows that its promotion is committed.
+  if (raft.log().configuration().index > raft.commit()) return false;
   return raft.keeps_up() && raft.log().weight(replica.applied, raft.commit()) <= kNearlyAppliedBytes;
 }
 
