@@ -70,3 +70,6 @@ A returns on a copy from before the promotion and asks only B, who knows of no v
 `AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing` fails without the rule.
 
 The price is that B stays needed for one more round trip, as it was throughout D's copy. An empty entry follows the promotion, so that an idle group remembers that it is committed.
+
+**The first form of the rule (938792d) could stall a group for good.** A node was `ready` once it held its promotion. `EveryVersionSurvivesNewDisksThatAreReadyInTurn` wipes the next disk in that instant, so the second voter never
+acknowledged it. A follower is now caught up only when it knows that its configuration is committed. A new leader may not know that, so it also takes the word of any follower's commit index.
