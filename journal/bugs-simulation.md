@@ -67,3 +67,6 @@ Seeds 1 to 100,000 passed on 0902f05, under the strict form of that rule and wit
 **A read of one key answered 500 for a damaged block.** The replica reported the damage and handed over its group, but the reader took the error for final. About one seed in 2,000 at e54a3e7, among them 126021 and 3000895.
 The read now asks the next leader, as a call does. The same run found [a stall after a promotion](old-disks.md#promotions).
 `AReadOfOneKeyGoesOnToTheNextLeader`.
+
+**Open: a replica asks nodes that have left for a copy.** Seed 11800146 at 938792d. A replica that had long been without room knew only an old list of members, two of whom had left. It asked those in turn,
+with a timeout that doubles for each, and still lagged a minute after the faults. The other two replicas served. Asking the leader again after each timeout would probably end it.
