@@ -152,3 +152,36 @@ The two commands of f719cdb ran once each, with the added clients, side by side 
 
 Dry runs before a change of leader, the new making of slices and the holding of early retries have no check of their own, as they must change no answer. The runs had 669 and 684 hand-overs of leaders, and
 144,610 and 355,333 orders from slices. The run does not judge how long a retry is held, goodput under overload, updates in CSV or through `load`, `updated_bytes`, or a change of `version_by` on a live table.
+
+## The checks after the last fixes of consensus
+
+A review of 07237c2 found that [an old disk could lose a write](old-disks.md) that a leader had committed with a new third voter alone. A test of the core showed it. No fault run had, and
+none aims at that moment, so the runs below show only that the fixes broke nothing else.
+
+| Commit | Runs | Faults | Outcome |
+|---|---|---|---|
+| 07237c2 | The same two, stopped after 5 to 6 minutes for the next fix | 88 | Neither has last reads, which `progress` reports. Seed 12 broke nothing else. Seed 11 showed 168 breaks of `P2` and 169 of `P4`, also counted under `slices` and `key lists` |
+| 938792d | The same two, for ten minutes | 160 | Nothing broke |
+| a7161dc | The same two for four minutes, and seed 21 on 6 nodes for a minute and a half | 94 | Nothing broke |
+
+The breaks on 07237c2 came from stopping the run. A shorter retention had been acknowledged, and its client never recorded that the rows were gone, so the checker still expected them. With that one event
+added to the record, there were none. Each finished run had kills, pauses, cuts, a flipped bit, and restarts on old and empty disks.
+
+| Promise | Checks on 938792d | On a7161dc | Promise | Checks on 938792d | On a7161dc |
+|---|---|---|---|---|---|
+| `P1` | 241,290 | 126,916 | `not late` | 982 | 511 |
+| `P2` | 202,199 | 107,773 | `erased` | 2,479 | 1,325 |
+| `P2 order` | 201,275 | 106,405 | `purge` | 20 | 13 |
+| `P3` | 229,580 | 125,510 | `overload` | 9,306 | 3,086 |
+| `P3 reuse` | 14,743 | 8,149 | `write once` | 99,937 | 51,765 |
+| `P3 expiry` | 19,445 | 4,720 | `updates` | 17,635 | 9,280 |
+| `P4` | 218,985 | 116,694 | `versions` | 17,388 | 9,440 |
+| `P4 receipt` | 105,435 | 54,850 | `update once` | 2,499 | 1,297 |
+| `top-K` | 141,424 | 75,131 | `artifact` | 187,562 | 98,436 |
+| `slices` | 31,632 | 16,762 | `deploy` | 156,988 | 82,809 |
+| `key lists` | 10,721 | 5,594 | `columns` | 14,111 | 5,303 |
+| `large answer` | 622 | 343 | `revoked` | 16,400 | 8,688 |
+| `expiry` | 10,879 | 5,995 | `detour` | 7,740 | 1,720 |
+| `restore` | 1,070 | 1,587 | `errors` | 616,249 | 320,578 |
+| `audits` | 5,787 | 2,975 | `progress` | 121 | 85 |
+| `change once` | 2,507 | 1,329 | | | |
