@@ -186,8 +186,8 @@ class Host {
         << testing::PrintToString(got.partial.substr(0, 400));
     return outcome;
   }
-  // All arrive before any has run.
-  std::vector<OrderRun::Outcome> expect_same_in_a_burst(std::span<const Job> jobs) {
+  // All arrive before any has run. Up to `repeats` of them may have to be ordered once more.
+  std::vector<OrderRun::Outcome> expect_same_in_a_burst(std::span<const Job> jobs, int repeats = 0) {
     const Versions all = versions();
     std::vector<OrderRun::Outcome> outcomes(jobs.size());
     std::size_t left = jobs.size();
@@ -200,8 +200,8 @@ class Host {
     TH_CHECK(world_.run_until([&] { return left == 0; }));
     for (std::size_t at = 0; at < jobs.size(); ++at) {
       const auto got = seen(outcomes[at], jobs[at]).partial;
-      if (got == "tallies_gone") {
-        expect_same_with_runner(jobs[at], all, {}, 1);
+      if (got == "tallies_gone" && repeats-- > 0) {
+        expect_same_with_runner(jobs[at], all, {}, 0);
       } else {
         EXPECT_EQ(got, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
       }

@@ -103,7 +103,7 @@ TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
       std::vector<Job> jobs;
       for (int i = 0; i < 8; ++i) jobs.push_back(job(seed % kRoutes, ""));
       for (int i = 0; i < 16; ++i) jobs.push_back(job(host.below(kRoutes), host.random().pick(filters)));
-      host.expect_same_in_a_burst(jobs);
+      host.expect_same_in_a_burst(jobs, 1);
       for (int i = 0; i < 20; ++i) change_rows(host, 0.5);
     }
   }
