@@ -70,3 +70,5 @@ The read now asks the next leader, as a call does. The same run found [a stall a
 
 **Open: a replica asks nodes that have left for a copy.** Seed 11800146 at 938792d. A replica that had long been without room knew only an old list of members, two of whom had left. It asked those in turn,
 with a timeout that doubles for each, and still lagged a minute after the faults. The other two replicas served. Asking the leader again after each timeout would probably end it.
+
+That was the one failure among 62,175 seeds at 938792d. At a7161dc 58,150 seeds passed, mostly the same ones, and every planted bug was caught. Nothing was changed for that failure.

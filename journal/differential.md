@@ -108,6 +108,16 @@ It ran seeds from 2020000 one at a time, and the test printed nothing before its
 probably only slow, though its own state was not kept. Each seed's outcome is now printed at once, a timed run ends its seeds after their current step, and a seed that is overdue fails with what it waits for.
 A run of 14 minutes on six busy cores ended 26 s after its time.
 
+## The later long runs
+
+| Commit | Seeds | Answers | CPU, hours | Outcome |
+|---|---|---|---|---|
+| ba91036, ended after 20 minutes | 109 | | | 6 failed, none with a wrong `200`. All came from [the new making of slices](one-pass.md#what-went-wrong) |
+| 1ec22f7 | 530 | 6.9 M | 40.5 | clean |
+| e54a3e7 | 140 | 1.8 M | 11.3 | clean |
+
+Two of the six seeds were run again after the fixes, and passed. The other four were not, as the generator had changed.
+
 ## Where the test itself was too weak
 
 | Miss | How we knew | Mended by |

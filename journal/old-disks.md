@@ -73,3 +73,5 @@ The price is that B stays needed for one more round trip, as it was throughout D
 
 **The first form of the rule (938792d) could stall a group for good.** A node was `ready` once it held its promotion. `EveryVersionSurvivesNewDisksThatAreReadyInTurn` wipes the next disk in that instant, so the second voter never
 acknowledged it. A follower is now caught up only when it knows that its configuration is committed. A new leader may not know that, so it also takes the word of any follower's commit index.
+
+**One stall remains,** found by reading. If one of the two earlier voters dies for good before any survivor knows that the promotion is committed, the group cannot commit. The same loss a moment earlier, during the copy, also stops it.
