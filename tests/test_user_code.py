@@ -107,7 +107,8 @@ def test_u1_a_changed_layout_deploys_under_load_with_one_host_lagging_and_one_de
 
 @pytest.mark.serial
 def test_u2_hostile_functions_cost_only_their_own_calls(start_cluster, services):
-    cluster = start_cluster(cores=2)
+    # The balancer may rightly move a leader off a busy host. Without it, a new epoch can only come from an election.
+    cluster = start_cluster(cores=2, limits={"balance_above_percent": 1000})
     fill(cluster)
     cluster.deploy("hostile", services["hostile"])
     cluster.deploy("numbers", services["total_by_sum"])

@@ -194,6 +194,10 @@ class TestBed {
       if (catalog(id).version != latest.version) return fmt::format("node {} has another catalog", id);
     }
     if (!latest.moving.empty()) return "a group is moving" + describe(latest.moving.begin()->first);
+    // A drain has several stages, and no group moves between two of them.
+    for (const auto& [id, node] : latest.nodes) {
+      if (node.state == NodeState::draining) return fmt::format("node {} is draining", id);
+    }
     const std::vector<std::uint32_t> up = running();
     for (GroupId group; group.value < latest.placement.size(); group = group.next()) {
       const std::uint32_t leader = latest.placement[group.value].front().value;
