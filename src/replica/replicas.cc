@@ -113,8 +113,12 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   status.committed = raft.commit();
   status.has_backlog = parts_->machines.has_backlog(*replica);
   status.members_committed = raft.may_change_members();
+  status.logged = raft.log().last_index();
+  status.damaged = replica->health == Health::damaged;
   return status;
 }
+
+bool Replicas::has_room(GroupKind kind) const { return replica::takes(parts_->room(), kind); }
 
 void Replicas::on_leader_change(Fn<void(GroupId, LeaderHint)> listener) {
   parts_->listeners.push_back(std::move(listener));

@@ -23,6 +23,8 @@ struct GroupStatus {
   LogIndex committed;
   bool has_backlog = false;    // Of entries to apply, beyond the few that a follower saves up.
   std::vector<NodeId> behind;  // On a leader: members that have been silent or behind for seconds.
+  LogIndex logged;             // The last entry of the log.
+  bool damaged = false;        // The log is sound, but the state machine needs a peer's copy.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
@@ -84,6 +86,8 @@ class Replicas {
 
   std::vector<GroupId> groups() const;
   std::optional<GroupStatus> status(GroupId group) const;
+  // Whether the disk has room for more of such a group.
+  bool has_room(GroupKind kind) const;
   // Tells of each change of a local group's hint.
   void on_leader_change(Fn<void(GroupId, LeaderHint)> listener);
 
