@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/secret_hash.h"
 #include "node/node.h"
 #include "os/boot_memory.h"
 #include "os/control_group.h"
@@ -153,6 +154,7 @@ class Runtime {
 Result<> run_node(NodeConfig config) {
   std::ignore = std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs must not end a node.
   allow_huge_pages(false);
+  set_hash_secret(make_secret());
   TH_TRY(check_config(config));
   config.data_dir = std::filesystem::absolute(config.data_dir);
   if (config.cores == 0) config.cores = available_cores();

@@ -1,5 +1,6 @@
 #include "rows/cached_block.h"
 
+#include "base/secret_hash.h"
 #include "rows/block_cache.h"
 #include "rows/block_reader.h"
 
@@ -60,11 +61,10 @@ Result<const HashIndex*> CachedBlock::primary_index() {
   if (const HashIndex* index = primary_index_) return index;
   const Shape& shape = block_.shape();
   const std::uint32_t rows = block_.summary().rows;
-  std::vector<std::uint64_t> hashes(rows);
+  std::vector<std::uint64_t> hashes(rows, secret_seed());
   for (const std::uint32_t position : shape.primary_key) {
     const ColumnView* view = TH_TRY(stored_column(position));
-    std::ranges::transform(hashes, ColumnValues::of(*view, rows, shape.type(position)).tokens(), hashes.begin(),
-                           mix_key);
+    ColumnValues::of(*view, rows, shape.type(position)).mix_into(hashes);
   }
   HashIndex index(rows);
   for (std::uint32_t row = 0; row < rows; ++row) index.add(hashes[row], row);

@@ -88,7 +88,7 @@ Result<> ChunkWriter::begin(std::span<std::byte> buffer) {
   if (buffer.size() != buffer_.size()) lay_out(std::min(buffer.size(), kMostBufferBytes));
   buffer_ = buffer;
   rows_ = 0;
-  gathered_ = false;
+  for (Output& output : outputs_) output.codes = 0;
   if (capacity_rows_ > 0) return {};
   return fail(Code::bad_request, "small_buffer", "a buffer of {} bytes cannot take a row of the input", buffer.size());
 }
@@ -120,7 +120,6 @@ void ChunkWriter::gather(RowList& list) {
   }
   for (std::size_t column = 0; column < outputs_.size(); ++column) gather_numbers(list, entries, column);
   rows_ = static_cast<std::uint32_t>(entries.size());
-  gathered_ = true;
   list.take(rows_);
 }
 
@@ -132,7 +131,6 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
   if (std::ranges::none_of(entries, [&](RowList::Entry entry) { return list.view(entry, column).own_codes; })) {
     for (const RowList::Entry entry : entries)
       *codes++ = static_cast<std::uint16_t>(list.view(entry, column).values[entry.row]);
-    write_shared_texts(output);
     return entries.size();
   }
 
@@ -174,14 +172,31 @@ void ChunkWriter::gather_numbers(const RowList& list, std::span<const RowList::E
   if (output.nullable) copy(array_at<std::uint8_t>(buffer_, output.nulls), &ColumnView::nulls);
 }
 
+// The dictionary also has the strings of deleted rows and of other scans, so the chunk numbers its own anew.
 void ChunkWriter::write_shared_texts(Output& output) {
+  static_assert(SharedDictionary::kMaxCodes == UINT8_MAX + 1);
+  const std::span codes(array_at<std::uint16_t>(buffer_, output.values), rows_);
+  std::array<bool, SharedDictionary::kMaxCodes> used{true};  // A null has code 0.
+  for (const std::uint16_t code : codes) used[static_cast<std::uint8_t>(code)] = true;
+
   const SharedDictionary& dictionary = *output.dictionary;
-  const std::uint32_t codes = dictionary.codes();
-  const auto start = static_cast<std::uint32_t>(output.texts + bounds_bytes(codes));
-  std::transform(dictionary.bounds(), dictionary.bounds() + codes + 1, array_at<std::uint32_t>(buffer_, output.texts),
-                 [start](std::uint32_t bound) { return start + bound; });
-  std::copy_n(dictionary.bytes(), dictionary.bounds()[codes], array_at<char>(buffer_, start));
-  output.codes = codes;
+  const std::uint32_t known = dictionary.codes();
+  auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
+  auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
+  *bounds++ = end;
+  std::array<std::uint8_t, SharedDictionary::kMaxCodes> renumbered{};
+  bool moved = false;
+  for (std::uint32_t code = 0; code < known; ++code) {
+    if (!used[code]) continue;
+    const std::string_view text = dictionary.text(code);
+    std::ranges::copy(text, array_at<char>(buffer_, end));
+    end += static_cast<std::uint32_t>(text.size());
+    *bounds++ = end;
+    moved = moved || output.codes != code;
+    renumbered[code] = static_cast<std::uint8_t>(output.codes++);
+  }
+  if (!moved) return;
+  for (std::uint16_t& code : codes) code = renumbered[static_cast<std::uint8_t>(code)];
 }
 
 std::uint32_t ChunkWriter::finish() {
@@ -189,7 +204,10 @@ std::uint32_t ChunkWriter::finish() {
   auto* headers = array_at<abi::ChunkColumn>(buffer_, 0);
   auto extremes = static_cast<std::uint32_t>(outputs_.size() * sizeof(abi::ChunkColumn));
   for (Output& output : outputs_) {
-    if (output.dictionary != nullptr && !gathered_) write_shared_texts(output);
+    // Vectors are copied whole, and bring along whatever follows the last row.
+    std::memset(&buffer_[output.values + std::size_t{rows_} * output.width], 0, kVectorSlackBytes);
+    if (output.nullable) std::memset(&buffer_[output.nulls + rows_], 0, kVectorSlackBytes);
+    if (output.dictionary != nullptr && output.codes == 0) write_shared_texts(output);
     if (output.type == ColumnType::float64) {
       auto* values = array_at<std::int64_t>(buffer_, output.values);
       std::transform(values, values + rows_, values, flip_float_bits);

@@ -6,6 +6,8 @@ namespace th::rows {
 
 // Writes chunks (tallyhost/abi/chunk.h) into a buffer that the guest may change between chunks, so nothing that is read
 // back from it decides where to write. A chunk is made either by append() or by gather(). One thread.
+//
+// The guest can read all of its buffer, so a finished chunk holds no byte of any row but those of its scan.
 class ChunkWriter {
  public:
   // The shape outlives the writer.
@@ -36,7 +38,7 @@ class ChunkWriter {
     std::uint32_t values = 0;  // Offsets in the buffer, like the next two.
     std::uint32_t nulls = 0;
     std::uint32_t texts = 0;  // Room for the strings and their bounds.
-    std::uint32_t codes = 0;  // In the current chunk.
+    std::uint32_t codes = 0;  // In the current chunk. Zero while its rows have the codes of the SharedDictionary.
   };
 
   void lay_out(std::size_t buffer_bytes);
@@ -49,7 +51,6 @@ class ChunkWriter {
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t text_room_bytes_ = 0;
   std::uint32_t rows_ = 0;
-  bool gathered_ = false;
   bool first_chunk_ = true;
   Numbering<std::string_view> texts_;
 };

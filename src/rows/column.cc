@@ -1,5 +1,6 @@
 #include "rows/column.h"
 
+#include "base/secret_hash.h"
 #include "rows/kernels.h"
 #include "rows/shape.h"
 
@@ -78,6 +79,11 @@ std::vector<std::int64_t> ColumnValues::tokens() const {
   if (texts.empty()) return result;
   for (std::int64_t& token : result) token = token_of(texts[token]);
   return result;
+}
+
+void ColumnValues::mix_into(std::span<std::uint64_t> hashes) const {
+  for (std::size_t row = 0; row < hashes.size(); ++row)
+    hashes[row] = mix_key(hashes[row], texts.empty() ? numbers[row] : secret_token(texts[numbers[row]]));
 }
 
 OwnedColumn::OwnedColumn(ColumnValues values, SharedDictionary* dictionary) {

@@ -49,6 +49,8 @@ struct ColumnValues {
   ColumnValues picked(std::span<const std::uint32_t> rows) const;
   // token_of() for each row.
   std::vector<std::int64_t> tokens() const;
+  // Takes this column into each row's hash_key(), which starts as secret_seed().
+  void mix_into(std::span<std::uint64_t> hashes) const;
 };
 
 // The token_of() of each row of a column.

@@ -80,7 +80,8 @@ void KeyFile::remove(const BlockHome& home, const std::string& name) {
 bool KeyFile::fits(const Head& head, const Shape& shape) {
   std::uint64_t rows = 0;
   for (const Part& part : head.parts) rows += part.rows;
-  return rows <= UINT32_MAX && std::ranges::is_sorted(head.positions) &&
+  return head.table == shape.table && head.key_position == shape.partition && rows <= UINT32_MAX &&
+         std::ranges::is_sorted(head.positions) &&
          (head.positions.empty() || head.positions.back() < shape.columns()) &&
          (!stored_in_key_page(shape, shape.partition) || contains(head.positions, shape.partition));
 }

@@ -11,7 +11,7 @@ namespace th::rows {
 // all of its blocks, dead ones too, and so says nothing that the blocks do not. Safe from any thread.
 class KeyFile : public std::enable_shared_from_this<KeyFile> {
  public:
-  static constexpr std::uint32_t kFormat = 1;
+  static constexpr std::uint32_t kFormat = 2;
 
   // Names a block by its content.
   struct Part {
@@ -31,6 +31,9 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
     std::vector<Part> parts;
     std::vector<std::uint32_t> positions;  // Ascending.
     std::vector<PageEntry> pages;
+    // Two tables may have blocks that are equal byte for byte.
+    TableId table;
+    std::uint32_t key_position = 0;  // Of the column that it is sorted by.
   };
   // Some rows of one token.
   struct Found {
@@ -45,7 +48,7 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   static Result<> write(const BlockHome& home, const std::string& name, Head& head, std::span<const Bytes> pages);
   static Result<Head> read_head(const BlockHome& home, const std::string& name);
   static void remove(const BlockHome& home, const std::string& name);
-  // Whether the head, which may have come from a disk, could be that of a file of this table.
+  // Whether the head, which may have come from a disk, is that of a file of this table.
   static bool fits(const Head& head, const Shape& shape);
 
   KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::string name, Head head);

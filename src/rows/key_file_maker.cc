@@ -176,7 +176,7 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
                                                      std::vector<std::uint32_t> positions) {
   if (stored_in_key_page(*shape, shape->partition) && !contains(positions, shape->partition))
     positions.insert(std::ranges::lower_bound(positions, shape->partition), shape->partition);
-  KeyFile::Head head{.positions = std::move(positions)};
+  KeyFile::Head head{.positions = std::move(positions), .table = shape->table, .key_position = shape->partition};
   for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));
 
   // The pages are guessed at their columns' share of the blocks, with the row numbers as one more column.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/secret_hash.h"
 #include "rows/column.h"
 #include "rows/row_set.h"
 #include "rows/shape.h"
@@ -30,7 +31,9 @@ class KeyIndex {
     Run places;  // Empty in a free slot.
   };
 
-  std::size_t home_of(std::int64_t token) const { return ((mix_key(0, token) >> 32) * slots_.size()) >> 32; }
+  std::size_t home_of(std::int64_t token) const {
+    return ((mix_key(secret_seed(), token) >> 32) * slots_.size()) >> 32;
+  }
   std::size_t probe(std::int64_t token) const {
     std::size_t at = home_of(token);
     while (slots_[at].token != token && slots_[at].places.end != 0) at = at + 1 == slots_.size() ? 0 : at + 1;

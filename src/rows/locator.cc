@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/metrics.h"
+#include "base/secret_hash.h"
 #include "rows/block_cache.h"
 
 namespace th::rows {
@@ -34,10 +35,10 @@ std::uint32_t sum_of(std::span<const std::uint32_t> words, std::uint32_t bucket)
 // In memory, an entry is the top half of a hash above the number of a stretch.
 Result<> add_entries(const Segment& segment, std::uint32_t first_stretch, std::vector<std::uint64_t>& entries) {
   const Shape& shape = segment.block->shape();
-  std::vector<std::uint64_t> hashes(segment.rows);
+  std::vector<std::uint64_t> hashes(segment.rows, secret_seed());
   for (const std::uint32_t position : shape.primary_key) {
     const ColumnValues column = TH_TRY(segment.block->read_column(position, shape.type(position)));
-    std::ranges::transform(hashes, column.tokens(), hashes.begin(), mix_key);
+    column.mix_into(hashes);
   }
   for (std::uint32_t row = 0; row < segment.rows; ++row) {
     if (!is_dead(segment.dead, row))

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/secret_hash.h"
 #include "rows/shape.h"
 
 namespace th::rows {
@@ -40,9 +41,9 @@ class Numbering {
   Slot& find(Key key) {
     std::uint64_t hash = 0;
     if constexpr (std::is_integral_v<Key>) {
-      hash = mix_key(0, key);
+      hash = mix_key(secret_seed(), key);
     } else {
-      hash = static_cast<std::uint64_t>(token_of(key));
+      hash = static_cast<std::uint64_t>(secret_token(key));
     }
     for (;; ++hash) {
       Slot& slot = slots_[hash & mask_];

@@ -231,10 +231,12 @@ class Finder {
       cached->mark_used();
       filter = TH_TRY(cached->key_filter());
     }
+    for (std::size_t row = filter_hashes_.size(); row < matches_.size(); ++row)
+      filter_hashes_.push_back(filter_hash(shape_, batch_.row(row)));
     std::size_t kept = 0;
     Bytes lone_line;
     const auto line_of = [&](std::uint32_t row) {
-      return key_filter::line_of(matches_[row].hash, block.summary().filter_lines);
+      return key_filter::line_of(filter_hashes_[row], block.summary().filter_lines);
     };
     for (std::size_t next = 0; next < candidates_.size(); ++next) {
       if (filter != nullptr && next + kKeysAhead < candidates_.size())
@@ -244,7 +246,7 @@ class Finder {
       const std::uint32_t line = line_of(row);
       if (filter == nullptr) lone_line = TH_TRY(reader.read_filter({line, line + 1}));
       const char* bits = filter != nullptr ? filter->data() + line * key_filter::kLineBytes : lone_line.data();
-      if (key_filter::may_hold(bits, matches_[row].hash)) candidates_[kept++] = row;
+      if (key_filter::may_hold(bits, filter_hashes_[row])) candidates_[kept++] = row;
     }
     // Beside the reads for a key that passes, one more hardly counts.
     if (filter == nullptr && kept < candidates_.size()) block.count_filter_miss();
@@ -260,6 +262,7 @@ class Finder {
   RowReader reader_{version_};
   const std::size_t key_columns_;
   std::vector<Match> matches_;
+  std::vector<std::uint64_t> filter_hashes_;    // By row, once a filter is tested.
   std::optional<HashIndex> firsts_;             // Unless the batch has only one row.
   absl::InlinedVector<std::int64_t, 4> ranks_;  // Of each row's key columns.
   std::vector<std::uint32_t> sought_;           // Rows of the batch that may still be in a block.

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/secret_hash.h"
 
 namespace th::rows {
 namespace {
 
 // `relative` is another version of the table, if there is one.
-std::shared_ptr<const Shape> make_shape(const Schema& schema, const Shape* relative) {
-  auto shape = std::make_shared<Shape>(Shape{.schema = schema});
+std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, const Shape* relative) {
+  auto shape = std::make_shared<Shape>(Shape{.table = table, .schema = schema});
   shape->partition = shape->position_of(schema.partition_by).value_or(0);
   shape->order = shape->position_of(schema.order_by);
   shape->version = shape->position_of(schema.version_by);
@@ -44,7 +45,7 @@ std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema) {
       newest = std::move(shape);
     }
   }
-  auto shape = make_shape(schema, newest.get());
+  auto shape = make_shape(table, schema, newest.get());
   known_.emplace(table, shape);
   return shape;
 }
@@ -72,9 +73,18 @@ std::int64_t rank_of(const Value& key) {
   return static_cast<std::int64_t>(prefix >> 1);
 }
 
-std::uint64_t hash_key(const Shape& shape, std::span<const Value> row) {
+std::uint64_t filter_hash(const Shape& shape, std::span<const Value> row) {
   std::uint64_t hash = 0;
   for (const std::uint32_t position : shape.primary_key) hash = mix_key(hash, token_of(row[position]));
+  return hash;
+}
+
+std::uint64_t hash_key(const Shape& shape, std::span<const Value> row) {
+  std::uint64_t hash = secret_seed();
+  for (const std::uint32_t position : shape.primary_key) {
+    const auto* text = std::get_if<std::string_view>(&row[position]);
+    hash = mix_key(hash, text != nullptr ? secret_token(*text) : std::get<std::int64_t>(row[position]));
+  }
   return hash;
 }
 

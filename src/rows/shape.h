@@ -14,6 +14,7 @@ namespace th::rows {
 // One version of a table's schema, with columns named by position. Columns are only ever appended, so a position
 // means the same in every version. Immutable.
 struct Shape {
+  TableId table;
   Schema schema;
   std::uint32_t partition = 0;
   std::optional<std::uint32_t> order;
@@ -41,8 +42,8 @@ class Shapes {
 // Whether rows stored under `older` can be read under `newer`.
 bool extends(const Schema& newer, const Schema& older);
 
-// The hash of a primary key starts at 0 and takes its columns in ascending position. Blocks store filters of it, so it
-// is fixed for ever.
+// The hash of a primary key takes its columns in ascending position. Blocks store filters of it, so it is fixed for
+// ever.
 constexpr std::uint64_t mix_key(std::uint64_t hash, std::int64_t token) {
   std::uint64_t mixed = (hash ^ static_cast<std::uint64_t>(token)) + 0x9e3779b97f4a7c15;
   mixed = (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
@@ -54,6 +55,9 @@ constexpr std::uint64_t mix_key(std::uint64_t hash, std::int64_t token) {
 std::int64_t token_of(const Value& key);
 // What stands for it in ranges: an integer itself, or the first bytes of a string.
 std::int64_t rank_of(const Value& key);
+// The hash of a primary key in the filters of blocks. Anyone can choose keys that collide in it.
+std::uint64_t filter_hash(const Shape& shape, std::span<const Value> row);
+// The hash of a primary key in hash tables and locators. It starts from the process's secret, and is never stored.
 std::uint64_t hash_key(const Shape& shape, std::span<const Value> row);
 
 inline bool same_key(const Shape& shape, std::span<const Value> left, std::span<const Value> right) {

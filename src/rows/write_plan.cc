@@ -5,55 +5,34 @@
 namespace th::rows {
 namespace {
 
-// A row of a slice, and the stored row with its primary key.
+// A row of the write, and the stored row with its primary key.
 struct Rival {
   Place stored;
   std::uint32_t row = 0;
-  auto operator<=>(const Rival&) const = default;
+  bool compared = false;  // Whether the next is known.
+  bool equal = false;
+  bool newer = false;  // By the table's version_by, for a replace.
 };
 
-// For each row of the slice, whether it equals the stored row with its primary key.
-Result<std::vector<bool>> compare_with_stored(const TableVersion& version, const RowBatch& slice,
-                                              std::span<const Match> matches) {
-  std::vector<Rival> all;
-  std::vector<bool> equal(matches.size());
-  for (std::uint32_t row = 0; row < matches.size(); ++row) {
-    if (const auto& known = matches[row].equal) {
-      equal[row] = *known;
-    } else if (const auto& stored = matches[matches[row].first].stored) {
-      all.push_back({*stored, row});
-    }
-  }
-  std::ranges::sort(all);
-  RowReader reader(version);
-  for (const auto& [stored, row] : all) equal[row] = TH_TRY(reader.equals(stored, slice.row(row)));
-  return equal;
-}
-
-// For the first row of each key that is stored, the stored value of the table's version_by.
-Result<std::vector<Value>> read_versions(const TableVersion& version, std::span<const Match> matches) {
-  std::vector<Rival> all;
-  for (std::uint32_t row = 0; row < matches.size(); ++row) {
-    if (const auto& stored = matches[row].stored) all.push_back({*stored, row});
-  }
-  std::ranges::sort(all);
-  RowReader reader(version);
-  std::vector<Value> versions(matches.size());
-  for (const auto& [stored, row] : all) versions[row] = TH_TRY(reader.cell(stored, *version.layout->shape->version));
-  return versions;
-}
-
+// It finds the stored rows of all slices first, and then compares in the order of those rows. So it reads each page of
+// a block once, in whatever order the write has its rows.
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict)
       : version_(version),
+        shape_(*version.layout->shape),
         locators_(locators),
         rows_(rows),
         on_conflict_(on_conflict),
-        versioned_(on_conflict == OnConflict::replace && version.layout->shape->version) {}
+        versioned_(on_conflict == OnConflict::replace && shape_.version),
+        winners_by_key_(rows.rows()) {}
 
   Result<WritePlan> run() && {
-    TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::add_slice, this)));
+    TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::find_rivals, this)));
+    TH_TRY(compare_rivals());
+    auto next = rivals_.begin();
+    for (std::uint32_t index = 0; index < rows_.rows(); ++index)
+      add_row(index, next != rivals_.end() && next->row == index ? &*next++ : nullptr);
     WriteOutcome& outcome = plan_.outcome;
     if (outcome.conflicts == 0) return std::move(plan_);
     return WritePlan{{.conflicts = outcome.conflicts, .conflicting_rows = std::move(outcome.conflicting_rows)}};
@@ -63,56 +42,56 @@ class Planner {
   // A place in WritePlan::winners, or nothing while no row of the write has changed the key.
   using Winner = std::optional<std::uint32_t>;
 
-  Result<> add_slice(const RowBatch& slice, std::uint32_t first) {
-    if (first == 0 && slice.rows() < rows_.rows()) {
-      TH_PROBE("rows_write_in_slices");
-      winners_by_key_.emplace(rows_.rows());
-    }
-    const std::vector<Match> matches = TH_TRY(find_rows(version_, locators_, slice, Comparing::values));
-    const std::vector<bool> as_stored = TH_TRY(compare_with_stored(version_, slice, matches));
-    if (versioned_) stored_versions_ = TH_TRY(read_versions(version_, matches));
-    std::vector<Winner> winners(matches.size());  // For the slice's first row of each key.
+  Result<> find_rivals(const RowBatch& slice, std::uint32_t first) {
+    const bool whole = slice.rows() == rows_.rows();
+    if (!whole) TH_PROBE("rows_write_in_slices");
+    const std::vector<Match> matches =
+        TH_TRY(find_rows(version_, locators_, slice, whole ? Comparing::values : Comparing::keys));
     for (std::uint32_t row = 0; row < matches.size(); ++row) {
-      const Match& key = matches[matches[row].first];
-      Winner& winner = winners[key.first];
-      if (key.first == row && first > 0) winner = find_winner(slice.row(row), key.hash);
-      const bool same =
-          winner ? std::ranges::equal(row_of(*winner), slice.row(row), same_value) : key.stored && as_stored[row];
-      if (versioned_ && !same && is_stale(slice.row(row), key, winner)) {
-        ++plan_.outcome.stale;
-      } else {
-        add_row(first + row, key, same, winner);
-      }
+      const std::optional<bool> equal = matches[row].equal;
+      if (const auto& stored = matches[matches[row].first].stored)
+        rivals_.push_back({*stored, first + row, equal.has_value(), equal.value_or(false)});
     }
     return {};
   }
 
-  Winner find_winner(std::span<const Value> row, std::uint64_t hash) {
-    return winners_by_key_.and_then([&](const HashIndex& index) {
-      return index.find(hash,
-                        [&](std::uint32_t winner) { return same_key(*version_.layout->shape, row_of(winner), row); });
-    });
+  Result<> compare_rivals() {
+    std::ranges::sort(rivals_, {}, &Rival::stored);
+    RowReader reader(version_);
+    for (Rival& rival : rivals_) {
+      const std::span<const Value> row = rows_.row(rival.row, scratch_);
+      if (!rival.compared) rival.equal = TH_TRY(reader.equals(rival.stored, row));
+      if (versioned_ && !rival.equal)
+        rival.newer = is_newer(row[*shape_.version], TH_TRY(reader.cell(rival.stored, *shape_.version)));
+    }
+    std::ranges::sort(rivals_, {}, &Rival::row);
+    return {};
   }
 
-  std::span<const Value> row_of(std::uint32_t winner) { return rows_.row(plan_.winners[winner], scratch_); }
+  std::span<const Value> row_of(std::uint32_t winner) { return rows_.row(plan_.winners[winner], winner_scratch_); }
 
-  bool is_stale(std::span<const Value> row, const Match& key, Winner winner) {
-    const std::uint32_t at = *version_.layout->shape->version;
-    if (winner) return !is_newer(row[at], row_of(*winner)[at]);
-    return key.stored && !is_newer(row[at], stored_versions_[key.first]);
+  bool is_stale(std::span<const Value> row, const Rival* rival, Winner winner) {
+    if (winner) return !is_newer(row[*shape_.version], row_of(*winner)[*shape_.version]);
+    return !rival->newer;
   }
 
-  // `same` says whether the row equals the one that has its key so far.
-  void add_row(std::uint32_t index, const Match& key, bool same, Winner& winner) {
+  // `rival` is null if the row's key is not stored.
+  void add_row(std::uint32_t index, const Rival* rival) {
+    const std::span<const Value> row = rows_.row(index, scratch_);
+    const std::uint64_t hash = hash_key(shape_, row);
+    const Winner winner =
+        winners_by_key_.find(hash, [&](std::uint32_t earlier) { return same_key(shape_, row_of(earlier), row); });
     WriteOutcome& outcome = plan_.outcome;
-    if (!winner && !key.stored) {
+    if (!winner && rival == nullptr) {
       ++outcome.inserted;
-      crown(index, key, winner);
-    } else if (same) {
+      crown(index, hash, rival, winner);
+    } else if (winner ? std::ranges::equal(row_of(*winner), row, same_value) : rival->equal) {
       ++outcome.duplicates;
+    } else if (versioned_ && is_stale(row, rival, winner)) {
+      ++outcome.stale;
     } else if (on_conflict_ == OnConflict::replace) {
       ++outcome.replaced;
-      crown(index, key, winner);
+      crown(index, hash, rival, winner);
     } else if (on_conflict_ == OnConflict::skip) {
       ++outcome.skipped;
     } else if (++outcome.conflicts <= kConflictsListed) {
@@ -121,23 +100,24 @@ class Planner {
   }
 
   // Makes this row the one to store for its key.
-  void crown(std::uint32_t index, const Match& key, Winner& winner) {
+  void crown(std::uint32_t index, std::uint64_t hash, const Rival* rival, Winner winner) {
     if (winner) return void(plan_.winners[*winner] = index);
-    if (key.stored) plan_.replaced.push_back(*key.stored);
-    winner = static_cast<std::uint32_t>(plan_.winners.size());
+    if (rival != nullptr) plan_.replaced.push_back(rival->stored);
+    winners_by_key_.add(hash, static_cast<std::uint32_t>(plan_.winners.size()));
     plan_.winners.push_back(index);
-    if (winners_by_key_) winners_by_key_->add(key.hash, *winner);
   }
 
   const TableVersion& version_;
+  const Shape& shape_;
   Locators& locators_;
   const EncodedRows& rows_;
   const OnConflict on_conflict_;
   const bool versioned_;
-  std::vector<Value> stored_versions_;  // Of the slice at hand.
+  std::vector<Rival> rivals_;  // In the order of the write.
   WritePlan plan_;
-  std::optional<HashIndex> winners_by_key_;  // Only if there are several slices: find_rows() links the rows of one.
+  HashIndex winners_by_key_;
   std::vector<Value> scratch_;
+  std::vector<Value> winner_scratch_;
 };
 
 }  // namespace
