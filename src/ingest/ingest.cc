@@ -65,7 +65,7 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
   const Instant start = request.arrived.value_or(now);
   const Instant deadline = start + std::min(request.deadline.value_or(Duration::max()), env_.limits.write_deadline);
-  WriteId id;
+  WriteId id{.resend_us = (deadline - start).count()};
   const std::array random{env_.loop.random(), env_.loop.random()};
   std::memcpy(id.id.data(), random.data(), id.id.size());
   Result<Write> write = Write::open(std::move(request), id, find_zone_);

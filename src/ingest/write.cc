@@ -171,10 +171,14 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     if (is_update()) {
       // The rows that it makes whole have the limits of a replace, of which each partition gets its share.
       const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
-      command = UpdateRows{id_, table_->id, std::move(rows), std::move(given[at]),
-                           std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
+      command = UpdateRows{id_,
+                           table_->id,
+                           std::move(rows),
+                           std::move(given[at]),
+                           std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
+                           schema.version_by};
     } else if (request_.kind == WriteKind::insert) {
-      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows)};
+      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows), schema.version_by};
     } else {
       command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows)};
     }

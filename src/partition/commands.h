@@ -15,9 +15,11 @@ namespace th {
 struct WriteId {
   std::array<std::uint8_t, 16> id{};
   // Derived from a client's Idempotency-Key, and remembered as long as results are. Otherwise it is random, guards
-  // only the cluster's own resends, and is remembered for a while after Limits::write_deadline.
+  // only the cluster's own resends, and is remembered for a while after they end.
   bool keyed = false;
   std::uint64_t fingerprint = 0;  // Of the request. The same key with another fingerprint is Code::key_reused.
+  std::int64_t resend_us =
+      0;  // How long its node may send it again. The id outlasts that, whatever the leader's limits.
 };
 
 struct WriteRows {
@@ -25,6 +27,9 @@ struct WriteRows {
   TableId table;
   OnConflict on_conflict = OnConflict::reject;
   Bytes rows;  // From RowBatchBuilder.
+  // Schema::version_by as the node that checked the rows knew it. A replace that was checked without the table's is
+  // refused. Absent in the entries of earlier releases, which keep their outcome.
+  std::optional<ColumnId> version_by;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -33,7 +38,8 @@ struct UpdateRows {
   TableId table;
   Bytes rows;  // From RowBatchBuilder.
   GivenColumns given;
-  std::uint64_t most_bytes = 0;  // Of the changed rows when whole. It travels with them so that replicas agree.
+  std::uint64_t most_bytes = 0;        // Of the changed rows when whole. It travels with them so that replicas agree.
+  std::optional<ColumnId> version_by;  // As in WriteRows.
 };
 
 struct DeleteRows {

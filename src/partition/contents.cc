@@ -27,7 +27,18 @@ Result<EncodedRows> open_complete(const rows::Table& table, std::string_view byt
   return rows;
 }
 
+// A row without a version would count as stale. Only the node that took the write can refuse all of it for that.
+Result<> check_version_by(const rows::Table& table, std::optional<ColumnId> known) {
+  const Schema& schema = table.shape().schema;
+  if (!known || !schema.version_by || *known == schema.version_by) return {};
+  return fail(Code::unavailable, "newer_schema", "the table has just been given the version_by '{}'",
+              schema.find(schema.version_by)->name);
+}
+
 Result<Outcome> change(rows::Table& table, const WriteRows& write) {
+  const auto current =
+      write.on_conflict == OnConflict::replace ? check_version_by(table, write.version_by) : Result<>();
+  if (!current) return Outcome(std::unexpected(current.error()));
   const auto batch = open_complete(table, write.rows, [](const Column& column) { return !column.nullable; });
   if (!batch) return Outcome(std::unexpected(batch.error()));
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
@@ -39,6 +50,8 @@ Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes)
 }
 
 Result<Outcome> change(rows::Table& table, const UpdateRows& update) {
+  const auto current = check_version_by(table, update.version_by);
+  if (!current) return Outcome(std::unexpected(current.error()));
   const auto batch = open_keyed(table, update.rows);
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)

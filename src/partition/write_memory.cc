@@ -15,6 +15,19 @@ std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us
 
 bool is_blank(const WriteId& write) { return write.id == WriteId().id; }
 
+std::int64_t resend_us(const WriteId& write) { return std::clamp<std::int64_t>(write.resend_us, 0, 1LL << 58); }
+
+// Twice the time, since the sender's clock may be slower than the leader's.
+std::int64_t date_of(const WriteId& write, std::int64_t clock_us) { return clock_us + 2 * resend_us(write); }
+
+Result<> replace_row(rows::Table& table, std::span<const Value> row) {
+  RowBatchBuilder builder(table.shape().schema);
+  builder.append(row);
+  const Bytes bytes = std::move(builder).finish();
+  std::ignore = TH_TRY(table.write(TH_TRY(table.open_rows(bytes)), OnConflict::replace));
+  return {};
+}
+
 }  // namespace
 
 std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
@@ -39,15 +52,19 @@ Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
   if (!stored) return std::nullopt;
   TH_PROBE("partition_write_repeated");
   rows::RowReader reader(version);
-  if (TH_TRY(reader.cell(*stored, kFingerprint)) == row[kFingerprint]) {
-    return Bytes(std::get<std::string_view>(TH_TRY(reader.cell(*stored, kOutcome))));
+  if (TH_TRY(reader.cell(*stored, kFingerprint)) != row[kFingerprint]) {
+    return encode<Result<WriteOutcome>>(
+        fail(Code::key_reused, "key_reused", "this idempotency key was used for a different write"));
   }
-  return encode<Result<WriteOutcome>>(
-      fail(Code::key_reused, "key_reused", "this idempotency key was used for a different write"));
+  Bytes outcome(std::get<std::string_view>(TH_TRY(reader.cell(*stored, kOutcome))));
+  const auto dated_us = std::get<std::int64_t>(TH_TRY(reader.cell(*stored, kClock)));
+  if (write.resend_us > 0 && dated_us < clock_us_ + resend_us(write))
+    TH_TRY(replace_row(table, row_of(write, date_of(write, clock_us_), outcome)));
+  return outcome;
 }
 
 void WriteMemory::remember(const WriteId& write, std::string_view outcome) {
-  if (!is_blank(write)) (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, clock_us_, outcome));
+  if (!is_blank(write)) (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, date_of(write, clock_us_), outcome));
 }
 
 Result<> WriteMemory::age(const AgeWrites& step) {

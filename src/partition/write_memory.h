@@ -8,6 +8,8 @@ namespace th {
 // The outcomes of a partition's recent writes, by WriteId. They are rows of two tables of its own, one for each
 // retention, so a day of keyed writes lies in blocks like any other rows and takes no memory. They age by a clock that
 // only AgeWrites moves, so replicas forget at the same entry and no wall clock can cut the retention short.
+//
+// An id is dated ahead by the time that its node may still send it, so its retention starts after the last resend.
 class WriteMemory {
  public:
   // The longest step of the clock. An id that was stored just before a step is credited with all of it.
@@ -18,7 +20,8 @@ class WriteMemory {
   WriteMemory(rows::Table keyed, rows::Table unkeyed, std::int64_t clock_us)
       : keyed_(std::move(keyed)), unkeyed_(std::move(unkeyed)), clock_us_(clock_us) {}
 
-  // The encoded outcome for a repeat of this write; nothing for a new one.
+  // The encoded outcome for a repeat of this write; nothing for a new one. A repeat that may be resent for longer than
+  // its id was to be kept puts that off.
   Result<std::optional<Bytes>> recall(const WriteId& write);
   // recall() has just found nothing.
   void remember(const WriteId& write, std::string_view outcome);
