@@ -1,5 +1,6 @@
 #include "os/rocks_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
@@ -178,7 +179,7 @@ class RocksStore::DeadRanges final : public rocksdb::CompactionFilterFactory {
   const char* Name() const override { return "DeadRanges"; }
   std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
       const rocksdb::CompactionFilter::Context& context) override {
-    return context.is_manual_compaction ? std::make_unique<Erased>(*this) : nullptr;
+    return context.is_manual_compaction && database != nullptr ? std::make_unique<Erased>(*this) : nullptr;
   }
 
   // Whether any of them has a key from `first` through `last`.
@@ -186,8 +187,8 @@ class RocksStore::DeadRanges final : public rocksdb::CompactionFilterFactory {
     return std::ranges::any_of(ends, [&](const auto& range) { return range.first <= last && first < range.second; });
   }
 
-  std::map<Bytes, Bytes> ends;  // By their beginnings.
-  rocksdb::DB* database = nullptr;
+  std::map<Bytes, Bytes> ends;      // By their beginnings.
+  rocksdb::DB* database = nullptr;  // Only while rewrite_dead() runs. Other manual compactions get no filter.
 
  private:
   class Erased final : public rocksdb::CompactionFilter {
@@ -293,6 +294,7 @@ Result<> RocksStore::write(const std::vector<Change>& batch) {
 
 Result<> RocksStore::scan(std::string_view from, std::string_view to,
                           Fn<bool(std::string_view key, std::string_view value)> visit) {
+  const std::shared_lock scanning(scans_mutex_);
   return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return scan_range(database, from, to, visit); });
 }
 
@@ -357,6 +359,10 @@ Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
 }
 
 Result<> RocksStore::forget_history(std::string_view prefix) {
+  // A compaction keeps whatever a scan that began earlier could still read.
+  std::unique_lock earlier_scans(scans_mutex_);
+  earlier_scans.unlock();
+  const std::lock_guard lock(reclaim_mutex_);
   return with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
     rocksdb::CompactRangeOptions options;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
@@ -385,6 +391,7 @@ rocksdb::Status RocksStore::rewrite_dead(rocksdb::DB& database) {
   if (dead_bytes <= all_bytes / (free_bytes() < limits_.disk_reserve_bytes ? 32 : 5)) return status;
 
   dead_->database = &database;
+  const absl::Cleanup end_filtering = [this] { dead_->database = nullptr; };
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kLZ4Compression;
   bool all_done = true;

@@ -60,8 +60,9 @@ class RocksStore final : public KeyValueStore {
 
   std::mutex pacing_mutex_;
   bool compactions_paused_ = false;
-  std::atomic<std::uint64_t> unpaced_bytes_ = 0;  // Written since pace_compactions().
-  std::mutex reclaim_mutex_;
+  std::atomic<std::uint64_t> unpaced_bytes_ = 0;    // Written since pace_compactions().
+  std::shared_mutex scans_mutex_;                   // Shared by the running scans.
+  std::mutex reclaim_mutex_;                        // Held through each manual compaction.
   const std::shared_ptr<DeadRanges> dead_;          // Guarded by `reclaim_mutex_`.
   std::atomic<std::uint64_t> rewriting_bytes_ = 0;  // The most that the running rewrite may write.
 };

@@ -1,0 +1,60 @@
+// RocksStore::forget_history() beside the store's other work.
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "base/hash.h"
+#include "os/local_files.h"
+#include "os/rocks_store.h"
+#include "os/test_support.h"
+
+namespace th {
+namespace {
+
+class RocksErasure : public testing::Test {
+ protected:
+  static Bytes noise(int seed) {
+    const Digest digest = sha256(std::to_string(seed));
+    return {digest.begin(), digest.end()};
+  }
+
+  bool files_hold(const Bytes& bytes) const {
+    return std::ranges::any_of(std::filesystem::directory_iterator(folder / "results"), [&](const auto& file) {
+      return read_local_file(file.path()).value_or("").contains(bytes);
+    });
+  }
+
+  test::TempFolder folder;
+  Limits limits;
+  RocksStore store{folder / "results", limits};
+};
+
+TEST_F(RocksErasure, ItWorksOnAShortDiskWhileAnExpiredRangeWaitsForItsRewrite) {
+  limits.disk_reserve_bytes = std::filesystem::space(folder.path()).available / 4 * 3;
+  for (int key = 0; key < 5000; ++key) ASSERT_TRUE(store.write({{fmt::format("k{:04}", key), noise(key)}}));
+  ASSERT_TRUE(store.flush());
+  // Too small a share to be worth a rewrite.
+  ASSERT_TRUE(store.erase_range("k0000", "k0010") && store.flush() && store.reclaim("k0000", "k0010"));
+  ASSERT_TRUE(store.write({{"k0005", "again"}, {"k4000", ""}}) && store.flush());
+  ASSERT_TRUE(store.forget_history("k4000"));
+  EXPECT_FALSE(files_hold(noise(4000)));
+  EXPECT_EQ(store.get("k0005").value(), "again");
+}
+
+TEST_F(RocksErasure, AScanThatBeganEarlierKeepsNothingInTheFiles) {
+  ASSERT_TRUE(store.write({{"key", noise(1)}}) && store.flush());
+  std::future<bool> forgotten;
+  ASSERT_TRUE(store.scan("a", "z", [&](auto /*key*/, auto /*value*/) {
+    forgotten = std::async(std::launch::async,
+                           [&] { return store.write({{"key", ""}}) && store.flush() && store.forget_history("key"); });
+    forgotten.wait_for(500ms);
+    return true;
+  }));
+  ASSERT_TRUE(forgotten.get());
+  EXPECT_FALSE(files_hold(noise(1)));
+}
+
+}  // namespace
+}  // namespace th
