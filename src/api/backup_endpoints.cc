@@ -55,7 +55,7 @@ Result<> back_up_catalog(ApiParts& parts, Exchange& exchange) {
   parts.cluster.refresh(kAskTimeout, [&parts, respond = std::move(exchange.respond)](Result<> fresh) mutable {
     const Catalog& catalog = *parts.cluster.catalog();
     if (fresh) fresh = check_whole(catalog);
-    respond(fresh ? binary(encode(catalog)) : problem(fresh.error()));
+    respond(fresh ? binary(seal_body("catalog", encode(catalog))) : problem(fresh.error()));
   });
   return {};
 }
@@ -71,13 +71,14 @@ Result<> back_up_artifact(ApiParts& parts, Exchange& exchange) {
 Result<> open_snapshot(ApiParts& parts, Exchange& exchange) {
   const GroupId group = TH_TRY(parse_data_group(*parts.cluster.catalog(), exchange.parameters[0]));
   const Duration wait = std::chrono::seconds(std::min<std::uint64_t>(TH_TRY(exchange.number("wait_s")), 3600));
+  const std::uint64_t backup = TH_TRY(exchange.number("backup"));
   const NodeId leader = parts.cluster.router().leader(group);
-  auto done = exchange.answer<OpenedSnapshot>([](const OpenedSnapshot& opened) { return binary(encode(opened)); });
+  auto done = exchange.answer<OpenedSnapshot>(
+      [](const OpenedSnapshot& opened) { return binary(seal_body("snapshot", encode(opened))); });
   parts.bus.ask(leader, FenceGroup{group}, 2 * kFencePatience,
-                [&parts, group, leader, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
+                [&parts, group, leader, backup, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
                   if (fenced && fenced->passed)
-                    return open_at(parts, leader, {group, fenced->index, /*without_deleted=*/true}, wait,
-                                   std::move(done));
+                    return open_at(parts, leader, {group, fenced->index, backup}, wait, std::move(done));
                   if (fenced) parts.cluster.router().learn(group, fenced->hint);
                   parts.cluster.router().doubt(group);
                   done(fail(Code::unavailable, "no_leader", "no leader answered for group {}", group));

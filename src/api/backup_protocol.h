@@ -3,8 +3,19 @@
 #include "catalog/catalog.h"
 #include "replica/replicas.h"
 
-// The encoded bodies of /v1/backup and /v1/restores, and the one message between nodes that they add.
+// The encoded bodies of /v1/backup and /v1/restores, and the one message between nodes that they add. Those that are
+// not a file with a checksum of its own are sealed.
 namespace th {
+
+// A backup is in the formats of the release that reads it from the nodes, so the command must be of theirs.
+std::string_view this_release();
+Result<> check_release(std::string_view theirs);
+
+// Puts this release's version and a checksum in front of a body. `subject` is what the body is for: it is not sent, but
+// both sides must name the same.
+Bytes seal_body(std::string_view subject, std::string_view body);
+// The body, which points into `sealed`. Damage on the way is retryable.
+Result<std::string_view> unseal_body(std::string_view subject, std::string_view sealed);
 
 struct FenceGroup {
   static constexpr MessageKind kKind{810, Lane::calls};

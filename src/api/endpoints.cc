@@ -55,9 +55,10 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/backup/snapshots/{id}", Need::admin, read_snapshot, Query::taken},
       {"DELETE", "/v1/backup/snapshots/{id}", Need::admin, close_snapshot, Query::taken},
       {"PUT", "/v1/restores/{id}", Need::admin, begin_restore},
-      {"PUT", "/v1/restores/{id}/groups/{name}", Need::admin, restore_step, Query::taken, &Limits::body_bytes},
-      {"PUT", "/v1/restores/{id}/services/{name}", Need::admin, restore_version, Query::refused, &Limits::body_bytes},
-      {"PUT", "/v1/restores/{id}/catalog", Need::admin, finish_restore, Query::refused, &Limits::body_bytes},
+      {"PUT", "/v1/restores/{id}/groups/{name}", Need::admin, restore_step, Query::taken, &Limits::message_bytes},
+      {"PUT", "/v1/restores/{id}/services/{name}", Need::admin, restore_version, Query::refused,
+       &Limits::message_bytes},
+      {"PUT", "/v1/restores/{id}/catalog", Need::admin, finish_restore, Query::refused, &Limits::message_bytes},
 
       {"GET", "/", Need::nothing, get_console, Query::taken},
       {"GET", "/console.js", Need::nothing, get_console_script},

@@ -10,9 +10,28 @@ namespace {
 
 constexpr Duration kStepTimeout = 10s;
 
+// What a message needs beside a request's body and two chunks of other entries. See Replicas::propose().
+constexpr std::uint64_t kEnvelopeBytes = 72_KiB;
+
+// The checksum covers the target too, which says where the body belongs.
+Result<std::string_view> checked_body(const Exchange& exchange) {
+  return unseal_body(exchange.request.target, exchange.request.body);
+}
+
+Result<> check_fits(std::uint64_t request_bytes, const Limits& limits) {
+  const auto too_small = [](std::string_view limit, std::uint64_t least_bytes) {
+    return fail(Code::too_large, std::string(limit), "this backup needs nodes whose {} is at least {}", limit,
+                least_bytes);
+  };
+  const std::uint64_t message_bytes = request_bytes + kEnvelopeBytes + 2 * limits.transfer_chunk_bytes;
+  if (message_bytes > limits.message_bytes) return too_small("message_bytes", message_bytes);
+  if (2 * request_bytes > limits.bodies_in_flight_bytes) return too_small("bodies_in_flight_bytes", 2 * request_bytes);
+  return {};
+}
+
 template <class Body>
 Result<Body> decode_body(const Exchange& exchange) {
-  std::optional<Body> body = abi::decode<Body>(exchange.request.body);
+  std::optional<Body> body = abi::decode<Body>(TH_TRY(checked_body(exchange)));
   if (!body) return fail(Code::bad_request, "bad_body", "send this with the `tallyhost restore` of the nodes' release");
   return *std::move(body);
 }
@@ -27,15 +46,17 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) 
 
 Result<> begin_restore(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  const Json body = TH_TRY(parse_object(exchange.request.body, {"partitions"}));
+  const Json body = TH_TRY(parse_object(TH_TRY(checked_body(exchange)), {"partitions", "largest_request_bytes"}));
+  TH_TRY(check_fits(TH_TRY(count_field(body, "largest_request_bytes")), parts.env.limits));
   return change_catalog(parts, exchange, BeginRestore{exchange.parameters[0], TH_TRY(count_field(body, "partitions"))});
 }
 
 Result<> restore_step(ApiParts& parts, Exchange& exchange) {
+  Bytes body(TH_TRY(checked_body(exchange)));
   const Catalog& catalog = *parts.cluster.catalog();
   TH_TRY(check_restoring(catalog, exchange.parameters[0]));
   const GroupId group = TH_TRY(parse_data_group(catalog, exchange.parameters[1]));
-  RestoreStep step{TH_TRY(exchange.number("step")), std::move(exchange.request.body)};
+  RestoreStep step{TH_TRY(exchange.number("step")), std::move(body)};
   std::vector<Proposal> proposals;
   proposals.push_back({group, kind_of(group) == GroupKind::partition ? encode(PartitionCommand(std::move(step)))
                                                                      : encode(ResultCommand(std::move(step)))});

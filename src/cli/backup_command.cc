@@ -1,6 +1,10 @@
+#include <sys/stat.h>
+
 #include <filesystem>
+#include <thread>
 
 #include "api/backup_protocol.h"
+#include "base/contains.h"
 #include "cli/backup_folder.h"
 #include "cli/commands.h"
 #include "os/posix_files.h"
@@ -14,32 +18,49 @@ namespace fs = std::filesystem;
 using backup::persist;
 
 constexpr Duration kRequestTimeout = 8s;
-constexpr std::chrono::seconds kFirstWait = 5s;
-constexpr std::chrono::seconds kLongestWait = 40min;
+constexpr std::chrono::seconds kPollWait = 5s;
+constexpr Duration kPauseInLine = 100ms;
+constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its snapshot.
 
 struct Arguments {
   ClientOptions client;
   std::string folder;
 };
 
-// Copies one group from its leader. A failure of the cluster starts the group again.
+template <class Body>
+Result<Body> decode_sealed(std::string_view subject, const Result<HttpResponse>& response) {
+  if (!response) return std::unexpected(response.error());
+  return decode<Body>(TH_TRY(unseal_body(subject, response->body)));
+}
+
+// Copies one group from its leader. After a failure of the cluster it takes another snapshot, and keeps the files that
+// this has too.
 class GroupCopy {
  public:
-  GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, GroupId group)
-      : client_(client), disk_(disk), cluster_(cluster), group_(group), folder_(backup::group_folder(group)) {}
+  GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group)
+      : client_(client),
+        disk_(disk),
+        cluster_(cluster),
+        backup_(backup),
+        group_(group),
+        folder_(backup::group_folder(group)) {}
 
   Result<Checkpoint> run() {
     Result<> stored;
-    TH_TRY(persist([&]() -> Result<> {
+    const auto attempt = [&]() -> Result<> {
       TH_TRY(open());
       stored = copy_files();
       const std::string query =
           stored || stored.error().code != Code::corrupt ? "" : fmt::format("?bad_file={}", file_);
       std::ignore =
           client_.send({.method = "DELETE", .target = target() + query}, kRequestTimeout);  // Or it times out.
-      if (!query.empty()) stored.error().code = Code::unavailable;  // The leader checks its copy, and repairs it.
+      if (!query.empty()) {
+        stored.error().code = Code::unavailable;  // The leader checks its copy, and repairs it.
+        advanced_ = false;
+      }
       return stored || stored.error().code == Code::disk_full ? Result<>() : stored;  // That disk is ours.
-    }));
+    };
+    TH_TRY(persist(attempt, &advanced_));
     TH_TRY(stored);
     return std::move(snapshot_.checkpoint);
   }
@@ -47,21 +68,37 @@ class GroupCopy {
  private:
   std::string target() const { return "/v1/backup/snapshots/" + snapshot_.id; }
 
-  // Waits longer each time, since a large checkpoint takes long to write.
+  // A large checkpoint takes long to write. Each repeat of the request waits for the same one.
   Result<> open() {
-    for (std::chrono::seconds wait = kFirstWait;; wait *= 2) {
-      const std::string target = fmt::format("/v1/backup/groups/{}?wait_s={}", group_, wait.count());
-      const auto response = client_.send({.method = "POST", .target = target}, wait + 3s);
-      if (!response && response.error().reason == "slow_snapshot" && wait < kLongestWait) continue;
-      snapshot_ = TH_TRY(decode<OpenedSnapshot>(TH_TRY(response).body));
+    const HttpRequest request{
+        .method = "POST",
+        .target = fmt::format("/v1/backup/groups/{}?wait_s={}&backup={}", group_, kPollWait.count(), backup_)};
+    for (const auto give_up = std::chrono::steady_clock::now() + kLongestWait;;) {
+      const auto response = client_.send(request, kPollWait + 3s);
+      const bool in_line =
+          !response && contains(std::array{"slow_snapshot", "other_snapshots"}, response.error().reason);
+      if (in_line && std::chrono::steady_clock::now() < give_up) {
+        advanced_ = true;
+        std::this_thread::sleep_for(kPauseInLine);
+        continue;
+      }
+      snapshot_ = TH_TRY(decode_sealed<OpenedSnapshot>("snapshot", response));
       if (snapshot_.cluster == cluster_) return {};
       return fail(Code::conflict, "other_cluster", "{} is a node of another cluster", client_.url());
     }
   }
 
   Result<> copy_files() {
-    TH_TRY(disk_.remove(folder_));
-    if (snapshot_.checkpoint.files.empty()) return {};
+    std::map<std::string, std::uint64_t> kept;
+    for (const CheckpointFile& file : snapshot_.checkpoint.files) {
+      const auto found = copied_.find(file.name);
+      if (found != copied_.end() && found->second == file.sum) kept.insert(*found);
+    }
+    copied_ = std::move(kept);
+    for (const std::string& name : TH_TRY(disk_.list(folder_))) {
+      if (!copied_.contains(name)) TH_TRY(disk_.remove(folder_ + "/" + name));
+    }
+    if (snapshot_.checkpoint.files.empty()) return disk_.remove(folder_);
     TH_TRY(disk_.make_folder(folder_));
     for (file_ = 0; file_ < snapshot_.checkpoint.files.size(); ++file_) TH_TRY(copy(snapshot_.checkpoint.files[file_]));
     return disk_.sync_folder(folder_);
@@ -70,6 +107,7 @@ class GroupCopy {
   Result<> copy(const CheckpointFile& described) {
     if (!replica::is_plain_name(described.name))
       return fail(Code::failed, "file_name", "a node names a file elsewhere");
+    if (copied_.contains(described.name)) return {};
     const auto out = TH_TRY(disk_.open(folder_ + "/" + described.name, FileSystem::Mode::create));
     for (std::uint64_t offset = 0; offset < described.size_bytes;) {
       const HttpRequest request{.method = "GET",
@@ -78,76 +116,92 @@ class GroupCopy {
       if (chunk.empty()) break;
       TH_TRY(out->write(offset, chunk));
       offset += chunk.size();
+      advanced_ = true;
     }
     TH_TRY(out->sync());
-    return replica::verify(*out, described);
+    TH_TRY(replica::verify(*out, described));
+    copied_[described.name] = described.sum;
+    return {};
   }
 
   Client& client_;
   FileSystem& disk_;
   const ClusterId cluster_;
+  const std::uint64_t backup_;
   const GroupId group_;
   const std::string folder_;
   OpenedSnapshot snapshot_;
   std::size_t file_ = 0;
+  std::map<std::string, std::uint64_t> copied_;  // The checksums of the whole files in the folder.
+  bool advanced_ = false;
 };
-
-Result<Bytes> fetch(Client& client, const HttpRequest& request) {
-  Bytes body;
-  TH_TRY(persist([&]() -> Result<> {
-    body = TH_TRY(client.send(request, kRequestTimeout)).body;
-    return {};
-  }));
-  return body;
-}
 
 Result<> copy_artifacts(Client& client, FileSystem& disk, const Catalog& catalog) {
   TH_TRY(disk.make_folder("artifacts"));
   for (const auto& [name, service] : catalog.services) {
     for (const ServiceVersion& version : service.versions) {
-      const Bytes wasm =
-          TH_TRY(fetch(client, {.method = "GET", .target = "/v1/backup/artifacts/" + to_hex(version.artifact)}));
-      if (sha256(wasm) != version.artifact) return fail(Code::corrupt, "checksum", "{} arrived damaged", name);
+      const HttpRequest request{.method = "GET", .target = "/v1/backup/artifacts/" + to_hex(version.artifact)};
+      Bytes wasm;
+      TH_TRY(persist([&]() -> Result<> {
+        wasm = TH_TRY(client.send(request, kRequestTimeout)).body;
+        if (sha256(wasm) == version.artifact) return {};
+        return fail(Code::unavailable, "checksum", "{} arrived damaged", name);
+      }));
       TH_TRY(write_file(disk, backup::artifact_path(version.artifact), wasm));
     }
   }
   return {};
 }
 
-Result<> make_private_folder(const fs::path& path) {
-  std::error_code error;
-  if (fs::exists(path, error) && !(fs::is_directory(path, error) && fs::is_empty(path, error))) {
+// Of several backups that start on one folder, only one can make its `groups`.
+Result<> claim_private_folder(const fs::path& path) {
+  const auto taken = [&] {
     return fail(Code::conflict, "not_empty", "{} exists; a backup needs a new or empty folder", path.string());
-  }
+  };
+  std::error_code error;
+  if (fs::exists(path, error) && !(fs::is_directory(path, error) && fs::is_empty(path, error))) return taken();
   const fs::path whole = fs::absolute(path / "").lexically_normal().parent_path();
   TH_TRY(PosixFiles(whole.parent_path()).make_folder(whole.filename()));
   fs::permissions(whole, fs::perms::owner_all, error);
   if (error) return system_failure("protect", path, error.value());
-  return {};
+  if (mkdir((whole / "groups").c_str(), 0700) == 0) return {};
+  return errno == EEXIST ? taken() : system_failure("create", whole / "groups", errno);
+}
+
+Result<Catalog> ask_catalog(Client& client) {
+  return decode_sealed<Catalog>("catalog",
+                                client.send({.method = "POST", .target = "/v1/backup/catalog"}, kRequestTimeout));
+}
+
+Result<Catalog> fetch_catalog(Client& client) {
+  Catalog catalog;
+  TH_TRY(persist([&]() -> Result<> {
+    catalog = TH_TRY(ask_catalog(client));
+    return {};
+  }));
+  return catalog;
 }
 
 // Results come before rows, and rows before the catalog, so that each part finds what it refers to in the next.
 Result<> back_up(const Arguments& arguments) {
-  const HttpRequest catalog_request{.method = "POST", .target = "/v1/backup/catalog"};
   Client client = TH_TRY(Client::open(arguments.client));
   const auto began = std::chrono::system_clock::now().time_since_epoch();
-  const auto first = client.send(catalog_request, kRequestTimeout);
+  const auto first = ask_catalog(client);
   if (!first && (first.error().reason == "unreachable" || first.error().reason == "restoring")) TH_TRY(first);
-  backup::Index index{make_secret().substr(0, 16), began / 1us,
-                      TH_TRY(decode<Catalog>(first ? first->body : TH_TRY(fetch(client, catalog_request))))};
+  backup::Index index{make_secret().substr(0, 16), began / 1us, first ? *first : TH_TRY(fetch_catalog(client))};
   const ClusterId cluster = index.catalog.cluster;
   index.groups.resize(index.catalog.placement.size());
 
-  TH_TRY(make_private_folder(arguments.folder));
+  TH_TRY(claim_private_folder(arguments.folder));
   PosixFiles disk(arguments.folder);
   const auto copy = [&](Client& own_client, GroupId group) -> Result<> {
-    index.groups[group.value] = TH_TRY(GroupCopy(own_client, disk, cluster, group).run());
+    index.groups[group.value] = TH_TRY(GroupCopy(own_client, disk, cluster, checksum(index.id), group).run());
     return {};
   };
   const GroupId first_partition = group_of(PartitionId(0));
   TH_TRY(backup::for_each_group(arguments.client, result_group(0), first_partition, copy));
   TH_TRY(backup::for_each_group(arguments.client, first_partition, GroupId(index.groups.size()), copy));
-  index.catalog = TH_TRY(decode<Catalog>(TH_TRY(fetch(client, catalog_request))));
+  index.catalog = TH_TRY(fetch_catalog(client));
   if (index.catalog.cluster != cluster) return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
   TH_TRY(copy_artifacts(client, disk, index.catalog));
   TH_TRY(backup::write_index(disk, index));

@@ -13,9 +13,11 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::uint32_t kFormat = 3;
 constexpr const char* kIndexPath = "index";
-// Half of the snapshots that a node lends at a time, so that repairs go on.
+// As many snapshots as a node lends to backups at a time.
 constexpr std::size_t kThreads = 4;
 constexpr Duration kPatience = 60s;
+// A group that never gets to its end must not hold the command for ever.
+constexpr unsigned kMostFreshStarts = 100;
 
 }  // namespace
 
@@ -66,11 +68,14 @@ Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end
   return {};
 }
 
-Result<> persist(const std::function<Result<>()>& attempt) {
+Result<> persist(const std::function<Result<>()>& attempt, bool* advanced) {
   Result<> outcome = attempt();
-  const auto give_up = Clock::now() + kPatience;
-  for (Duration pause = 20ms; !outcome && outcome.error().retryable() && Clock::now() < give_up;
-       pause = std::min<Duration>(pause * 2, 1s)) {
+  auto give_up = Clock::now() + kPatience;
+  unsigned fresh_starts = 0;
+  for (Duration pause = 20ms; !outcome && outcome.error().retryable(); pause = std::min<Duration>(pause * 2, 1s)) {
+    if (advanced != nullptr && std::exchange(*advanced, false) && ++fresh_starts <= kMostFreshStarts)
+      give_up = Clock::now() + kPatience;
+    if (Clock::now() >= give_up) break;
     std::this_thread::sleep_for(pause);
     outcome = attempt();
   }

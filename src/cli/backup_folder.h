@@ -30,7 +30,8 @@ std::string artifact_path(const Digest& artifact);
 Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end,
                         const std::function<Result<>(Client&, GroupId)>& work);
 
-// Tries again after retryable errors, until they have gone on for a minute.
-Result<> persist(const std::function<Result<>()>& attempt);
+// Tries again after retryable errors, until they have gone on for a minute. An attempt that sets `advanced` before it
+// fails starts that minute again.
+Result<> persist(const std::function<Result<>()>& attempt, bool* advanced = nullptr);
 
 }  // namespace th::backup

@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kRequestTimeout = 25s;
 constexpr Duration kCompileTimeout = 5min;
+// A request gets more time for its body, as if it moved at this rate.
+constexpr std::size_t kSlowBytesPerS = 128_KiB;
+constexpr std::size_t kSealBytes = 256;  // At most.
 
 struct Arguments {
   ClientOptions client;
@@ -29,23 +32,28 @@ class Source {
   Result<> check() {
     index_ = TH_TRY(backup::read_index(disk_));
     list_tables();
-    StepSink discard = [](const Bytes& /*step*/) { return Result<>(); };
+    StepSink measure = [this](const Bytes& body) {
+      largest_body_bytes_ = std::max(largest_body_bytes_, body.size());
+      return Result<>();
+    };
     for (GroupId group = result_group(0); group < end(); group = group.next()) {
       for (const CheckpointFile& file : index_.groups[group.value].files) {
         const std::string path = backup::group_folder(group) + "/" + file.name;
         TH_TRY(replica::verify(*TH_TRY(disk_.open(path, FileSystem::Mode::read)), {path, file.size_bytes, file.sum}));
       }
-      newest_term_ = std::max(newest_term_, TH_TRY(cut(group, discard)));
+      newest_term_ = std::max(newest_term_, TH_TRY(cut(group, measure)));
     }
     for (const auto& [name, service] : index_.catalog.services) {
-      for (const ServiceVersion& version : service.versions) std::ignore = TH_TRY(wasm(version));
+      for (const ServiceVersion& version : service.versions)
+        TH_TRY(measure(encode(SavedVersion{version, TH_TRY(wasm(version))})));
     }
-    return {};
+    return measure(encode(index_.catalog));
   }
 
   const backup::Index& index() const { return index_; }
   GroupId end() const { return GroupId(index_.groups.size()); }
   Term newest_term() const { return newest_term_; }
+  std::size_t largest_request_bytes() const { return largest_body_bytes_ + kSealBytes; }
 
   // Returns the term of the group's newest call, if it has calls.
   Result<Term> cut(GroupId group, StepSink& sink) {
@@ -77,10 +85,16 @@ class Source {
   backup::Index index_;
   std::vector<PutTable> tables_;
   Term newest_term_;
+  std::size_t largest_body_bytes_ = 0;
 };
 
-Result<Json> put(Client& client, std::string target, Bytes body, Duration timeout = kRequestTimeout) {
-  const HttpRequest request{.method = "PUT", .target = std::move(target), .body = std::move(body)};
+HttpRequest sealed_put(const std::string& target, std::string_view body) {
+  return {.method = "PUT", .target = target, .body = seal_body(target, body)};
+}
+
+Result<Json> put(Client& client, const std::string& target, std::string_view body, Duration timeout = kRequestTimeout) {
+  const HttpRequest request = sealed_put(target, body);
+  timeout += std::chrono::seconds(body.size() / kSlowBytesPerS);
   Json answer;
   TH_TRY(backup::persist([&]() -> Result<> {
     answer = Json::parse(TH_TRY(client.send(request, timeout)).body);
@@ -93,14 +107,19 @@ Result<Json> put(Client& client, std::string target, Bytes body, Duration timeou
 Result<> send_group(Client& client, const std::string& path, Source& source, GroupId group) {
   std::uint64_t cut = 0;
   std::uint64_t applied = 0;
-  StepSink send = [&](Bytes body) -> Result<> {
-    const std::uint64_t number = cut++;
-    if (number < applied) return {};
-    applied =
-        TH_TRY(put(client, fmt::format("{}/groups/{}?step={}", path, group, number), std::move(body))).at("steps");
+  bool skipped = false;
+  const auto put_step = [&](std::uint64_t number, std::string_view body) -> Result<> {
+    applied = TH_TRY(put(client, fmt::format("{}/groups/{}?step={}", path, group, number), body)).at("steps");
     return {};
   };
+  StepSink send = [&](const Bytes& body) -> Result<> {
+    const std::uint64_t number = cut++;
+    skipped = number < applied;
+    return skipped ? Result<>() : put_step(number, body);
+  };
   std::ignore = TH_TRY(source.cut(group, send));
+  // A repeat changes nothing, and confirms the one answer on whose word the last steps were left out.
+  if (skipped) TH_TRY(put_step(0, {}));
   if (applied == cut) return {};
   return fail(Code::conflict, "steps_differ", "group {} has taken {} of {} steps", group, applied, cut);
 }
@@ -141,9 +160,16 @@ Result<> restore(const Arguments& arguments) {
 
   Client client = TH_TRY(Client::open(arguments.client));
   const std::string path = "/v1/restores/" + index.id;
-  const Json begin{{"partitions", index.catalog.partitions}};
-  std::ignore = TH_TRY(client.send_retrying({.method = "PUT", .target = path, .body = begin.dump()}));
+  const Json begin{{"partitions", index.catalog.partitions}, {"largest_request_bytes", source.largest_request_bytes()}};
+  const auto begun = client.send_retrying(sealed_put(path, begin.dump()));
+  if (!begun && begun.error().reason == "bad_json") return check_release("");  // Earlier releases know no seal.
+  if (!begun) return std::unexpected(begun.error());
   if (const Result<> sent = send_all(client, arguments, path, source); !sent) {
+    if (sent.error().code == Code::too_large) {
+      return fail(sent.error().code, sent.error().reason,
+                  "{}; raise that limit, or a proxy's, above {} bytes and run the restore again", sent.error().detail,
+                  source.largest_request_bytes());
+    }
     return fail(sent.error().code, sent.error().reason, "{}; run the restore again to finish it", sent.error().detail);
   }
   fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", index.catalog.tables.size(),

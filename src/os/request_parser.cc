@@ -39,12 +39,10 @@ bool has_sound_host(const HttpRequest& request, bool required) {
 
 class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true> {
  public:
-  explicit Beast(const Limits& limits) : limits(limits) {
-    header_limit(limits.header_bytes);
-    body_limit(limits.body_bytes);
-  }
+  explicit Beast(const Limits& limits) : limits(limits) { header_limit(limits.header_bytes); }
 
   const Limits& limits;
+  std::uint64_t most_body_bytes = limits.body_bytes;
   HttpRequest request;
   std::size_t head_bytes = 0;
   bool head_done = false;
@@ -58,6 +56,9 @@ class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true>
                        error_code& /*error*/) override {
     request.method = method;
     request.target = path_and_query(target);
+    // Any cluster must be able to take its own backups, which come in parts of a fixed size.
+    if (request.target.starts_with("/v1/restores/")) most_body_bytes = limits.message_bytes;
+    body_limit(most_body_bytes);
     request.headers.reserve(8);
     http_1_1 = version == 11;
   }
@@ -112,7 +113,7 @@ Result<std::size_t> RequestParser::feed(std::string_view bytes) {
                 limits.header_bytes);
   }
   if (error == http::error::body_limit) {
-    return fail(Code::too_large, "body_bytes", "the body is larger than {} bytes", limits.body_bytes);
+    return fail(Code::too_large, "body_bytes", "the body is larger than {} bytes", beast_->most_body_bytes);
   }
   if (error && error != http::error::need_more) {
     return fail(Code::bad_request, "malformed_http", "the request is not valid HTTP/1.1: {}", error.message());

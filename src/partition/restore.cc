@@ -18,20 +18,25 @@ struct Step {
   std::vector<BlockPiece> pieces;
 };
 
+bool is_described(std::string_view block, const rows::BlockSummary& summary) {
+  return block.size() == summary.size_bytes && checksum(block) == summary.sum;
+}
+
 class Cutter {
  public:
   Cutter(FileSystem& disk, const std::string& folder, Step first, StepSink& sink)
       : disk_(disk), folder_(folder), step_(std::move(first)), sink_(sink) {}
 
   Result<> add(TableId table, const BlockRecord& record) {
-    const auto file = TH_TRY(disk_.open(folder_ + "/" + record.file_name, FileSystem::Mode::read));
-    Bytes head(record.summary.head_bytes, '\0');
-    TH_TRY(file->read(0, head));
-    std::ignore = TH_TRY(rows::parse_head(head, record.summary));
-    for (std::uint64_t offset = 0; offset < record.summary.size_bytes;) {
+    // Checked whole before any of it is sent, since a group cannot give back the start of a block.
+    const std::string path = folder_ + "/" + record.file_name;
+    const Bytes block = TH_TRY(read_file(disk_, path));
+    if (!is_described(block, record.summary)) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
+    std::ignore = TH_TRY(rows::parse_head(block.substr(0, record.summary.head_bytes), record.summary));
+    for (std::uint64_t offset = 0; offset < block.size();) {
       if (step_bytes_ == RestoreStep::kUsualBytes) TH_TRY(flush());
-      const std::uint64_t size = std::min(record.summary.size_bytes - offset, RestoreStep::kUsualBytes - step_bytes_);
-      TH_TRY(file->read(offset, step_.pieces.emplace_back(table, Bytes(size, '\0')).bytes));
+      const std::uint64_t size = std::min(block.size() - offset, RestoreStep::kUsualBytes - step_bytes_);
+      step_.pieces.emplace_back(table, block.substr(offset, size));
       offset += size;
       step_bytes_ += size;
     }
@@ -52,18 +57,24 @@ class Cutter {
   StepSink& sink_;
 };
 
-Result<> take_piece(Contents& contents, BlockPiece piece) {
+// Takes all or none, since a step that was refused comes again.
+Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
   const auto refusal = [] { return fail(Code::bad_request, "bad_step", "a block is not as the backup describes it"); };
-  contents.restored.partial_block += piece.bytes;
-  if (!piece.completes) return {};
-  rows::BlockImage image{std::move(piece.completes->summary), std::exchange(contents.restored.partial_block, {})};
-  const auto found = contents.tables.find(piece.table);
-  if (piece.table && found == contents.tables.end()) return refusal();
-  rows::Table& table = piece.table ? found->second.rows : contents.writes.keyed();
-  if (image.bytes.size() != image.summary.size_bytes || checksum(image.bytes) != image.summary.sum) return refusal();
-  const auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
-  if (!dead) return refusal();
-  table.add_block(std::move(image), *dead);
+  std::vector<std::tuple<rows::Table*, rows::BlockImage, rows::DeadRows>> blocks;
+  Bytes partial = contents.restored.partial_block;
+  for (BlockPiece& piece : pieces) {
+    partial += piece.bytes;
+    if (!piece.completes) continue;
+    rows::BlockImage image{std::move(piece.completes->summary), std::exchange(partial, {})};
+    const auto found = contents.tables.find(piece.table);
+    if (piece.table && found == contents.tables.end()) return refusal();
+    rows::Table& table = piece.table ? found->second.rows : contents.writes.keyed();
+    const auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
+    if (!dead || !is_described(image.bytes, image.summary)) return refusal();
+    blocks.emplace_back(&table, std::move(image), *dead);
+  }
+  contents.restored.partial_block = std::move(partial);
+  for (auto& [table, image, dead] : blocks) table->add_block(std::move(image), std::move(dead));
   return {};
 }
 
@@ -84,10 +95,10 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
 
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
   return apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
+    // These two are harmless to repeat, and only the first step has them.
     if (body.write_clock_us) contents.writes.set_clock(std::clamp<std::int64_t>(*body.write_clock_us, 0, 1LL << 60));
     for (const PutTable& table : body.tables) std::ignore = TH_TRY(contents.put_table(table));
-    for (BlockPiece& piece : body.pieces) TH_TRY(take_piece(contents, std::move(piece)));
-    return {};
+    return take_pieces(contents, std::move(body.pieces));
   });
 }
 

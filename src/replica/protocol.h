@@ -82,7 +82,9 @@ struct OpenSnapshot {
   };
   GroupId group;
   LogIndex at_least;
-  bool without_deleted = false;  // The files must not even hold a deleted row as a dead one.
+  // The random id of the backup that reads it, whose files must not even hold a deleted row as a dead one. Absent for a
+  // node's own copy.
+  std::optional<std::uint64_t> backup;
 };
 
 struct ReadSnapshot {

@@ -21,7 +21,8 @@ using RestoreOutcome = Result<std::uint64_t>;
 // Takes the body of each step in turn.
 using StepSink = Fn<Result<>(Bytes)>;
 
-// Gives the encoded outcome. `apply` takes the decoded body; its error is a refusal, the same on every replica.
+// Gives the encoded outcome. `apply` takes the decoded body; its error is a refusal, the same on every replica,
+// and must leave nothing that a repeat of the step would double.
 template <class Body, class Apply>
 Bytes apply_step(const RestoreStep& step, std::uint64_t& applied_steps, Apply apply) {
   return encode([&]() -> RestoreOutcome {

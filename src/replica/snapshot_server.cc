@@ -6,7 +6,8 @@
 namespace th::replica {
 namespace {
 
-constexpr std::size_t kMostLoans = 8;
+constexpr std::size_t kPlacesForNodes = 8;
+constexpr std::size_t kPlacesForBackups = 4;
 constexpr Duration kAbandonedAfter = 15s;
 
 }  // namespace
@@ -32,29 +33,63 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
   if (!replica || replica->health != Health::ready || replica->applied < request.at_least) {
     return done(fail(Code::unavailable, "no_copy", "node {} has no such copy of group {}", env_.self, request.group));
   }
-  if (std::exchange(request.without_deleted, false)) {
-    return purger_.shed(replica->shared_from_this(), request.at_least, StateMachine::Reach::checkpoint,
-                        [this, from, request, done = std::move(done)](const Result<>& shed) mutable {
-                          shed ? open(from, request, std::move(done)) : done(std::unexpected(shed.error()));
-                        });
+  const Reader reader{request.backup ? NodeId() : from, request.backup.value_or(0), request.group};
+  if (const auto earlier = preparing_.find(reader); earlier != preparing_.end()) {
+    Request replaced = std::exchange(earlier->second, {request, std::move(done)});
+    return replaced.done(fail(Code::unavailable, "slow_snapshot", "the snapshot goes to a later request"));
   }
-  std::erase_if(loans_,
-                [&](const auto& loan) { return loan.second.reader == from && loan.second.replica.get() == replica; });
-  if (loans_.size() + preparing_ >= kMostLoans) {
-    return done(fail(Code::unavailable, "overloaded", "node {} is sending other snapshots", env_.self));
+  const auto held = std::ranges::find_if(loans_, [&](const auto& loan) { return loan.second.reader == reader; });
+  if (held != loans_.end()) {
+    // A backup needs only what was there at its first request.
+    Loan& loan = held->second;
+    const bool serves = request.backup || (!loan.read && loan.offer.base.position.index >= request.at_least);
+    if (serves && loan.replica.get() == replica) {
+      loan.used_at = std::max(loan.used_at, env_.loop.now());
+      return done(describe(held->first));
+    }
+    loans_.erase(held);
   }
-  ++preparing_;
-  tails_.begin(*replica, from);
-  checkpoints_.request_offer(*replica, [this, from, replica = replica->shared_from_this(),
-                                        done = std::move(done)](Result<Offer> offer) mutable {
-    --preparing_;
-    tails_.prolong(replica->id, from);
-    if (!offer) return done(std::unexpected(offer.error()));
+  if (!has_place_for(reader))
+    return done(fail(Code::unavailable, "other_snapshots", "node {} is sending other snapshots", env_.self));
+  preparing_.emplace(reader, Request{request, std::move(done)});
+  if (!request.backup) return prepare(reader, *replica);
+  purger_.shed(replica->shared_from_this(), request.at_least, StateMachine::Reach::checkpoint,
+               [this, reader, replica = replica->shared_from_this()](const Result<>& shed) {
+                 shed ? prepare(reader, *replica) : answer(reader, std::unexpected(shed.error()));
+               });
+}
+
+bool SnapshotServer::has_place_for(const Reader& reader) const {
+  const auto alike = [&](const Reader& other) { return !other.node == !reader.node; };
+  const std::size_t taken = std::ranges::count_if(loans_, [&](const auto& loan) { return alike(loan.second.reader); }) +
+                            std::ranges::count_if(preparing_, [&](const auto& each) { return alike(each.first); });
+  return taken < (reader.node ? kPlacesForNodes : kPlacesForBackups);
+}
+
+void SnapshotServer::prepare(const Reader& reader, Replica& replica) {
+  if (reader.node) tails_.begin(replica, reader.node);
+  checkpoints_.request_offer(replica, [this, reader, replica = replica.shared_from_this()](Result<Offer> offer) {
+    if (reader.node) tails_.prolong(replica->id, reader.node);
+    if (!offer) return answer(reader, std::unexpected(offer.error()));
+    if (reader.node && offer->base.position.index < preparing_.at(reader).asked.at_least)
+      return answer(reader,
+                    fail(Code::unavailable, "no_copy", "group {} has moved on since its snapshot", reader.group));
     const std::uint64_t handle = env_.loop.random();
-    const auto& [position, configuration, checkpoint] = offer->base;
-    done(OpenSnapshot::Reply{handle, replica->raft.term(), position, configuration, checkpoint, store_.generations()});
-    loans_[handle] = {from, replica, *std::move(offer), env_.loop.now()};
+    loans_[handle] = {reader, replica, *std::move(offer), env_.loop.now()};
+    answer(reader, handle);
   });
+}
+
+void SnapshotServer::answer(const Reader& reader, const Result<std::uint64_t>& handle) {
+  auto request = preparing_.extract(reader);
+  if (!handle) return request.mapped().done(std::unexpected(handle.error()));
+  request.mapped().done(describe(*handle));
+}
+
+OpenSnapshot::Reply SnapshotServer::describe(std::uint64_t handle) const {
+  const Loan& loan = loans_.at(handle);
+  const auto& [position, configuration, checkpoint] = loan.offer.base;
+  return {handle, loan.replica->raft.term(), position, configuration, checkpoint, store_.generations()};
 }
 
 void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {
@@ -63,7 +98,8 @@ void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {
     return done(fail(Code::unavailable, "no_copy", "node {} has closed that snapshot", env_.self));
   }
   Loan& loan = found->second;
-  tails_.prolong(loan.replica->id, loan.reader);
+  loan.read = true;
+  if (loan.reader.node) tails_.prolong(loan.replica->id, loan.reader.node);
   const std::uint64_t file_bytes = loan.offer.base.checkpoint.files[request.file].size_bytes;
   const std::uint64_t size_bytes =
       std::min(file_bytes - std::min(file_bytes, request.offset), env_.limits.transfer_chunk_bytes);

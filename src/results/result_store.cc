@@ -163,10 +163,10 @@ class ResultStore::Batch {
   }
 
   Result<> restore(results::RestoredRecords restored) {
-    for (auto& [key, value] : restored.records) {
+    for (const auto& [key, value] : restored.records) {
       if (!store_.keys_.is_record(key)) return fail(Code::bad_request, "bad_step", "a record is of another group");
-      put(std::move(key), std::move(value));
     }
+    for (auto& [key, value] : restored.records) put(std::move(key), std::move(value));
     if (!restored.ending) return {};
     retention = std::move(restored.ending->retention);
     retention_changed_ = true;

@@ -1,0 +1,58 @@
+#include "partition/restore.h"
+
+#include "partition/test_node.h"
+
+namespace th::rig {
+namespace {
+
+class RestoreSteps : public OnePartition {
+ protected:
+  void SetUp() override {
+    boot();
+    for (const PutTable& table : tables) {
+      ASSERT_TRUE(replica->apply(table));
+      ASSERT_TRUE(write(table.table, schema, {{std::int64_t{1}, fmt::format("note of table {}", table.table)}}));
+    }
+    ASSERT_TRUE(replica->checkpoint());
+  }
+
+  Result<std::vector<Bytes>> cut() {
+    std::vector<Bytes> steps;
+    StepSink sink = [&](Bytes body) -> Result<> {
+      steps.push_back(std::move(body));
+      return {};
+    };
+    TH_TRY(cut_partition(env->disk, "p", replica->stored(), tables, sink));
+    return steps;
+  }
+
+  const Schema schema{.columns = {{ColumnId(1), "key"}, {ColumnId(2), "note", ColumnType::string}},
+                      .partition_by = ColumnId(1),
+                      .primary_key = {ColumnId(1)}};
+  const std::vector<PutTable> tables{{TableId(1), 1, schema}, {TableId(2), 1, schema}};
+};
+
+TEST_F(RestoreSteps, OneThatIsRefusedAddsNoRows) {
+  const Bytes sound = cut().value().at(0);
+  Bytes damaged = sound;
+  damaged.at(damaged.find("note of table 2")) ^= 1;
+  Replica target(*env, *store, "q");
+  const auto apply = [&](const Bytes& body) {
+    const Bytes entry = encode(PartitionCommand(RestoreStep{0, body}));
+    const Command command{target.partition().version()->index().next(), entry};
+    return decode<RestoreOutcome>(target.partition().apply({&command, 1}).value().at(0)).value();
+  };
+  EXPECT_FALSE(apply(damaged));
+  EXPECT_EQ(target.partition().version()->stored_rows(), 0);
+  EXPECT_EQ(apply(sound), 1);
+  EXPECT_EQ(target.partition().version()->stored_rows(), 2);
+}
+
+TEST_F(RestoreSteps, NoneIsCutFromABlockThatHasChangedSinceTheCheck) {
+  const CheckpointFile& block = replica->stored().files.back();
+  host.disk().flip_bit(replica->path(block), block.size_bytes - 1);
+  EXPECT_FALSE(cut());
+}
+
+}  // namespace
+}  // namespace th::rig
