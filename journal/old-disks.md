@@ -55,6 +55,8 @@ leaves the original in doubt as well. Moves that were made under 0.2.0 are not k
 
 ## Promotions
 
+The rule chosen here was later deleted: see [doubt-and-swaps.md](doubt-and-swaps.md).
+
 Simulator seed 188001, one of about 15,000 at e54a3e7, left a group without a leader for good. A leader had sent its last entries only to a learner, and came back on an old disk. A deposed leader's log named that learner as a voter,
 so it was asked, and its entry became the floor. No voter reached the floor, the learner never stands, and each review found the floor still held.
 

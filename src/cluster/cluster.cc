@@ -6,6 +6,7 @@
 #include "cluster/contact.h"
 #include "cluster/founder.h"
 #include "cluster/governor.h"
+#include "cluster/inquirer.h"
 #include "cluster/proposal_host.h"
 #include "cluster/reporter.h"
 #include "cluster/retention.h"
@@ -35,6 +36,7 @@ struct Cluster::Parts {
   ClusterOptions options;
   cluster::CatalogCopy catalog;
   cluster::Context context;
+  cluster::Inquirer inquirer{context, options};
   cluster::Lease lease{context};
   Router router{context};
   Proposer proposer{context, router};

@@ -1,1 +1,1 @@
-th_module(raft DEPS th_base absl::inlined_vector)
+th_module(raft DEPS th_base absl::inlined_vector absl::function_ref)

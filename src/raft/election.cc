@@ -1,19 +1,23 @@
 // How a Raft without a leader gets one: doubt, pre-vote and vote.
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "raft/raft.h"
 
 namespace th::raft {
 
 void Raft::campaign() {
   constexpr std::uint32_t kTriesPerInquiry = 4;
-  constexpr std::uint32_t kTriesPerFloorReview = 16;
+  constexpr std::uint32_t kTriesPerReview = 16;
+  if (state_.set_aside) return;
   if (!leader_.node && ++tries_ % kTriesPerInquiry == 0) inquire(log_.configuration());
   if (state_.in_doubt) return ask_questions();
   if (leader_.node) return;
   // A floor may name an entry that only one replica had, and has since lost: then no log would ever reach it. If no
   // voter holds an entry, it was never committed, or else a majority has lost it.
-  if (tries_ % kTriesPerFloorReview == 0 && state_.floor > log_.last()) ask_afresh();
+  const bool reviews_floor = tries_ % kTriesPerReview == 0 && state_.floor > log_.last();
+  if (reviews_floor || (stranded() && !may_rescue_ && !doubt_)) open_doubt();
+  ask_questions();
   if (members().has_voter(self_) && may_vote_for(log_.last())) seek_pre_votes();
 }
 
@@ -33,10 +37,19 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
-// Returns whether the votes are a majority that includes this replica's own.
+// Whether this replica is a voter, and so many others are declared lost that no quorum is left.
+bool Raft::stranded() const {
+  const auto survives = [&](Member voter) { return !roster_.is_lost(voter); };
+  return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives);
+}
+
+// Returns whether the votes elect this replica: a quorum that includes its own, or in a rescue all that are left.
 bool Raft::count(std::vector<Member>& votes, Member from) const {
-  if (members().has_voter(from) && !std::ranges::count(votes, from)) votes.push_back(from);
-  return votes.size() >= members().majority() && std::ranges::count(votes, self_);
+  const auto voted = [&](Member voter) { return std::ranges::count(votes, voter) != 0; };
+  if (members().has_voter(from) && !voted(from)) votes.push_back(from);
+  if (!voted(self_)) return false;
+  const auto voted_or_lost = [&](Member voter) { return voted(voter) || roster_.is_lost(voter); };
+  return members().is_quorum(voted) || (may_rescue_ && std::ranges::all_of(members().voters, voted_or_lost));
 }
 
 void Raft::seek_pre_votes() {
@@ -85,7 +98,9 @@ void Raft::on(Member from, Term /*term*/, const PreVoteGranted& grant) {
 
 // The requests wait for the sync, so that a voter in doubt can learn from the candidate of any vote that it gave.
 void Raft::seek_votes() {
-  observe(state_.term.next());
+  // The lost may have led in terms that no survivor has seen, and those are part of call ids and of routers' hints.
+  constexpr std::uint64_t kTermsSkippedByRescue = 1000;
+  observe(Term(state_.term.value + (may_rescue_ ? kTermsSkippedByRescue : 1)));
   role_ = Role::candidate;
   standing_ = true;
   state_.vote = self_;
@@ -122,7 +137,15 @@ void Raft::take_office() {
   acknowledged_ = {};
   set_leader(self_);
   match_followers_to_members();
-  append(Entry::of(state_.term, false, {}));
+  if (members().is_quorum([&](Member voter) { return std::ranges::count(votes_, voter) != 0; })) {
+    append(Entry::of(state_.term, false, {}));
+  } else {
+    TH_PROBE("raft.rescued");
+    Membership survivors;
+    for (const Member voter : members().voters) (roster_.is_lost(voter) ? ousted_ : survivors.voters).push_back(voter);
+    append(Entry::of(state_.term, true, encode(survivors)));
+    match_followers_to_members();
+  }
   term_start_ = log_.last_index();
 }
 
@@ -131,22 +154,33 @@ void Raft::begin_doubt() {
   outbox_.clear();
   held_.clear();
   owes_ack_ = ack_awaited_ = false;
+  may_rescue_ = false;
   state_.in_doubt = true;
   change_state();
-  ask_afresh();
+  if (state_.set_aside) return doubt_.reset();
+  // It does not end here, even for a sole voter: at a start, the owner has yet to give the roster.
+  open_doubt();
+  for (const Member member : doubt_->to_ask(roster_)) send(member, Question{doubt_->nonce()});
 }
 
-void Raft::set_lost(std::vector<Member> lost) {
-  lost_ = std::move(lost);
+void Raft::set_roster(Roster roster) {
+  if (roster.lost != roster_.lost) {
+    may_rescue_ = false;
+    if (!state_.in_doubt) doubt_.reset();
+  }
+  roster_ = std::move(roster);
+  if (!doubt_) return;
+  const std::uint64_t round = doubt_->nonce();
   try_to_end_doubt();
+  if (doubt_ && doubt_->nonce() != round) ask_questions();
 }
 
-std::vector<Member> Raft::awaited() const { return doubt_ ? doubt_->awaited(lost_) : std::vector<Member>(); }
+std::vector<Member> Raft::awaited() const { return doubt_ ? doubt_->awaited(roster_) : std::vector<Member>(); }
 
 void Raft::ask_questions() {
   try_to_end_doubt();
   if (!doubt_) return;
-  std::vector<Member> asked = doubt_->to_ask(lost_);
+  std::vector<Member> asked = doubt_->to_ask(roster_);
   if (last_leader_.node && !std::ranges::count(asked, last_leader_)) asked.push_back(last_leader_);
   for (const Member member : asked) send(member, Question{doubt_->nonce()});
 }
@@ -159,31 +193,38 @@ void Raft::on(Member from, Term /*term*/, const Question& question) {
 
 void Raft::on(Member from, Term term, const Answer& answer) {
   if (!doubt_) return;
+  const std::uint64_t round = doubt_->nonce();
   const std::vector<Member> known = awaited();
   doubt_->take(from, term, answer);
   try_to_end_doubt();
-  for (const Member voter : awaited()) {
-    if (!std::ranges::count(known, voter)) send(voter, Question{doubt_->nonce()});
+  if (doubt_ && doubt_->nonce() != round) return ask_questions();
+  for (const Member member : awaited()) {
+    if (!std::ranges::count(known, member)) send(member, Question{round});
   }
 }
 
-void Raft::ask_afresh() {
+void Raft::open_doubt() {
   const std::set<Member> callers = doubt_ ? doubt_->take_callers() : std::set<Member>();
+  const auto reach = !state_.in_doubt && stranded() ? Doubt::Reach::everyone : Doubt::Reach::holders;
   ++nonce_;
-  doubt_.emplace(self_, nonce_, state_.term, describe(nonce_));
+  doubt_.emplace(self_, state_.term, describe(nonce_), reach);
   for (const Member caller : callers) doubt_->hear_from(caller);
-  ask_questions();
+}
+
+void Raft::end_review() {
+  const Doubt review = *std::exchange(doubt_, std::nullopt);
+  const Position longest = review.longest_log();
+  may_rescue_ = review.reach() == Doubt::Reach::everyone && longest <= log_.last() && review.is_voter_still();
+  if (longest >= state_.floor) return;
+  TH_PROBE("raft.floor_lowered");
+  state_.floor = longest;
+  change_state();
 }
 
 void Raft::try_to_end_doubt() {
-  if (!doubt_ || !doubt_->resolved(lost_)) return;
-  if (!state_.in_doubt) {
-    const Position longest = std::exchange(doubt_, std::nullopt)->longest_log();
-    if (longest >= state_.floor) return;
-    TH_PROBE("raft.floor_lowered");
-    state_.floor = longest;
-    return change_state();
-  }
+  if (!doubt_ || !doubt_->round_is_complete(roster_)) return;
+  if (!doubt_->all_answered_before(roster_)) return doubt_->begin_round(++nonce_);
+  if (!state_.in_doubt) return end_review();
   TH_PROBE("raft.doubt_ended");
   observe(doubt_->highest_term());
   state_.vote = self_;
@@ -205,8 +246,8 @@ void Raft::tell_if_removed(Member sender) {
 void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
 
 void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
-  if (leader_.node) return;
-  if (removed.by.members.has(self_)) {
+  if (leader_.node || state_.set_aside || contradicts(removed.commit)) return;
+  if (removed.by.members.has(self_) || !removed.whole) {
     if (removed.by.index > inquired_) inquire(removed.by);
     return;
   }

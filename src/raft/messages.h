@@ -79,6 +79,8 @@ struct Inquiry {};
 struct Removed {
   Configuration by;
   Position commit;  // The sender's, if it has a log.
+  // Set by the owner of a leader whose voters all hold the group. Without it the receiver keeps its copy.
+  bool whole = false;
 };
 
 using Body = std::variant<PreVote, PreVoteGranted, Vote, VoteGranted, NewerTerm, Append, Appended, Refused, TakeOver,

@@ -14,7 +14,7 @@ Raft::Raft(Member self, HardState state, Log log, LogIndex commit, std::uint64_t
       durable_(saving_),
       pre_vote_serial_(static_cast<std::uint32_t>(nonce)),
       nonce_(nonce) {
-  if (state_.in_doubt) doubt_.emplace(self_, nonce, state_.term, describe(nonce));
+  if (state_.in_doubt && !state_.set_aside) open_doubt();
 }
 
 void Raft::found(const std::vector<Member>& voters) {
@@ -64,6 +64,7 @@ void Raft::set_leader(Member leader) {
   last_leader_ = leader;
   tries_ = 0;
   has_yielded_ = false;
+  may_rescue_ = false;
   if (!state_.in_doubt) doubt_.reset();
 }
 
@@ -83,7 +84,7 @@ void Raft::observe(Term term) {
 void Raft::follow(Member leader, Term term) {
   observe(term);
   if (term < state_.term) return;
-  TH_CHECK(!leading());
+  if (leading()) set_aside();  // The term has two leaders.
   role_ = Role::follower;
   standing_ = false;
   set_leader(leader);
@@ -115,13 +116,26 @@ const Configuration& Raft::settled_configuration() const {
 }
 
 Answer Raft::describe(std::uint64_t nonce) const {
+  if (state_.set_aside) return {.nonce = nonce, .in_doubt = true};
+  const Configuration& settled = settled_configuration();
   return {.nonce = nonce,
           .last = std::max(log_.last(), state_.floor),
-          .settled = settled_configuration(),
+          .settled = state_.left_by.index > settled.index ? state_.left_by : settled,
           .latest = log_.configuration(),
           .leading = leading(),
           .in_doubt = state_.in_doubt,
           .held = log_.last()};
+}
+
+bool Raft::contradicts(Position position) const {
+  if (position.index > commit_) return position.term < log_.position(commit_).term;
+  return position.index < log_.base().index ? position.term > log_.base().term : !log_.contains(position);
+}
+
+// Which of the two histories is the right one cannot be told from here, so nothing is undone.
+void Raft::set_aside() {
+  state_.set_aside = true;
+  begin_doubt();
 }
 
 bool Raft::sync_awaited() const {

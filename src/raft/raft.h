@@ -73,7 +73,7 @@ class Raft {
   Log& log() { return log_; }  // For places, eviction and compaction only.
   // Changes whenever the term, the leader, the members or the doubt do.
   std::uint64_t shape() const { return shape_; }
-  // Set once the replica knows that it is no member any more.
+  // Set once the replica knows that it is no member any more, and that the group is whole without it.
   const std::optional<Configuration>& removed_by() const { return removed_by_; }
 
   void receive(Member from, Term term, const Body& body);
@@ -97,11 +97,15 @@ class Raft {
   // ---- Doubt
   // The disk has turned out to be an old one. Takes back every message that has not left.
   void begin_doubt();
-  void set_lost(std::vector<Member> lost);
+  void set_roster(Roster roster);
   // Without a leader, asks these whether it was removed. Every member that it remembers may be gone.
   void ask_if_removed(const std::vector<Member>& others);
-  const std::vector<Member>& lost() const { return lost_; }
+  const Roster& roster() const { return roster_; }
   std::vector<Member> awaited() const;
+  // The lost voters that this leader has gone on without. The owner must never listen to them again.
+  std::vector<Member> take_ousted() { return std::exchange(ousted_, {}); }
+  // Whether no log can hold both this entry and those that are committed here.
+  bool contradicts(Position position) const;
 
   // ---- On a leader
   LogIndex propose(Bytes command);
@@ -113,14 +117,15 @@ class Raft {
   // A read that starts now must wait for this entry.
   LogIndex read_index() const { return std::max(commit_, term_start_); }
   bool may_change_members() const { return leading() && commit_ >= std::max(term_start_, log_.configuration().index); }
-  // The voters differ by one at most, and still include this replica.
+  // Takes one step of next_members().
   void change_members(const Membership& members);
 
   std::span<Follower> followers() { return followers_; }
   Follower* follower(Member member);
   bool has_append_for(const Follower& follower) const;
   // The next message for a follower. Its views point into the log, and are empty for evicted entries.
-  Append next_append(Follower& follower, std::uint64_t max_bytes);
+  // In place of a committed entry over `most_entry_bytes`, it has the follower fetch a snapshot.
+  Append next_append(Follower& follower, std::uint64_t max_bytes, std::uint64_t most_entry_bytes = UINT64_MAX);
   // Call it every heartbeat while not settled(): it probes the followers that have been left waiting.
   void tick();
   bool settled() const;
@@ -141,7 +146,9 @@ class Raft {
   void on_saved(const SaveTicket& ticket);
 
   // A follower that the leader's log cannot reach needs a snapshot that goes at least this far.
-  LogIndex snapshot_needed() const { return snapshot_needed_ > commit_ ? snapshot_needed_ : LogIndex(); }
+  LogIndex snapshot_needed() const {
+    return snapshot_needed_ > commit_ && !state_.set_aside ? snapshot_needed_ : LogIndex();
+  }
   // Nothing may be unsaved. Returns whether the log was emptied; the owner stores that with the next save.
   bool install(const SnapshotPoint& point);
 
@@ -158,10 +165,12 @@ class Raft {
   void append(Entry entry);
   Answer describe(std::uint64_t nonce) const;
   const Configuration& settled_configuration() const;
+  void set_aside();
 
   // election.cc
   bool may_vote_for(Position last) const;
   bool yields_to(Member rival, Position last) const;
+  bool stranded() const;
   bool count(std::vector<Member>& votes, Member from) const;
   void stand_for_better_log(Term term, Position rival);
   void seek_pre_votes();
@@ -170,7 +179,8 @@ class Raft {
   void inquire(const Configuration& among);
   void ask_questions();
   void try_to_end_doubt();
-  void ask_afresh();
+  void open_doubt();
+  void end_review();
   void tell_if_removed(Member sender);
   void on(Member from, Term term, const PreVote& request);
   void on(Member from, Term term, const Question& question);
@@ -184,8 +194,11 @@ class Raft {
 
   // replication.cc
   void match_followers_to_members();
+  LogIndex sendable(const Follower& follower) const;
+  LogIndex quorum_match(LogIndex own);
   void advance_commit();
   void try_to_hand_over();
+  bool contradicts(const Append& request) const;
   void take_entries(const Append& request);
   void acknowledge();
   void on(Member from, const Append& request);
@@ -230,9 +243,10 @@ class Raft {
   bool has_yielded_ = false;
   Pause pause_ = Pause::none;
   std::uint64_t nonce_;
-  std::optional<Doubt> doubt_;  // Also without `in_doubt`, while the floor is being reviewed.
-  std::vector<Member> lost_;
-  LogIndex inquired_;  // The configuration whose members were last asked.
+  std::optional<Doubt> doubt_;  // Also without `in_doubt`, during a review of the floor or of a stranded group.
+  Roster roster_;
+  bool may_rescue_ = false;  // A review found no voter with a longer log, on any node.
+  LogIndex inquired_;        // The configuration whose members were last asked.
   std::optional<Configuration> removed_by_;
 
   // As a leader.
@@ -242,6 +256,7 @@ class Raft {
   bool commits_before_own_sync_ = false;
   Member successor_;
   bool successor_told_ = false;
+  std::vector<Member> ousted_;
 };
 
 }  // namespace th::raft

@@ -62,8 +62,9 @@ class Group {
       if (!core.has_append_for(follower)) continue;
       core.outbox().push_back({follower.member, core.term(), core.next_append(follower, append_bytes)});
     }
-    const std::vector<Outgoing> messages = std::exchange(core.outbox(), {});
-    for (const Outgoing& message : messages) {
+    std::vector<Outgoing> messages = std::exchange(core.outbox(), {});
+    for (Outgoing& message : messages) {
+      if (auto* const removed = std::get_if<Removed>(&message.body)) removed->whole = core.may_change_members();
       if (!reaches(core.self()) || !reaches(message.to) || drops(message.to, message.body)) continue;
       (*this)[message.to].receive(core.self(), message.term, message.body);
     }
@@ -172,7 +173,8 @@ TEST(Raft, ALearnerCountsTowardsNothing) {
   group.only({A, D});
   const LogIndex index = group[A].propose("x");
   group.beat();
-  EXPECT_TRUE(holds(group[D], "x"));
+  EXPECT_FALSE(holds(group[D], "x"));
+  group[A].receive(D, group[A].term(), Appended{.match = index});
   EXPECT_LT(group[A].commit(), index);
   group.elect(D);
   EXPECT_EQ(group[D].role(), Role::follower);
@@ -271,6 +273,14 @@ TEST(Raft, ARemovedReplicaFollowsATombstoneToTheNewMembers) {
   }
   group.only({C, D});
   group[C].receive(B, group[B].term(), Removed{with_c});
+  group.settle();
+  EXPECT_FALSE(group[C].removed_by()) << "only a leader knows that the group is whole";
+  group[A].begin_transfer(D);
+  group.only({A, B, D});
+  group.beat();
+  group.only({C, D});
+  for (int tries = 0; tries < 4; ++tries) group.elect(C);  // It inquires among those that it knows, and starts over.
+  group[C].receive(B, group[B].term(), Removed{with_c});
   EXPECT_FALSE(group[C].removed_by());
   group.settle();
   EXPECT_TRUE(group[C].removed_by());
@@ -294,7 +304,7 @@ TEST(Doubt, AReviewOfTheFloorRemembersWhoCalled) {
   EXPECT_TRUE(asks(D));
 }
 
-TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
+TEST(Doubt, ALearnerLeavesNoFloorThatNoVoterReaches) {
   Group group({A, B, C});
   group.add(D);
   group.elect(A);
@@ -310,13 +320,13 @@ TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
   group.drops = [](Member to, const Body& body) { return to == C && std::holds_alternative<Append>(body); };
   group.elect(B);
   group.beat();
-  ASSERT_EQ(group[D].log().last().term, group[B].term());
+  ASSERT_LT(group[D].log().last().term, group[B].term());
 
   group.boot(B, old, true);
   group.only({});
   group.drops = [](Member, const Body&) { return false; };
   group.elect(B);
-  ASSERT_EQ(group[B].state().floor, group[D].log().last());
+  ASSERT_LE(group[B].state().floor, group[A].log().last());
   const auto led = [&] { return group[A].leading() || group[B].leading() || group[C].leading(); };
   for (int round = 0; round < 50 && !led(); ++round) {
     for (const Member candidate : {A, B, C}) {
@@ -356,7 +366,7 @@ TEST(Doubt, AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing) {
   }
 }
 
-TEST(Raft, ANewLeaderLearnsFromTheThirdVoterThatItsPromotionIsCommitted) {
+TEST(Raft, ANewThirdVoterMakesAQuorumBeforeAnyoneKnowsThatItsPromotionIsCommitted) {
   Group group({A, B});
   group.add(D);
   group.elect(A);
@@ -364,8 +374,6 @@ TEST(Raft, ANewLeaderLearnsFromTheThirdVoterThatItsPromotionIsCommitted) {
   group.beat();
   group[A].change_members({{A, B, D}});
   group.beat();
-  group.beat();
-  ASSERT_GE(group[D].commit(), group[D].log().configuration().index);
   group.boot(B, group[B], false);  // Forgets what is committed.
   group.only({B, D});
   group.elect(B);

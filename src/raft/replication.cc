@@ -60,22 +60,33 @@ void Raft::hurry(Follower& follower) {
   if (std::exchange(follower.spare, false) && follower.match < log_.last_index()) follower.probe_due = true;
 }
 
+// A learner never stands, but votes by its log. With entries that no voter has, it could refuse every candidate.
+LogIndex Raft::sendable(const Follower& follower) const {
+  return std::ranges::count(members().learners, follower.member) ? commit_ : log_.last_index();
+}
+
 bool Raft::has_append_for(const Follower& follower) const {
   if (follower.probe_due) return true;
-  if (follower.probing || follower.next > log_.last_index()) return false;
+  if (follower.probing || follower.next > sendable(follower)) return false;
   if (follower.match.next() >= follower.next) return true;
   // Until the first reply of a term `match` is unknown, and the window starts at the term's first entry.
   const LogIndex acknowledged = follower.match ? follower.match : before(term_start_);
   return acknowledged >= follower.next || log_.weight(acknowledged, before(follower.next)) < kUnacknowledgedBytes;
 }
 
-Append Raft::next_append(Follower& follower, std::uint64_t max_bytes) {
+Append Raft::next_append(Follower& follower, std::uint64_t max_bytes, std::uint64_t most_entry_bytes) {
   if (follower.next <= log_.base().index) {
     follower.next = log_.base().index.next();
     follower.probing = true;
   }
+  const bool skips =
+      !follower.probing && follower.next <= commit_ && log_.at(follower.next).size_bytes > most_entry_bytes;
+  if (skips) {
+    follower.next = follower.next.next();
+    follower.probing = true;
+  }
   const LogIndex previous = before(follower.next);
-  Append request{log_.position(previous), commit_, follower.attempt, previous == log_.base().index};
+  Append request{log_.position(previous), commit_, follower.attempt, skips || previous == log_.base().index};
   request.awaited = follower.probing || (!follower.spare && follower.match < log_.last_index());
   follower.probe_due = false;
   follower.quiet_ticks = 0;
@@ -84,7 +95,7 @@ Append Raft::next_append(Follower& follower, std::uint64_t max_bytes) {
     const Entry& entry = log_.at(follower.next);
     request.entries.push_back({entry.term, entry.is_membership, entry.payload ? *entry.payload : std::string_view()});
     follower.next = follower.next.next();
-    more = follower.next <= log_.last_index() && log_.weight(previous, follower.next) <= max_bytes;
+    more = follower.next <= sendable(follower) && log_.weight(previous, follower.next) <= max_bytes;
   }
   request.take_over = follower.member == successor_ && commit_ == log_.last_index() && follower.next > commit_;
   return request;
@@ -128,42 +139,31 @@ void Raft::on(Member from, const Refused& reply) {
   ++sender->attempt;
 }
 
+// The highest entry that a quorum holds, if the leader counts as holding `own`.
+LogIndex Raft::quorum_match(LogIndex own) {
+  absl::InlinedVector<LogIndex, 8> matches;
+  members().for_each_seat([&](Member voter) { return voter == self_ ? own : follower(voter)->match; },
+                          [&](LogIndex match) { matches.push_back(match); });
+  std::ranges::sort(matches, std::greater());
+  return matches[matches.size() / 2];
+}
+
 // The leader's own sync is always among those counted for its first entry and for a change of members.
 void Raft::advance_commit() {
-  const auto matches_of = [&](const Membership& among) {
-    absl::InlinedVector<LogIndex, 8> sorted;
-    for (const Member voter : among.voters) {
-      sorted.push_back(voter == self_ ? log_.last_index() : follower(voter)->match);
-    }
-    std::ranges::sort(sorted, std::greater());
-    return sorted;
-  };
-  const auto matches = matches_of(members());
-  acknowledged_ = matches[members().majority() - 1];
+  acknowledged_ = quorum_match(log_.last_index());
   LogIndex agreed = std::min(acknowledged_, durable_);
   const bool steady = durable_ >= std::max(term_start_, log_.configuration().index);
-  if (commits_before_own_sync_ && steady && matches.size() > members().majority()) {
-    agreed = std::max(agreed, matches[members().majority()]);  // The leader was sorted first.
-  }
-  // Of two voters and a new third, the leader and the third must not commit alone. If the leader then came back on a
-  // disk from before the promotion, neither it nor the second would know to ask the third.
-  const Membership& earlier = settled_configuration().members;
-  const bool joint = !earlier.voters.empty() && members().voters.size() > earlier.voters.size() &&
-                     members().majority() == earlier.majority();
-  const auto knows_it_committed = [&](const Follower& one) { return one.commit >= log_.configuration().index; };
-  if (joint && std::ranges::none_of(followers_, knows_it_committed)) {
-    agreed = std::min(agreed, matches_of(earlier)[earlier.majority() - 1]);
-  }
+  if (commits_before_own_sync_ && steady && agreed < acknowledged_) agreed = std::max(agreed, quorum_match({}));
   if (agreed > commit_ && agreed >= term_start_) {
     const Configuration& latest = log_.configuration();
     if (latest.index > commit_ && latest.index <= agreed) {
-      for (const Member member : earlier.all()) {
-        if (!latest.members.has(member)) send(member, Removed{latest});
-      }
+      const Membership& earlier = settled_configuration().members;
+      std::vector<Member> dropped = earlier.all();
+      std::erase_if(dropped, [&](Member member) { return latest.members.has(member); });
+      for (const Member member : dropped) send(member, Removed{latest});
       // The commit index is stored only with entries. Without one more, an idle group that loses power would not know
-      // that this configuration is committed, and would wait for a voter that it no longer needs.
-      const auto dropped = [&](Member voter) { return !latest.members.has_voter(voter); };
-      if (joint || std::ranges::any_of(earlier.voters, dropped)) propose({});
+      // that this configuration is committed, and would wait for a member that it no longer needs.
+      if (!dropped.empty()) propose({});
     }
     commit_ = agreed;
   }
@@ -187,8 +187,8 @@ void Raft::try_to_hand_over() {
 }
 
 void Raft::on(Member from, const Append& request) {
-  TH_CHECK(!leading());
   if (!well_formed(request)) return;
+  if (leading() || contradicts(request)) return set_aside();
   if (role_ == Role::candidate) role_ = Role::follower;
   standing_ = false;
   appender_ = last_leader_ = from;
@@ -210,6 +210,15 @@ void Raft::on(Member from, const Append& request) {
   ack_awaited_ |= request.awaited;
   if (durable_ >= verified_ || request.entries.empty()) acknowledge();
   if (request.take_over) on(from, TakeOver{});
+}
+
+bool Raft::contradicts(const Append& request) const {
+  Position position = request.previous;
+  for (const EntryView& entry : request.entries) {
+    if (position.index >= commit_ || contradicts(position)) break;
+    position = {entry.term, position.index.next()};
+  }
+  return contradicts(position);
 }
 
 void Raft::take_entries(const Append& request) {

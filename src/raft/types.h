@@ -1,20 +1,50 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace th {
 
+// Two voters that share one seat while one replaces the other. The seat agrees only if both do.
+//
+// So {a1 and a2, b, c} decides by a majority of {a1, b, c} that is also one of {a2, b, c}. That is Raft's joint
+// consensus, and b and c suffice if the zone of a1 and a2 fails.
+struct Swap {
+  Member leaving;
+  Member coming;
+  bool operator==(const Swap&) const = default;
+};
+
 struct Membership {
   std::vector<Member> voters;
   std::vector<Member> learners;
+  std::optional<Swap> swap;  // Only with an odd number of seats.
   bool operator==(const Membership&) const = default;
 
   bool has_voter(Member member) const { return std::ranges::count(voters, member) != 0; }
   bool has(Member member) const { return has_voter(member) || std::ranges::count(learners, member) != 0; }
+  // Any this many voters are a quorum. During a swap, some smaller sets are too.
   std::size_t majority() const { return voters.size() / 2 + 1; }
+
+  // Calls `take` for each seat, with the least that `value_of` gives for its voters.
+  template <class ValueOf, class Take>
+  void for_each_seat(ValueOf value_of, Take take) const {
+    for (const Member voter : voters) {
+      if (swap && voter == swap->coming) continue;
+      const auto value = value_of(voter);
+      take(swap && voter == swap->leaving ? std::min(value, value_of(swap->coming)) : value);
+    }
+  }
+
+  template <class Test>
+  bool is_quorum(Test agrees) const {
+    int lead = 0;
+    for_each_seat(agrees, [&](bool agreed) { lead += agreed ? 1 : -1; });
+    return lead > 0;
+  }
 
   std::vector<Member> all() const {
     std::vector<Member> members = voters;
@@ -44,8 +74,20 @@ struct Configuration {
 struct HardState {
   Term term;
   Member vote;
-  bool in_doubt = false;  // The disk may have lost promises. See Doubt.
-  Position floor;         // The replica may once have held this much, so it votes for no log behind it.
+  bool in_doubt = false;   // The disk may have lost promises. See Doubt.
+  Position floor;          // The replica may once have held this much, so it votes for no log behind it.
+  Configuration left_by;   // The configuration that last removed this member, if it has come back since.
+  bool set_aside = false;  // A leader contradicted its committed entries, so it stays in doubt for good.
+};
+
+// What is known of a group from outside its log, which may be an old one.
+struct Roster {
+  bool heard = true;             // The rest does not come from this node's disk alone.
+  std::vector<Member> holders;   // Where the catalog places the group.
+  std::vector<Member> everyone;  // All the nodes that might hold it.
+  std::vector<Member> lost;      // Gone for good, on the operator's word.
+
+  bool is_lost(Member member) const { return std::ranges::count(lost, member) != 0; }
 };
 
 }  // namespace raft

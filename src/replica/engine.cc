@@ -1,6 +1,7 @@
 #include "replica/engine.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
 
@@ -36,8 +37,8 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
       ticker(env.loop) {}
 
 Result<> Replicas::Parts::open() {
-  TH_TRY(env.disk.remove("incoming"));
   TH_TRY(store.open());
+  TH_TRY(env.disk.remove("incoming"));
   TH_TRY(machines.open());
   TH_TRY(gauge.open());
   bus.on<Batch>([this](NodeId from, Batch batch) { receive(from, std::move(batch)); });
@@ -56,21 +57,41 @@ Result<> Replicas::Parts::open() {
 
 Replica& Replicas::Parts::create(GroupId group) {
   Replica& replica = store.create(group);
-  replica.raft.set_lost(lost);
+  replica.raft.set_roster(roster_of(group));
   machines.attach(replica);
   return replica;
+}
+
+raft::Roster Replicas::Parts::roster_of(GroupId group) {
+  return {.heard = directory.heard,
+          .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
+          .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
+          .lost = lost};
+}
+
+void Replicas::Parts::hand_out_rosters() {
+  for (const auto& [id, replica] : groups.all()) {
+    raft::Raft& raft = replica->raft;
+    const bool waits = raft.state().in_doubt || !raft.leader().node;
+    raft.set_roster(roster_of(id));
+    if (waits) groups.touch(*replica);
+  }
 }
 
 bool Replicas::Parts::admit(Member from, Generation generation) {
   const Generation known = store.generation(from);
   if (generation > known) learn(from, generation);
   if (generation < known) bus.send(from.node, Outdated{from.incarnation, known});
-  return generation >= known;
+  return generation >= known && generation != kOusted;
 }
 
 void Replicas::Parts::learn(Member member, Generation generation) {
   if (member != store.self()) return store.raise_generation(member, generation);
   if (generation <= store.generation(member)) return;
+  if (generation == kOusted) {
+    store.raise_generation(member, kOusted);
+    return store.after_sync([this] { env.halt(ousted_disk().error()); });
+  }
   TH_PROBE("replica.outdated");
   log::warn("this node has run on a later copy of its data folder, so its replicas ask their peers first");
   peers.drop_unsent();
@@ -140,6 +161,11 @@ Replica* Replicas::Parts::receive_while_absent(Peer& from, const Item& item) {
     peers.post(from, {item.group, term, raft::NewerTerm{}}, true);
     return nullptr;
   }
+  // A disk that is older than its replica may be needed to elect the leader that would bring the replica back.
+  if (std::holds_alternative<raft::PreVote>(item.body) && store.was_unproven() && !machines.discarding(item.group) &&
+      contains(roster_of(item.group).holders, store.self()) && (!found || buried.state.in_doubt)) {
+    return &create(item.group);
+  }
   const auto* question = std::get_if<raft::Question>(&item.body);
   if (std::holds_alternative<raft::Inquiry>(item.body) && buried.removed_by.index) {
     peers.post(from, {item.group, term, raft::Removed{buried.removed_by}}, true);
@@ -177,12 +203,28 @@ void Replicas::Parts::review(Replica& replica) {
     return machines.discard(replica.shared_from_this());
   }
   steward.review(replica);
+  carry_out_verdicts(replica);
   shipper.ship(replica);
   store.save(replica);
   machines.review(replica);
   snapshot_fetcher.review(replica);
   store.evict(replica, std::min(replica.applied, shipper.shipped_through(replica)));
   announce(replica, groups.standing(replica.id).hint);
+}
+
+// Before the replica's messages leave and its entries are written.
+void Replicas::Parts::carry_out_verdicts(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  for (const Member member : raft.take_ousted()) {
+    log::warn("group {} goes on without the lost disk of node {}", replica.id, member.node);
+    store.raise_generation(member, kOusted);
+  }
+  if (raft.state().set_aside && !std::exchange(replica.announced_aside, true)) {
+    log::error("group {} has another history here than on its leader, so this replica is set aside", replica.id);
+  }
+  for (raft::Outgoing& message : raft.outbox()) {
+    if (auto* const removed = std::get_if<raft::Removed>(&message.body)) removed->whole = steward.is_whole(replica);
+  }
 }
 
 void Replicas::Parts::announce(Replica& replica, LeaderHint hint) {
@@ -240,6 +282,8 @@ void Replicas::Parts::export_gauges() {
   set("leaderships", "Groups that this node leads.", [](const Replica& one) { return one.raft.leading(); });
   set("replicas_in_doubt", "Replicas that wait to hear what their disk may have lost.",
       [](const Replica& one) { return one.raft.state().in_doubt; });
+  set("replicas_set_aside", "Replicas whose committed entries a leader has contradicted.",
+      [](const Replica& one) { return one.raft.state().set_aside; });
   set("replicas_damaged", "Replicas that wait for a copy from a peer.",
       [](const Replica& one) { return one.health == Health::damaged; });
   env.metrics.gauge("log_kept_bytes", "The size of the log's segments.").Set(static_cast<double>(store.size_bytes()));

@@ -21,6 +21,7 @@ struct Replicas::Parts {
     return store.waiting_for_room() ? replica::Room::no_catch_up : gauge.room(more_result_bytes);
   }
   void announce_condition();
+  void hand_out_rosters();
 
   Env& env;
   replica::Groups groups;
@@ -38,9 +39,11 @@ struct Replicas::Parts {
 
   bool willing = true;
   std::vector<Member> lost;
+  Directory directory;
   std::deque<Fn<void(GroupId, LeaderHint)>> listeners;
 
  private:
+  raft::Roster roster_of(GroupId group);
   void receive(NodeId from, replica::Batch batch);
   void receive(NodeId from, replica::Cargo cargo, Done<> done);
   void deliver(replica::Peer& from, std::string_view items, bool for_earlier_disk = false);
@@ -51,6 +54,7 @@ struct Replicas::Parts {
 
   void end_turn();
   void review(Replica& replica);
+  void carry_out_verdicts(Replica& replica);
   void announce(Replica& replica, LeaderHint hint);
   bool log_is_late() const;
   void tick();

@@ -23,11 +23,12 @@ void Fences::refresh_quorums() {
     if (!raft.leading()) continue;
     led.push_back(id);
     if (id.value >= quorums_.size()) quorums_.resize(id.value + 1);
-    Quorum& quorum = quorums_[id.value] = {.needed = static_cast<std::uint8_t>(raft.members().majority() - 1)};
+    Quorum& quorum = quorums_[id.value] = {.needed = static_cast<std::uint16_t>(raft.members().majority() - 1),
+                                           .swapping = raft.members().swap.has_value()};
     for (const Member voter : raft.members().voters) {
-      if (voter == raft.self() || quorum.count == kMostConfirmers) continue;
+      if (voter == raft.self()) continue;
       Peer& peer = peers_.peer(voter);
-      if (peer.confirms({id, raft.term()})) quorum.voters[quorum.count++] = index_of(peer);
+      if (peer.confirms({id, raft.term()})) quorum.voters.push_back(index_of(peer));
     }
   }
   choose_first_voters(led);
@@ -36,13 +37,13 @@ void Fences::refresh_quorums() {
 
 // A greedy cover: again and again, take the unsuspected voter that the most groups still have a use for.
 void Fences::choose_first_voters(const std::vector<GroupId>& led) {
-  std::vector<std::uint8_t> chosen(led.size());
+  std::vector<std::uint16_t> chosen(led.size());
   while (true) {
     std::vector<std::size_t> uses(voters_.size());
     for (std::size_t which = 0; which < led.size(); ++which) {
       const Quorum& quorum = quorums_[led[which].value];
       if (chosen[which] == quorum.needed) continue;
-      for (std::size_t slot = chosen[which]; slot < quorum.count; ++slot) {
+      for (std::size_t slot = chosen[which]; slot < quorum.voters.size(); ++slot) {
         if (!voters_[quorum.voters[slot]].peer->suspected) ++uses[quorum.voters[slot]];
       }
     }
@@ -50,7 +51,7 @@ void Fences::choose_first_voters(const std::vector<GroupId>& led) {
     if (best == uses.end() || *best == 0) return;
     for (std::size_t which = 0; which < led.size(); ++which) {
       Quorum& quorum = quorums_[led[which].value];
-      const auto rest = std::span(quorum.voters).first(quorum.count).subspan(chosen[which]);
+      const auto rest = std::span(quorum.voters).subspan(chosen[which]);
       const auto found = std::ranges::find(rest, best - uses.begin());
       if (chosen[which] == quorum.needed || found == rest.end()) continue;
       std::swap(*found, rest.front());
@@ -75,7 +76,7 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
     }
     if (!standing.read_index || round == 0) continue;
     const Quorum& quorum = quorums_[group.value];
-    for (std::size_t slot = 0; slot < std::min(quorum.needed, quorum.count); ++slot) {
+    for (std::size_t slot = 0; slot < std::min<std::size_t>(quorum.needed, quorum.voters.size()); ++slot) {
       voters_[quorum.voters[slot]].wanted_round = round;
     }
   }
@@ -97,9 +98,21 @@ const Bytes& Fences::testify(const Store& store) {
     if (kind_of(id) != GroupKind::partition || raft.state().in_doubt) continue;
     std::vector<Member> voters;
     if (raft.leading()) std::ranges::transform(raft.members().voters, std::back_inserter(voters), alias);
-    terms.entries.push_back({partition_of(id), raft.term(), std::move(voters)});
+    terms.entries.push_back({partition_of(id), raft.term(), std::move(voters), alias(raft.last_leader()).incarnation});
   }
   return testimony_ = encode(terms);
+}
+
+bool Fences::echoed(GroupId group, std::uint64_t round) const {
+  const Quorum& quorum = quorums_[group.value];
+  const auto has_echoed = [&](std::uint16_t index) { return voters_[index].peer->echo.round >= round; };
+  if (!quorum.swapping) return std::ranges::count_if(quorum.voters, has_echoed) >= quorum.needed;
+  const raft::Raft& raft = groups_.find(group)->raft;
+  return raft.members().is_quorum([&](Member voter) {
+    return voter == raft.self() || std::ranges::any_of(quorum.voters, [&](std::uint16_t index) {
+             return voters_[index].peer->member == voter && has_echoed(index);
+           });
+  });
 }
 
 // Returns whether the group has passed or failed.
@@ -110,12 +123,7 @@ bool Fences::decide(GroupId group, std::uint64_t round, Fenced& outcome) const {
     return true;
   }
   if (standing.applied < outcome.index) return false;
-  const Quorum& quorum = quorums_[group.value];
-  unsigned echoes = 0;
-  for (std::size_t slot = 0; slot < quorum.count; ++slot) {
-    echoes += static_cast<unsigned>(voters_[quorum.voters[slot]].peer->echo.round >= round);
-  }
-  outcome.passed = echoes >= quorum.needed || round == 0 || planted(PlantedFault::no_fence);
+  outcome.passed = round == 0 || echoed(group, round) || planted(PlantedFault::no_fence);
   return outcome.passed;
 }
 
@@ -134,8 +142,7 @@ bool Fences::advance(Pending& fence, Instant now) {
 void Fences::ask_everyone(const Pending& fence) {
   for (const GroupId group : std::span(fence.groups).subspan(fence.decided)) {
     if (!groups_.standing(group).read_index) continue;
-    const Quorum& quorum = quorums_[group.value];
-    for (const std::uint16_t index : std::span(quorum.voters).first(quorum.count)) {
+    for (const std::uint16_t index : quorums_[group.value].voters) {
       voters_[index].wanted_round = std::max(voters_[index].wanted_round, fence.round);
     }
   }

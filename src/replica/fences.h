@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <list>
 
 #include "replica/peers.h"
@@ -23,13 +25,11 @@ class Fences {
   void end_turn();
 
  private:
-  static constexpr std::size_t kMostConfirmers = 7;
-
   // For a group led here: the other voters that confirm its claim, those to ask first in front.
   struct Quorum {
-    std::uint8_t needed = 0;
-    std::uint8_t count = 0;
-    std::array<std::uint16_t, kMostConfirmers> voters{};  // Indexes of `voters_`.
+    std::uint16_t needed = 0;
+    bool swapping = false;                         // Fewer than `needed` may then do.
+    absl::InlinedVector<std::uint16_t, 8> voters;  // Indexes of `voters_`.
   };
 
   struct Voter {
@@ -50,6 +50,7 @@ class Fences {
   void refresh_quorums();
   std::uint16_t index_of(Peer& peer);
   void choose_first_voters(const std::vector<GroupId>& led);
+  bool echoed(GroupId group, std::uint64_t round) const;
   bool decide(GroupId group, std::uint64_t round, Fenced& outcome) const;
   bool advance(Pending& fence, Instant now);
   void ask_everyone(const Pending& fence);

@@ -76,6 +76,11 @@ class Nodes {
   bool serves(const Bytes& command, GroupId group = kGroup);
   bool await_voters(const std::vector<NodeId>& nodes, GroupId group = kGroup);
   std::size_t elections() const { return leaders_.size(); }
+  // For a test that makes a group fork: what follows is not compared with what went before.
+  void forget_history() {
+    history_.clear();
+    leaders_.clear();
+  }
 
  private:
   History history_;

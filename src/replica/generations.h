@@ -16,6 +16,9 @@ using Generation = Id<struct GenerationTag, std::uint64_t>;
 // The highest known of each member. One that is absent has generation zero.
 using Generations = std::map<Member, Generation>;
 
+// That of a disk which was declared lost, and without which a group has gone on. None is higher, so it stays out.
+inline constexpr Generation kOusted{UINT64_MAX};
+
 // A count, and random low bits, so that two copies never take the same.
 constexpr Generation generation_after(Generation known, std::uint64_t random) {
   constexpr std::uint64_t kRandomBits = 0xffff'ffff;

@@ -35,6 +35,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   bool dirty = false;
   std::uint64_t shape = 0;
   LeaderHint announced;
+  bool announced_aside = false;
   Deadlines deadlines;  // Only of this term: a later leader commits or replaces them all before it passes a fence.
 
   // Store

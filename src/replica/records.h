@@ -9,7 +9,7 @@
 // What Replicas keeps in the node's log. See docs/formats/replica-records.md.
 namespace th::replica {
 
-inline constexpr std::uint32_t kRecordFormat = 2;
+inline constexpr std::uint32_t kRecordFormat = 3;
 
 // What is left of a replica that was removed. If the group comes back, its promises start from here.
 struct Tombstone {

@@ -63,6 +63,22 @@ void Replay::take(raft::Place /*place*/, const GenerationRecord& record) {
   for (const auto& [member, generation] : record.generations) generations[member] = generation;
 }
 
+std::set<NodeId> Replay::owners() const {
+  std::set<NodeId> ids;
+  const auto look_in = [&](const Membership& members) {
+    for (const Member member : members.all()) {
+      if (member.incarnation == node.incarnation) ids.insert(member.node);
+    }
+  };
+  for (const auto& [id, group] : groups) {
+    look_in(group.base.configuration.members);
+    for (const raft::Entry& entry : group.entries) {
+      if (entry.is_membership) look_in(decode<Membership>(*entry.payload).value_or(Membership()));
+    }
+  }
+  return ids;
+}
+
 Result<> Replay::finish() const {
   if (unreadable_) return fail(Code::failed, "newer_format", "the log holds records of a newer release");
   for (const auto& [id, group] : groups) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "raft/log.h"
 #include "replica/records.h"
@@ -21,6 +22,8 @@ class Replay {
  public:
   void take(raft::Place place, std::string_view record);
   Result<> finish() const;
+  // The ids under which the stored configurations list this disk.
+  std::set<NodeId> owners() const;
 
   NodeRecord node;  // Its tombstones are moved to the map below.
   std::map<GroupId, Tombstone> tombstones;

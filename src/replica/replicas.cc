@@ -24,6 +24,11 @@ bool is_caught_up(const Replica& replica) {
 
 }  // namespace
 
+std::unexpected<Error> folder_of_another(NodeId owner, NodeId self) {
+  return fail(Code::conflict, kWrongFolder,
+              "the data folder belongs to node {}, not to node {}; correct id or data_dir", owner, self);
+}
+
 Replicas::Replicas(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Replicas::~Replicas() = default;
 
@@ -54,7 +59,7 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
   if (!replica || !replica->raft.leading() || replica->raft.transferring() || replica->health == Health::damaged) {
     return refuse(fail(Code::not_leader, "not_leader", "node {} does not lead group {}", parts.env.self, group));
   }
-  if (command.size() + 64_KiB > parts.env.limits.message_bytes - parts.env.limits.transfer_chunk_bytes * 2) {
+  if (command.size() > replica::most_command_bytes(parts.env.limits)) {
     return refuse(fail(Code::too_large, "command", "a command of {} bytes does not fit in a message", command.size()));
   }
   const GroupKind kind = kind_of(group);
@@ -110,6 +115,8 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
     if (parts_->steward.is_behind(*replica, follower.member)) status.behind.push_back(follower.member.node);
   }
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
+  status.set_aside = raft.state().set_aside;
+  status.awaits_seeds = raft.state().in_doubt && !raft.roster().heard;
   status.committed = raft.commit();
   status.has_backlog = parts_->machines.has_backlog(*replica);
   status.members_committed = raft.may_change_members();
@@ -152,10 +159,15 @@ void Replicas::ask_if_removed(GroupId group, const std::vector<Member>& others) 
 void Replicas::set_lost(std::vector<Member> lost) {
   if (lost == parts_->lost) return;
   parts_->lost = std::move(lost);
-  for (const auto& [id, replica] : parts_->groups.all()) {
-    replica->raft.set_lost(parts_->lost);
-    parts_->groups.touch(*replica);
-  }
+  parts_->hand_out_rosters();
+}
+
+bool Replicas::is_lost(Member member) const { return std::ranges::count(parts_->lost, member) != 0; }
+
+void Replicas::set_directory(Directory directory) {
+  parts_->steward.set_zones(std::move(directory.zones));
+  parts_->directory = std::move(directory);
+  parts_->hand_out_rosters();
 }
 
 }  // namespace th

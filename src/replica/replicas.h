@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,6 +11,10 @@
 
 namespace th {
 
+// The reason of an error that no restart on the same data folder can mend.
+inline constexpr const char* kWrongFolder = "wrong_folder";
+std::unexpected<Error> folder_of_another(NodeId owner, NodeId self);
+
 struct GroupStatus {
   GroupId group;
   LeaderHint hint;
@@ -18,13 +23,23 @@ struct GroupStatus {
   Membership members;
   LogIndex applied;
   std::vector<NodeId> lagging;     // On a leader: members that are silent or far behind at this instant.
-  std::vector<NodeId> awaited;     // In doubt: voters whose answer is missing.
+  std::vector<NodeId> awaited;     // In doubt: members whose answer is missing.
   bool members_committed = false;  // On a leader.
   LogIndex committed;
   bool has_backlog = false;    // Of entries to apply, beyond the few that a follower saves up.
   std::vector<NodeId> behind;  // On a leader: members that have been silent or behind for seconds.
   LogIndex logged;             // The last entry of the log.
   bool damaged = false;        // The log is sound, but the state machine needs a peer's copy.
+  bool set_aside = false;      // A leader contradicted what is committed here. It takes no part, and keeps its files.
+  bool awaits_seeds = false;   // In doubt, and no other node's copy of the catalog has been seen yet.
+};
+
+// What the cluster's catalog says of the groups. Their own logs may be old ones.
+struct Directory {
+  bool heard = true;                         // It does not come from this node's disk alone.
+  Fn<std::vector<Member>(GroupId)> holders;  // Where a group is placed, or was before its move. May be null.
+  std::vector<Member> everyone;              // The nodes that are neither removed nor dead.
+  std::map<NodeId, std::string> zones;
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
@@ -91,7 +106,7 @@ class Replicas {
   // Tells of each change of a local group's hint.
   void on_leader_change(Fn<void(GroupId, LeaderHint)> listener);
 
-  // On a leader, moves the group towards these voters, one safe step at a time: learner, snapshot, promotion, removal,
+  // On a leader, moves the group towards these voters, one safe step at a time: learner, snapshot, swap, removal,
   // handing over leadership first if this node is to go. Ends with leadership; safe to repeat.
   void reconfigure(GroupId group, const std::vector<Member>& voters);
   // On a leader, hands over once `to` has caught up. It gives up quickly if `to` cannot take over.
@@ -99,8 +114,12 @@ class Replicas {
   // While false (a node that is cold, slow or leaving), hands its groups to other voters where it can, refuses
   // transfers, and campaigns only when no one else has won. Starts as true.
   void set_willing_to_lead(bool willing);
-  // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
+  // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them. A group that
+  // has no quorum without them goes on with the voters that are left.
   void set_lost(std::vector<Member> lost);
+  bool is_lost(Member member) const;
+  // Replicas in doubt also wait for those that it names, and a move swaps voters within a zone.
+  void set_directory(Directory directory);
   // A replica without a leader asks these members too whether it was removed. They may be out of date.
   void ask_if_removed(GroupId group, const std::vector<Member>& others);
 

@@ -16,10 +16,14 @@ bool waits_for_copy(const raft::Follower& follower, LogIndex base) {
 
 }  // namespace
 
+std::uint64_t most_command_bytes(const Limits& limits) {
+  return limits.message_bytes - 2 * limits.transfer_chunk_bytes - 64_KiB;
+}
+
 bool Shipper::quorum_is_full(Replica& replica) {
   const Membership& members = replica.raft.members();
   bool any_full = false;
-  const auto roomy = std::ranges::count_if(members.voters, [&](Member voter) {
+  const bool roomy = members.is_quorum([&](Member voter) {
     if (voter == replica.raft.self()) return true;
     const Peer& peer = peers_.peer(voter);
     const bool full = !takes(peer.room, kind_of(replica.id));
@@ -28,7 +32,7 @@ bool Shipper::quorum_is_full(Replica& replica) {
     const raft::Follower* follower = replica.raft.follower(voter);
     return !full && !peer.suspected && (!follower || !waits_for_copy(*follower, replica.raft.log().base().index));
   });
-  return any_full && static_cast<std::size_t>(roomy) < members.majority();
+  return any_full && !roomy;
 }
 
 // A follower that is short of room gets entries only if they cannot commit without it. No new rows or results are taken
@@ -121,7 +125,8 @@ std::vector<Shipper::Parcel> Shipper::pack(Member to, Dock& dock) {
     Replica* replica = groups_.find(dock.waiting.front());
     raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
     if (!follower) continue;
-    raft::Append append = replica->raft.next_append(*follower, most_bytes);
+    // The entry may have been logged under a higher limit.
+    raft::Append append = replica->raft.next_append(*follower, most_bytes, most_command_bytes(env_.limits));
     const LogIndex previous = append.previous.index;
     const LogIndex last(previous.value + append.entries.size());
     weight += replica->raft.log().weight(previous, last);

@@ -6,6 +6,9 @@
 
 namespace th::replica {
 
+// The largest that fits in a message, beside the others that may share it.
+std::uint64_t most_command_bytes(const Limits& limits);
+
 // Sends each leader's entries to its followers. Loop thread only.
 //
 // A few cached entries ride in the turn's Batch. Anything larger, or evicted, goes as Cargo on the bulk lane, where it

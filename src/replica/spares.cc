@@ -19,7 +19,7 @@ void Spares::choose(Replica& replica) {
   const LogIndex last = raft.log().last_index();
   if (!raft.leading() || std::exchange(replica.spares_chosen_for, last) == last) return;
   const Duration wait = env_.limits.spare_follower_wait;
-  const bool steady = wait > 0us && raft.may_change_members() && !raft.transferring() &&
+  const bool steady = wait > 0us && raft.may_change_members() && !raft.transferring() && !raft.members().swap &&
                       kind_of(replica.id) == GroupKind::partition && !store_.sync_delay_exceeds(wait);
   const Instant now = env_.loop.now();
 

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "raft/next_members.h"
 
 namespace th::replica {
 namespace {
@@ -11,17 +12,10 @@ constexpr std::uint64_t kNearlyCaughtUpBytes = 2_MiB;
 constexpr unsigned kMostBackOffs = 4;
 constexpr Duration kLastingLag = 2s;  // As long as a log may take to sync before it counts as stuck.
 
-bool listed(const std::vector<Member>& members, Member member) { return std::ranges::count(members, member) != 0; }
-
-// Candidates stand in the order of the voters.
-void order_like(std::vector<Member>& voters, const std::vector<Member>& wanted) {
-  std::ranges::sort(voters, {}, [&](Member voter) { return std::pair(std::ranges::find(wanted, voter), voter); });
-}
-
 // Whether the voter was declared lost, or its node is wanted on another disk.
 bool is_gone(const Replica& replica, Member voter) {
   const auto succeeds = [&](Member wanted) { return wanted.node == voter.node && wanted != voter; };
-  return listed(replica.raft.lost(), voter) || std::ranges::any_of(replica.wanted_voters, succeeds);
+  return replica.raft.roster().is_lost(voter) || std::ranges::any_of(replica.wanted_voters, succeeds);
 }
 
 }  // namespace
@@ -128,12 +122,11 @@ void Steward::hold_due_elections() {
 }
 
 bool Steward::has_quorum(const Replica& replica, bool counting_self) {
-  const auto present = std::ranges::count_if(replica.raft.members().voters, [&](Member voter) {
+  return replica.raft.members().is_quorum([&](Member voter) {
     if (voter == replica.raft.self()) return counting_self;
     const Peer& peer = peers_.peer(voter);
     return !peers_.gone(peer) && !peer.dissents(replica.id) && (counting_self || !peer.unwilling);
   });
-  return static_cast<std::size_t>(present) >= replica.raft.members().majority();
 }
 
 bool Steward::keeps_up(Replica& replica, Member member) {
@@ -153,6 +146,17 @@ bool Steward::is_behind(Replica& replica, Member member) {
   // A new leader has yet to learn where its followers are.
   if (!follower->match) return now - replica.leading_since >= kLastingLag;
   return follower->match < replica.past_commits[0];
+}
+
+bool Steward::is_whole(Replica& replica) {
+  raft::Raft& raft = replica.raft;
+  if (raft.members().voters.size() < replica.wanted_voters.size()) return false;
+  return raft.may_change_members() && std::ranges::all_of(raft.members().voters, [&](Member voter) {
+           if (voter == raft.self()) return replica.health != Health::damaged;
+           const LogIndex match = raft.follower(voter)->match;
+           return match && match >= raft.log().base().index && peers_.follows(voter, replica.id) &&
+                  !is_behind(replica, voter);
+         });
 }
 
 bool Steward::transfer(Replica& replica, Member to) {
@@ -180,47 +184,22 @@ void Steward::reconfigure(Replica& replica, const std::vector<Member>& voters) {
   step_towards_wanted(replica);
 }
 
-std::optional<Membership> Steward::without_a_spare_voter(Replica& replica) {
-  const Member self = replica.raft.self();
-  const auto live = [&](Member voter) {
-    return voter == self || (peers_.follows(voter, replica.id) && !is_gone(replica, voter));
-  };
-  std::vector<Member> spares = replica.raft.members().voters;
-  std::erase_if(spares, [&](Member voter) { return voter == self || listed(replica.wanted_voters, voter); });
-  if (spares.empty()) return std::nullopt;
-  Membership next = replica.raft.members();
-  const auto worth = [&](Member voter) { return std::pair(!is_gone(replica, voter), live(voter)); };
-  std::erase(next.voters, *std::ranges::min_element(spares, {}, worth));
-  if (static_cast<std::size_t>(std::ranges::count_if(next.voters, live)) < next.majority()) return std::nullopt;
-  return next;
-}
-
 void Steward::step_towards_wanted(Replica& replica) {
   raft::Raft& raft = replica.raft;
   const std::vector<Member>& wanted = replica.wanted_voters;
   if (wanted.empty() || !raft.may_change_members() || raft.transferring()) return;
-  Membership next{raft.members().voters, wanted};
-  std::erase_if(next.learners, [&](Member member) { return next.has_voter(member); });
-  const auto ready = std::ranges::find_if(next.learners, [&](Member learner) { return keeps_up(replica, learner); });
-  // A voter that is gone leaves before its successor votes, who would else be needed for every majority. One that is
-  // only silent stays until then, as it may yet be needed itself.
-  const auto gone = [&](Member voter) {
-    return voter != raft.self() && !listed(wanted, voter) && is_gone(replica, voter);
-  };
-  if (ready != next.learners.end() && next.voters.size() >= wanted.size() && std::ranges::any_of(next.voters, gone)) {
-    next.voters = without_a_spare_voter(replica).value_or(next).voters;
-  } else if (ready != next.learners.end()) {
-    next.voters.push_back(*ready);
-    next.learners.erase(ready);
-  } else if (next.learners.empty() && raft.members().learners.empty()) {
-    next = without_a_spare_voter(replica).value_or(next);
-  }
-  order_like(next.voters, wanted);
+  const auto [next, leader_in_way] = raft::next_members(raft.members(), raft.self(), wanted, [&](Member member) {
+    const auto zone = zones_.find(member.node);
+    return raft::Prospect{.live = member == raft.self() || peers_.follows(member, replica.id),
+                          .ready = keeps_up(replica, member),
+                          .gone = member != raft.self() && is_gone(replica, member),
+                          .zone = zone != zones_.end() ? std::string_view(zone->second) : std::string_view()};
+  });
   if (next != raft.members()) {
     raft.change_members(next);
     groups_.touch(replica);
-  } else if (next.learners.empty() && !listed(wanted, raft.self())) {
-    hand_over(replica, wanted);
+  } else if (leader_in_way) {
+    hand_over(replica, next.voters);  // The wanted are listed first.
   } else if (next.voters == wanted) {
     replica.wanted_voters.clear();
   }

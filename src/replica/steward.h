@@ -28,6 +28,9 @@ class Steward {
   // Whether this follower has been silent for seconds, or lacks what was committed seconds ago. A healthy follower
   // fails keeps_up() for a moment with each large write, but never this.
   bool is_behind(Replica& replica, Member member);
+  // Whether this replica leads, and all its voters run and hold the group.
+  bool is_whole(Replica& replica);
+  void set_zones(std::map<NodeId, std::string> zones) { zones_ = std::move(zones); }
   void tick();
   // Call it every heartbeat while a sync is late.
   void make_way_for_quicker_logs();
@@ -41,13 +44,13 @@ class Steward {
   bool hand_over(Replica& replica, const std::vector<Member>& candidates);
   void look_after(Replica& replica);
   void step_towards_wanted(Replica& replica);
-  std::optional<Membership> without_a_spare_voter(Replica& replica);
 
   Env& env_;
   Groups& groups_;
   Peers& peers_;
   bool willing_ = true;
   bool stuck_ = false;
+  std::map<NodeId, std::string> zones_;
   std::map<GroupId, Instant> campaigns_;
   std::set<GroupId> tended_;  // Leaders that are handing over, changing members or damaged.
   Timer timer_;

@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/planted.h"
+#include "replica/replicas.h"
 
 namespace th::replica {
 
@@ -15,14 +16,24 @@ Run copy_run(const Replica& replica, LogIndex first, LogIndex last) {
   return run;
 }
 
+std::unexpected<Error> ousted_disk() {
+  return fail(Code::conflict, kWrongFolder,
+              "this disk was declared lost, and the cluster has gone on without it; start the node on an empty folder");
+}
+
 Result<> Store::open() {
   Replay replay;
-  wal_ = TH_TRY(Wal::open(
-      env_, [&](WalPosition at, std::string_view record) { replay.take(raft::Place{at.segment, at.offset}, record); }));
+  wal_ = TH_TRY(Wal::open(env_, [&](WalPosition at, std::string_view record) {
+    replay.take(raft::Place{at.segment, at.offset}, record);
+  }));
   TH_TRY(replay.finish());
+  if (const std::set<NodeId> owners = replay.owners(); !owners.empty() && !owners.contains(env_.self)) {
+    return folder_of_another(*owners.begin(), env_.self);
+  }
   node_ = replay.node;
   tombstones_ = std::move(replay.tombstones);
   generations_ = std::move(replay.generations);
+  if (generation(self()) == kOusted) return ousted_disk();
   for (const auto& [segment, weight] : replay.segment_weights) {
     written_before_segment_[segment] = written_;
     written_ += weight;
@@ -93,7 +104,10 @@ const Tombstone* Store::tombstone(GroupId group) const {
 
 Replica& Store::create(GroupId group) {
   raft::HardState state{.in_doubt = node_.was_unproven};
-  if (auto buried = tombstones_.extract(group)) state = buried.mapped().state;
+  if (auto buried = tombstones_.extract(group)) {
+    state = buried.mapped().state;
+    state.left_by = buried.mapped().removed_by;
+  }
   Replica& replica = groups_.add(group, {self(), state, raft::Log(), LogIndex(), env_.loop.random()});
   save_base(replica, true);
   return replica;
@@ -102,6 +116,8 @@ Replica& Store::create(GroupId group) {
 void Store::bury(Replica& replica, raft::Configuration removed_by) {
   raft::HardState state = replica.raft.state();
   state.floor = std::max(state.floor, replica.raft.log().last());
+  if (state.left_by.index > removed_by.index) removed_by = state.left_by;
+  state.left_by = {};
   write(tombstones_[replica.id] = Tombstone{replica.id, state, std::move(removed_by)});
   cached_bytes_ -= std::exchange(replica.cached_bytes, 0);
   groups_.remove(replica);

@@ -17,6 +17,9 @@ struct Run {
 
 Run copy_run(const Replica& replica, LogIndex first, LogIndex last);
 
+// Why a node may not run on a disk whose generation is kOusted.
+std::unexpected<Error> ousted_disk();
+
 // Keeps every group's Raft state in the node's one log, with one sync a turn. Loop thread only, but for load().
 class Store {
  public:
@@ -29,11 +32,12 @@ class Store {
   Result<> open();
 
   Member self() const { return {env_.self, node_.incarnation}; }
+  bool was_unproven() const { return node_.was_unproven; }
   const Tombstone* tombstone(GroupId group) const;
 
   Generation generation(Member member) const;
   const Generations& generations() const { return generations_; }
-  // Keeps the generation of another member, if it is higher than the one known.
+  // Keeps the generation of a member, if it is higher than the one known.
   void raise_generation(Member member, Generation generation);
   // Changes whenever a peer's generation does.
   std::uint64_t generations_version() const { return generations_written_; }

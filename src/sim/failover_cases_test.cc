@@ -142,6 +142,7 @@ TEST_P(Move, AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls) {
   restart(voters[1]);
   const auto led = [&] {
     bed.node(voters[1])->replicas().set_lost({leader});
+    bed.node(voters[1])->replicas().set_directory({});  // The catalog was not told of this move, and is no help.
     return static_cast<bool>(bed.leader(kGroup));
   };
   EXPECT_TRUE(world.run_until(led, 10s));

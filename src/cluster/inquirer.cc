@@ -1,0 +1,129 @@
+#include "cluster/inquirer.h"
+
+#include <fmt/ranges.h>
+
+#include "base/log.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kWarningGap = 10s;
+// Enough to make up half of seven replicas at once, and few enough for a cluster of hundreds to boot together.
+constexpr std::size_t kAskedAtOnce = 4;
+// A name may stand for every node of a large cluster.
+constexpr std::size_t kMostAddressesOfASeed = 16;
+
+}  // namespace
+
+Inquirer::Inquirer(Context context, const ClusterOptions& options)
+    : context_(context),
+      seeds_(options.seeds),
+      warn_at_(context.env.loop.now() + kWarningGap),
+      timer_(context.env.loop) {
+  std::erase(seeds_, options.profile.address);
+  context.catalog.on_change([this] { publish(); });
+  publish();
+  timer_.start(0ms, [this] { tick(); });
+}
+
+void Inquirer::tick() {
+  review();
+  if (heard_) return;
+  timer_.start(kTick, [this] { tick(); });
+  if (!context_.catalog.formed()) return;  // Its first catalog must come with the genesis: see Enrolment.
+  for (const std::string& seed : seeds_) {
+    if (!has_answered(seed)) ask_seed(seed);
+  }
+  const auto& nodes = context_.catalog->nodes;
+  for (std::size_t count = 0; count < std::min(kAskedAtOnce, nodes.size()); ++count) {
+    const auto next = nodes.upper_bound(last_asked_ ? last_asked_ : context_.env.self);
+    last_asked_ = (next != nodes.end() ? next : nodes.begin())->first;
+    if (matters(last_asked_)) ask(last_asked_);
+  }
+  const auto waits = [&](GroupId group) { return context_.replicas.status(group)->awaits_seeds; };
+  if (context_.env.loop.now() >= warn_at_) {
+    warn_at_ = context_.env.loop.now() + kWarningGap;
+    if (std::ranges::none_of(context_.replicas.groups(), waits)) return;
+    log::warn("too few other nodes answer to tell whether this disk is an old one; the seeds are {}",
+              fmt::join(seeds_, ", "));
+  }
+}
+
+void Inquirer::ask_seed(const std::string& name) {
+  if (!resolving_.insert(name).second) return;
+  context_.env.network.resolve(name, [this, name](std::vector<std::string> addresses) {
+    resolving_.erase(name);
+    addresses.resize(std::min(addresses.size(), kMostAddressesOfASeed));
+    for (const std::string& address : addresses_[name] = std::move(addresses)) {
+      if (!identifying_.insert(address).second) continue;
+      context_.env.network.identify(address, [this, address](NodeId node) {
+        identifying_.erase(address);
+        if (node) ask(nodes_[address] = node);
+      });
+    }
+  });
+}
+
+void Inquirer::ask(NodeId node) {
+  if (node == context_.env.self) return review();
+  if (heard_ || answered_.contains(node) || !asking_.insert(node).second) return;
+  context_.bus.ask(node, context_.catalog.request(false), kFetchTimeout, [this, node](Result<Fetched> fetched) {
+    asking_.erase(node);
+    if (!fetched) return;
+    if (fetched->update.version != 0) informants_.insert(node);
+    context_.catalog.absorb(std::move(fetched->update));
+    answered_.insert(node);
+    review();
+  });
+}
+
+bool Inquirer::matters(NodeId node) const {
+  const NodeInfo& info = *context_.catalog->find(node);
+  return node != context_.env.self && !dismissed(info.state) && !context_.replicas.is_lost({node, info.incarnation});
+}
+
+bool Inquirer::has_answered(const std::string& seed) const {
+  const auto settled = [&](const std::string& address) {
+    const auto found = nodes_.find(address);
+    if (found != nodes_.end()) return found->second == context_.env.self || answered_.contains(found->second);
+    return std::ranges::any_of(context_.catalog->nodes, [&](const auto& node) {
+      return node.second.profile.address == address && (!matters(node.first) || answered_.contains(node.first));
+    });
+  };
+  const auto resolved = addresses_.find(seed);
+  return settled(seed) ||
+         (resolved != addresses_.end() && !resolved->second.empty() && std::ranges::all_of(resolved->second, settled));
+}
+
+bool Inquirer::has_heard_enough() const {
+  const Catalog& catalog = *context_.catalog;
+  if (context_.catalog.formed() && informants_.size() >= catalog.replicas / 2) return true;
+  return std::ranges::all_of(seeds_, [&](const std::string& seed) { return has_answered(seed); }) &&
+         std::ranges::all_of(catalog.nodes,
+                             [&](const auto& node) { return !matters(node.first) || answered_.contains(node.first); });
+}
+
+void Inquirer::review() {
+  if (heard_ || !has_heard_enough()) return;
+  heard_ = true;
+  publish();
+}
+
+void Inquirer::publish() {
+  Directory directory{.heard = heard_};
+  directory.holders = [catalog = context_.catalog.shared()](GroupId group) {
+    std::vector<Member> holders;
+    if (group.value >= catalog->placement.size()) return holders;
+    for (const NodeId node : catalog->holders(group)) holders.push_back({node, catalog->find(node)->incarnation});
+    return holders;
+  };
+  for (const auto& [id, node] : context_.catalog->nodes) {
+    if (!dismissed(node.state)) directory.everyone.push_back({id, node.incarnation});
+    directory.zones[id] = node.profile.zone;
+  }
+  context_.replicas.set_directory(std::move(directory));
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/catalog_copy.h"
+#include "cluster/options.h"
+
+namespace th::cluster {
+
+// Tells the replicas what the catalog says of their groups. Loop thread only.
+//
+// After a start, this node's copy of the catalog may be as old as its replicas. So the copy counts as heard only once
+// it has been merged with those of so many other nodes that not all can be on old disks, or of every seed and known
+// node. It asks for plain copies: after a reboot of all nodes, the catalog has no leader until this is done.
+class Inquirer {
+ public:
+  Inquirer(Context context, const ClusterOptions& options);
+
+ private:
+  void tick();
+  void ask_seed(const std::string& name);
+  void ask(NodeId node);
+  bool matters(NodeId node) const;
+  bool has_answered(const std::string& seed) const;
+  bool has_heard_enough() const;
+  void review();
+  void publish();
+
+  Context context_;
+  std::vector<std::string> seeds_;
+  std::map<std::string, std::vector<std::string>> addresses_;  // Of the seeds that have been resolved.
+  std::map<std::string, NodeId> nodes_;                        // At those addresses.
+  std::set<std::string> resolving_;
+  std::set<std::string> identifying_;
+  std::set<NodeId> asking_;
+  std::set<NodeId> answered_;
+  std::set<NodeId> informants_;  // Those of them that have a catalog.
+  NodeId last_asked_;
+  bool heard_ = false;
+  Instant warn_at_;
+  Timer timer_;
+};
+
+}  // namespace th::cluster

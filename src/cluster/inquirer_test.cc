@@ -1,0 +1,60 @@
+// Old disks that remember too few of their group's members.
+
+#include <gmock/gmock.h>
+
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::uint32_t kPartitions = 3;
+
+TEST(OldCopies, FromASmallerClusterWaitForTheSeeds) {
+  for (const std::uint32_t replicas : {3U, 5U}) {
+    TestBed bed;
+    const std::uint32_t old = replicas / 2;
+    ASSERT_TRUE(bed.start(old, kPartitions, replicas));
+    std::map<std::uint32_t, fake::Disk::Image> copies;
+    for (std::uint32_t id = 1; id <= old; ++id) copies[id] = bed.host(id).disk().copy();
+    bed.boot(old + 1, replicas);
+    ASSERT_TRUE(bed.eventually([&] { return bed.catalog().nodes.size() == replicas; }));
+    ASSERT_TRUE(bed.settle());
+    ASSERT_TRUE(bed.write_everywhere(1, "one"));
+
+    for (const std::uint32_t id : bed.running()) bed.host(id).power_loss();
+    for (const auto& [id, copy] : copies) bed.host(id).disk().restore(copy);
+    bed.boot(1, old);
+    EXPECT_FALSE(bed.eventually([&] { return bed.leader_of(kCatalogGroup) != 0; }, 30s));
+    bed.boot(old + 1, replicas);
+    ASSERT_TRUE(bed.settle());
+    EXPECT_EQ(bed.copies_of("one"), replicas * kPartitions);
+  }
+}
+
+TEST(OldCopies, WaitForTheSuccessorsOfDisksThatWereDeclaredLost) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, kPartitions));
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  for (const std::uint32_t id : {2U, 3U}) {
+    bed.host(id).crash();
+    bed.host(id).disk().wipe();
+    ASSERT_TRUE(bed.change(1, DeclareLost{NodeId(id)}));
+    bed.boot(id);
+    ASSERT_TRUE(bed.settle());
+  }
+  bed.host(3).crash();
+  ASSERT_TRUE(bed.write_everywhere(1, "one"));
+  for (const std::uint32_t id : {1U, 2U}) bed.host(id).crash();
+  bed.host(1).disk().restore(copy);
+  bed.boot(1);
+  bed.world.run_for(20s);
+  bed.boot(3);
+  EXPECT_FALSE(bed.eventually([&] { return bed.leader_of(group_of(PartitionId(0))) != 0; }, 30s));
+  bed.boot(2);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("one"), 3 * kPartitions);
+}
+
+}  // namespace
+}  // namespace th::cluster
