@@ -93,6 +93,7 @@ struct ReadSnapshot {
   std::uint64_t handle = 0;
   std::uint32_t file = 0;
   std::uint64_t offset = 0;
+  std::uint64_t most_bytes = UINT64_MAX;
 };
 
 struct CloseSnapshot {

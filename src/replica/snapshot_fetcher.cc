@@ -1,6 +1,7 @@
 #include "replica/snapshot_fetcher.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
 #include "replica/snapshot_files.h"
@@ -13,6 +14,8 @@ constexpr unsigned kMostFetches = 4;
 constexpr unsigned kMostResultCopies = 2;
 constexpr Duration kOpenTimeout = 5s;  // Doubled for each timeout: a large checkpoint takes long to write.
 constexpr Duration kReadTimeout = 5s;
+constexpr unsigned kReadTries = 4;  // For one chunk. Its source keeps the copy open for about as long.
+constexpr Duration kSignOfLifeTimeout = 2s;
 constexpr Duration kPauseWithoutRoom = 5s;
 constexpr Duration kUsualRefusal = 1s;  // So the first pause of all copies is at most twice kPauseWithoutRoom.
 constexpr Duration kRetryDelay = 200ms;
@@ -62,6 +65,7 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
 
 // A follower without room for results gets no entries, and so none that expire them. Only a copy can free its room.
 bool SnapshotFetcher::wants_snapshot(const Replica& replica) const {
+  if (replica.raft.state().set_aside) return false;
   return needs_snapshot(replica) || (!takes(room_, GroupKind::results) && kind_of(replica.id) == GroupKind::results &&
                                      replica.health == Health::ready && !replica.raft.leading());
 }
@@ -112,21 +116,40 @@ bool SnapshotFetcher::has_turn(GroupId group) const {
   return group > refused_ || env_.loop.now() >= results_resume_at_ + kRetryDelay;
 }
 
-// The leader first, then each of the others in turn.
+// The leader first and every other time, and in between each of the others in turn. A replica that needs a copy may not
+// know the present members, so the catalog's word goes first.
 NodeId SnapshotFetcher::choose_source(const Replica& replica, unsigned tries) {
-  std::vector<Member> sources = replica.raft.members().all();
-  std::erase(sources, replica.raft.last_leader());
-  sources.insert(sources.begin(), replica.raft.last_leader());
-  std::erase_if(sources, [&](Member member) { return !member.node || member.node == env_.self; });
-  return sources.empty() ? NodeId() : sources[tries % sources.size()].node;
+  const raft::Raft& raft = replica.raft;
+  const NodeId leader = raft.last_leader().node != env_.self ? raft.last_leader().node : NodeId();
+  std::vector<NodeId> others;
+  for (const std::vector<Member>& members : {raft.roster().holders, raft.members().all()}) {
+    for (const Member member : members) {
+      const bool is_new = member.node != leader && member.node != env_.self && !contains(others, member.node);
+      if (is_new && !raft.roster().is_lost(member)) others.push_back(member.node);
+    }
+  }
+  if (others.empty() || (leader && tries % 2 == 0)) return leader;
+  return others[(leader ? tries / 2 : tries) % others.size()];
 }
 
+// A source that has timed out is given longer only if it is alive, which it shows by refusing to read no snapshot.
 void SnapshotFetcher::start(Replica& replica, NodeId source) {
   Need& need = needs_[replica.id];
   need.fetching = true;
   ++fetching_;
   const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
   fetch->started = env_.loop.now();
+  if (need.timeouts[source] == 0) return open(fetch);
+  bus_.ask(source, ReadSnapshot{}, kSignOfLifeTimeout, [this, fetch](const Result<Bytes>& refusal) {
+    if (refusal || refusal.error().reason == "no_copy") return open(fetch);
+    finish(fetch, std::unexpected(refusal.error()));
+  });
+}
+
+void SnapshotFetcher::open(const FetchPtr& fetch) {
+  const Replica& replica = *fetch->replica;
+  const NodeId source = fetch->source;
+  Need& need = needs_[replica.id];
   const LogIndex newer = needs_snapshot(replica) ? replica.raft.snapshot_needed() : replica.raft.commit().next();
   const OpenSnapshot request{replica.id, std::max(newer, replica.base.position.index)};
   const bool dump = kind_of(replica.id) == GroupKind::results;
@@ -159,11 +182,27 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   finish(fetch, fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes));
 }
 
+// What has arrived is kept through a stall or a broken connection. The link may be too slow for so large a chunk.
+bool SnapshotFetcher::may_read_again(Fetch& fetch, const Error& cause) const {
+  constexpr std::uint64_t kLeastChunkBytes = 16_KiB;
+  const bool refused = cause.reason == "no_copy" || cause.code == Code::corrupt || cause.code == Code::io;
+  if (refused || ++fetch.failed_reads == kReadTries || fetch.replica->health == Health::leaving) return false;
+  if (cause.reason == "timeout") {
+    fetch.most_bytes = std::max(std::min(fetch.most_bytes, env_.limits.transfer_chunk_bytes) / 4, kLeastChunkBytes);
+  }
+  return true;
+}
+
 void SnapshotFetcher::next_chunk(const FetchPtr& fetch) {
   if (fetch->file == fetch->snapshot.checkpoint.files.size()) return move_in(fetch);
-  const ReadSnapshot request{fetch->snapshot.handle, fetch->file, fetch->offset};
+  const ReadSnapshot request{fetch->snapshot.handle, fetch->file, fetch->offset, fetch->most_bytes};
   bus_.ask(fetch->source, request, kReadTimeout, [this, fetch](Result<Bytes> chunk) {
+    if (!chunk && may_read_again(*fetch, chunk.error())) {
+      env_.loop.start_timer(kRetryDelay, [this, fetch] { next_chunk(fetch); });
+      return;
+    }
     if (!chunk) return finish(fetch, std::unexpected(chunk.error()));
+    fetch->failed_reads = 0;
     gauge_.count_copied(fetch->replica->id, std::exchange(fetch->chunk_bytes, chunk->size()));
     auto work = [&disk = env_.disk, staging = staging_of(fetch->replica->id), &at = *fetch,
                  chunk = *std::move(chunk)]() -> Result<> {
@@ -181,7 +220,10 @@ void SnapshotFetcher::move_in(const FetchPtr& fetch) {
   const LogIndex index = fetch->snapshot.position.index;
   const bool useful = replica.health == Health::damaged ? index >= replica.base.position.index
                                                         : wants_snapshot(replica) && index > replica.raft.commit();
-  if (!useful) return finish(fetch, {});
+  if (!useful || replica.raft.state().set_aside) return finish(fetch, {});
+  if (replica.raft.contradicts(fetch->snapshot.position)) {
+    return finish(fetch, fail(Code::conflict, "forked", "that copy has another history"));
+  }
   if (replica.busy || replica.applying) {
     env_.loop.start_timer(env_.limits.election_stagger, [this, fetch] { move_in(fetch); });
     return;

@@ -35,6 +35,8 @@ class SnapshotFetcher {
     std::uint32_t file = 0;
     std::uint64_t offset = 0;
     std::uint64_t chunk_bytes = 0;  // Of the last one that arrived.
+    std::uint64_t most_bytes = UINT64_MAX;
+    unsigned failed_reads = 0;  // In a row.
     std::shared_ptr<File> out;
     Instant started;
     bool shrinks = false;     // The copy is at most half of what it replaces.
@@ -47,9 +49,11 @@ class SnapshotFetcher {
   bool has_turn(GroupId group) const;
   NodeId choose_source(const Replica& replica, unsigned tries);
   void start(Replica& replica, NodeId source);
+  void open(const FetchPtr& fetch);
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
   void admit(const FetchPtr& fetch);
+  bool may_read_again(Fetch& fetch, const Error& cause) const;
   void next_chunk(const FetchPtr& fetch);
   void move_in(const FetchPtr& fetch);
   void install(const FetchPtr& fetch);

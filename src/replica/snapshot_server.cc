@@ -30,7 +30,8 @@ SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& 
 
 void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::Reply> done) {
   Replica* replica = groups_.find(request.group);
-  if (!replica || replica->health != Health::ready || replica->applied < request.at_least) {
+  if (!replica || replica->health != Health::ready || replica->applied < request.at_least ||
+      replica->raft.state().set_aside) {
     return done(fail(Code::unavailable, "no_copy", "node {} has no such copy of group {}", env_.self, request.group));
   }
   const Reader reader{request.backup ? NodeId() : from, request.backup.value_or(0), request.group};
@@ -101,8 +102,10 @@ void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {
   loan.read = true;
   if (loan.reader.node) tails_.prolong(loan.replica->id, loan.reader.node);
   const std::uint64_t file_bytes = loan.offer.base.checkpoint.files[request.file].size_bytes;
-  const std::uint64_t size_bytes =
-      std::min(file_bytes - std::min(file_bytes, request.offset), env_.limits.transfer_chunk_bytes);
+  // Each reader's turn comes within a second, however low the rate is.
+  const std::uint64_t share_bytes = std::max<std::uint64_t>(env_.limits.snapshot_bytes_per_second / loans_.size(), 1);
+  const std::uint64_t size_bytes = std::min({file_bytes - std::min(file_bytes, request.offset),
+                                             env_.limits.transfer_chunk_bytes, share_bytes, request.most_bytes});
   sent_bytes_.Increment(static_cast<double>(size_bytes));
   const Instant now = env_.loop.now();
   loan.used_at = std::max(now, next_read_at_);
