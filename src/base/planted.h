@@ -15,6 +15,7 @@ enum class PlantedFault : std::uint8_t {
   second_result,
   no_floor,
   stale_slice,
+  outdated_leader,
 };
 
 #ifdef TH_PLANTED

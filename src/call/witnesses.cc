@@ -32,9 +32,10 @@ void Witnesses::take(const Testimony& testimony) {
     if (leads && std::pair(entry.term, testimony.poll) > std::pair(slot.latest.term, slot.led)) {
       if (entry.term != slot.latest.term) slot.former = std::exchange(slot.latest, {entry.term});
       slot.led = testimony.poll;
+      slot.leader = entry.leader;
       slot.voters = std::move(entry.voters);
     }
-    note(slot, {terms->witness, entry.term, testimony.poll});
+    note(slot, {terms->witness, entry.term, testimony.poll, entry.leader});
     count(slot);
   }
 }
@@ -59,7 +60,8 @@ void Witnesses::count(Slot& slot) {
     const PollId poll = std::min(candidate.poll, slot.led);
     if (poll <= slot.latest.confirmed) continue;
     const auto agrees = [&](const Word& word) {
-      return word.poll >= poll && word.term <= slot.latest.term && contains(slot.voters, word.witness);
+      const bool follows = word.leader == slot.leader || planted(PlantedFault::outdated_leader);
+      return follows && word.poll >= poll && word.term <= slot.latest.term && contains(slot.voters, word.witness);
     };
     if (2 * std::ranges::count_if(slot.words, agrees) > std::ssize(slot.voters)) slot.latest.confirmed = poll;
   }

@@ -15,6 +15,9 @@ namespace th {
 //
 // Say A leads in term 5 with voters {A, B, C}. Its report of poll 9 passes once A and C have said "5" in poll 9. Had B
 // been elected in term 6 before the call, C would have voted for it and said "6".
+//
+// A witness also names the leader that it follows, in the generation that it knows, and counts only for that one. In a
+// round it would ignore a leader whose folder has since run elsewhere, and so it must here.
 class Witnesses {
  public:
   // `release` gets each report back, and whether it passed. It may call hold().
@@ -35,6 +38,7 @@ class Witnesses {
     Member witness;
     Term term;
     PollId poll;
+    Incarnation leader;
   };
   struct Reign {
     Term term;
@@ -44,6 +48,7 @@ class Witnesses {
     Reign latest;  // In which a node said that it leads.
     Reign former;  // For reports that were slower than a hand-over.
     PollId led;    // The latest poll in which the latest leader named its voters.
+    Incarnation leader;
     std::vector<Member> voters;
     std::vector<Word> words;  // The latest of each witness.
   };

@@ -98,6 +98,15 @@ void Disk::restore(const Image& image) {
   damaged_keys_.clear();
 }
 
+void Disk::swap_contents(Disk& other) {
+  std::swap(names_, other.names_);
+  std::swap(durable_names_, other.durable_names_);
+  std::swap(name_changes_, other.name_changes_);
+  std::swap(pairs_, other.pairs_);
+  std::swap(undo_batches_, other.undo_batches_);
+  std::swap(damaged_keys_, other.damaged_keys_);
+}
+
 void Disk::NameChange::apply_to(Names& names) const {
   for (const std::string& path : erased) names.erase(path);
   for (const auto& [path, inode] : added) names[path] = inode;

@@ -57,6 +57,8 @@ class Disk {
   // Both are for a disk whose process is down.
   void restore(const Image& image);
   void wipe() { restore({}); }
+  // Exchanges all that the two hold, with the files that are open in it. Views stay with their Disk.
+  void swap_contents(Disk& other);
 
  private:
   friend class DiskFile;

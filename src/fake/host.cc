@@ -46,6 +46,32 @@ void Host::move_back(const Machine& original) {
   boot_memory_.restore(original.boot_memory);
 }
 
+void Host::freeze_and_copy() {
+  TH_CHECK(up() && !frozen_);
+  frozen_ = std::make_unique<Frozen>();
+  frozen_->process = std::exchange(running_, nullptr);
+  paused_ = false;
+  frozen_->disk.restore(disk_.copy());
+  disk_.swap_contents(frozen_->disk);
+  boot_memory_.swap_contents(frozen_->boot_memory);
+}
+
+void Host::thaw_original() {
+  crash();
+  const std::unique_ptr<Frozen> frozen = std::move(frozen_);
+  disk_.swap_contents(frozen->disk);
+  boot_memory_.swap_contents(frozen->boot_memory);
+  running_ = frozen->process;
+  powered_ = true;
+  wake();
+}
+
+void Host::discard_original() {
+  Process* const process = std::exchange(frozen_, nullptr)->process;
+  process->end();
+  world_.after(0us, [process] { process->clean_up(); });
+}
+
 void Host::resume() {
   paused_ = false;
   wake();

@@ -75,6 +75,11 @@ class Host {
   };
   Machine move_to_copy();
   void move_back(const Machine& original);
+  // Freezes the process, and leaves the host down with a copy of its disk on another machine. There can be one such.
+  void freeze_and_copy();
+  // Crashes whatever runs on the copy, and lets the frozen process go on with its own disk.
+  void thaw_original();
+  void discard_original();
   // Why the last process called Env::halt, which acts like a crash.
   const std::optional<Error>& halted() const { return halted_; }
 
@@ -106,6 +111,12 @@ class Host {
     bool cuts_power;
   };
 
+  struct Frozen {
+    Process* process = nullptr;
+    Disk disk{0};
+    Disk boot_memory{0};
+  };
+
   Process* process() const { return running_; }
   Duration clock() const;
   Duration wall_clock() const { return wall_origin_ + clock(); }
@@ -121,6 +132,7 @@ class Host {
   Disk boot_memory_;
   std::vector<std::unique_ptr<Process>> processes_;
   Process* running_ = nullptr;
+  std::unique_ptr<Frozen> frozen_;
   bool powered_ = true;
   bool paused_ = false;
   bool inside_process_ = false;  // The process is ending itself, so its objects are still in use.

@@ -154,7 +154,7 @@ bool Process::admit(Scheduler::EventId id, std::int64_t tag) {
   const bool timer = tag >= 0;
   const Duration early = timer ? Duration(tag) - host_.clock() : 0us;
   const bool stalled = tag <= kFirstPoolTag && host_.stalled(static_cast<Pool>(kFirstPoolTag - tag));
-  if (host_.paused() || stalled || (early > 0us && host_.clock_frozen())) {
+  if (host_.paused() || host_.process() != this || stalled || (early > 0us && host_.clock_frozen())) {
     (timer ? held_timers_ : held_events_).push_back(id);
     return false;
   }

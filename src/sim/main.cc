@@ -77,7 +77,8 @@ void declare_options(CLI::App& app, Options& options) {
                                                  {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
                                                  {"second_result", PlantedFault::second_result},
                                                  {"no_floor", PlantedFault::no_floor},
-                                                 {"stale_slice", PlantedFault::stale_slice}};
+                                                 {"stale_slice", PlantedFault::stale_slice},
+                                                 {"outdated_leader", PlantedFault::outdated_leader}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_fault = bugs.at(name); }, "Switch a bug on")
       ->check(CLI::IsMember(bugs));

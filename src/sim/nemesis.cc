@@ -36,6 +36,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"roll_back", &Nemesis::roll_back},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
           {"move_and_return", &Nemesis::move_and_return},
+          {"outdate_leader", &Nemesis::outdate_leader},
           {"flip_bit", &Nemesis::flip_bit},
           {"lose_part_of_disk", &Nemesis::lose_part_of_disk},
           {"transfer_leadership", &Nemesis::transfer_leadership},

@@ -76,6 +76,11 @@ class Nemesis {
   void flip_bit();
   void lose_part_of_disk();
 
+  // nemesis_twin.cc
+  struct Twins;
+  void outdate_leader();
+  void wake_original(Twins& twins);
+
   // nemesis_operator.cc
   void transfer_leadership();
   void restart_gracefully();

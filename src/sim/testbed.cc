@@ -98,6 +98,14 @@ Result<> Testbed::start(NodeId id) {
   return {};
 }
 
+Task Testbed::freeze_and_copy(NodeId id) {
+  host(id).freeze_and_copy();
+  return [this, id, original = running_.at(id)] {
+    host(id).thaw_original();
+    running_[id] = original;
+  };
+}
+
 Node* Testbed::node(NodeId id) { return id && host(id).up() ? running_[id].node : nullptr; }
 
 NodeOptions Testbed::options_for(NodeId id) const {

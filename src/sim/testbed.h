@@ -45,6 +45,8 @@ class Testbed {
   void retire(NodeId id);
   // Boots the node unless it runs or is retired. If its disk refuses, it stays down and the error is returned.
   Result<> start(NodeId id);
+  // See fake::Host. Returns what lets the original go on.
+  Task freeze_and_copy(NodeId id);
   // Null while the node is down.
   Node* node(NodeId id);
 
