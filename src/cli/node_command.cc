@@ -34,10 +34,18 @@ void add_setting(CLI::App& command, const Setting& setting, NodeArguments& argum
   std::ranges::replace(flag, '_', '-');
   const auto note = [&](const std::string& value) { arguments.settings.emplace_back(setting.name, value); };
   if (setting.kind == Setting::Kind::on_off) {
-    command.add_flag_callback(flag, [note] { note("true"); }, std::string(setting.help));
+    command.add_flag_callback(
+        flag, [note] { note("true"); }, std::string(setting.help));
   } else {
     command.add_option_function<std::string>(flag, note, std::string(setting.help));
   }
+}
+
+Result<> run(NodeConfig config) {
+  Result<> outcome = run_node(std::move(config));
+  if (outcome || exit_status_of(outcome.error()) == 1) return outcome;
+  fmt::print(stderr, "tallyhost: {}\n", outcome.error().detail);
+  throw CLI::RuntimeError(exit_status_of(outcome.error()));
 }
 
 }  // namespace
@@ -51,7 +59,7 @@ void add_node_command(CLI::App& app) {
   command.add_flag("--show-config", arguments->show_config, "Print every limit as it would apply, and exit");
   on_run(command, [arguments]() -> Result<> {
     NodeConfig config = TH_TRY(configured(*arguments));
-    if (!arguments->show_config) return run_node(std::move(config));
+    if (!arguments->show_config) return run(std::move(config));
     fmt::print("{}", limits_as_toml(config.limits));
     return {};
   });

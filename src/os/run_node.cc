@@ -8,6 +8,7 @@
 #include "node/node.h"
 #include "os/boot_memory.h"
 #include "os/control_group.h"
+#include "os/data_folder.h"
 #include "os/http_server.h"
 #include "os/logging.h"
 #include "os/memory_watch.h"
@@ -43,6 +44,7 @@ Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
     resources.client_tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::clients));
   }
   resources.lock = TH_TRY(lock_data_folder(config.data_dir));
+  TH_TRY(claim_data_folder(config.data_dir, config.id));
   const Digest node = sign(resources.credentials.secret, fmt::format("tallyhost node {}", config.id));
   resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir, node));
   resources.clients = TH_TRY(Listener::bind(loop, config.listen));
@@ -77,7 +79,7 @@ void fit_connections(Limits& limits) {
 [[noreturn]] void halt(const Error& cause) {
   log::error("halting: {}", cause.detail);
   finish_logging();
-  _exit(1);
+  _exit(exit_status_of(cause));
 }
 
 // The real Env, and a node on it. Members are destroyed from the last to the first, once no thread runs.
@@ -118,6 +120,8 @@ class Runtime {
     const MemoryWatch memory(memory_bytes, metrics_);
     const StopSignal signal(loop_, [this] { stop(); });
     node_ = TH_TRY(Node::open(env_, options));
+    // A full disk must not keep a node from starting. Its log still tells whose the folder is.
+    if (const Result<> marked = mark_data_folder(disk_, env_.self); !marked) log::warn("{}", marked.error().detail);
     // Only now: during recovery, a refusal sends peers and clients elsewhere at once, where a queue would hold them.
     for (Listener* const listener : listeners_) TH_TRY(listener->listen());
     server_.start(node_->http());
@@ -150,6 +154,8 @@ class Runtime {
 };
 
 }  // namespace
+
+int exit_status_of(const Error& cause) { return cause.reason == kWrongFolder ? 2 : 1; }
 
 Result<> run_node(NodeConfig config) {
   std::ignore = std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs must not end a node.
