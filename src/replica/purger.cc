@@ -1,6 +1,8 @@
 #include "replica/purger.h"
 
 #include "base/limits.h"
+#include "base/log.h"
+#include "replica/cleared_ranges.h"
 
 namespace th::replica {
 namespace {
@@ -17,9 +19,10 @@ std::unexpected<Error> interrupted(GroupId group) {
   return fail(Code::unavailable, "no_copy", "group {} is being copied or repaired here", group);
 }
 
-Result<> remove_set_aside(FileSystem& disk) {
-  for (const char* name : kSetAside) TH_TRY(disk.remove(name));
-  return disk.sync_folder("");
+Result<> remove_leftovers(Env& env) {
+  TH_TRY(forget_cleared_ranges(env.key_values));
+  for (const char* name : kSetAside) TH_TRY(env.disk.remove(name));
+  return env.disk.sync_folder("");
 }
 
 }  // namespace
@@ -132,7 +135,7 @@ void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
     if (!waited) return purge->done(std::move(waited));
     // The files go with the batch that records the drop.
     store_.after_sync([this, purge] {
-      offload(env_, Pool::storage, [&disk = env_.disk] { return remove_set_aside(disk); }, std::move(purge->done));
+      offload(env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
     });
   });
 }
@@ -145,6 +148,10 @@ void Purger::tick() {
   if (env_.loop.now() < close_at_) return;
   close_at_ = env_.loop.now() + between_cuts(env_.limits);
   store_.condemn(std::exchange(closed_segment_, store_.close_segment()));
+  env_.executor.post(Pool::storage, [&store = env_.key_values] {
+    if (const Result<> forgotten = forget_cleared_ranges(store); !forgotten)
+      log::warn("results that have left stay on the disk for now: {}", forgotten.error().detail);
+  });
   for (const auto& [id, replica] : groups_.all()) {
     if (replica->health == Health::ready && replica->applied > replica->base.position.index)
       checkpoints_.request(*replica);

@@ -72,8 +72,16 @@ struct Publish {
 // does one from below the floor, with the reason kSuperseded.
 using PublishOutcome = Result<std::optional<StoredResult>>;
 
-// Each is committed before the Publish that counts it, and expires with its call, published or not.
+// Each is committed before the Publish that counts it, and expires with its call. Until then it is loose, and the next
+// EraseResult in its group takes it, since it may be of an earlier attempt at the same answer.
 struct StorePiece {
+  CallId id;
+  std::uint32_t number = 0;
+  Bytes bytes;
+};
+
+// The same in the logs of format 2, which must replay as they first applied. It is never loose.
+struct UnlistedPiece {
   CallId id;
   std::uint32_t number = 0;
   Bytes bytes;
@@ -102,6 +110,7 @@ struct EraseResult {
 // The call may have used a replaced service, and must start again at the group's leader.
 inline constexpr const char* kSuperseded = "superseded";
 
-using ResultCommand = std::variant<Publish, AgeResults, RestoreStep, RaiseFloor, StorePiece, EraseResult>;
+using ResultCommand =
+    std::variant<Publish, AgeResults, RestoreStep, RaiseFloor, UnlistedPiece, EraseResult, StorePiece>;
 
 }  // namespace th

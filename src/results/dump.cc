@@ -1,6 +1,7 @@
 #include "results/dump.h"
 
 #include "base/limits.h"
+#include "env/disk_faults.h"
 #include "replica/room.h"
 
 namespace th::results {
@@ -70,7 +71,7 @@ Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(FileSystem& disk, co
                                                             const std::string& folder, const CheckpointFile& file) {
   const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder, file.name); };
   const Result<Bytes> bytes = read_file(disk, folder + "/" + file.name);
-  if (!bytes && bytes.error().code == Code::io) return std::unexpected(bytes.error());
+  if (!bytes && only_unreadable(bytes.error())) return std::unexpected(bytes.error());
   if (!bytes || checksum(*bytes) != file.sum) return damaged();
   std::vector<std::pair<Bytes, Bytes>> records;
   for (abi::Reader reader(*bytes); !reader.rest().empty();) {

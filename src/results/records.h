@@ -7,12 +7,18 @@
 // What a result group keeps in the key-value store. docs/formats/results.md describes it.
 namespace th::results {
 
-inline constexpr std::uint32_t kFormat = 2;
+inline constexpr std::uint32_t kFormat = 3;
 
 // Under an idempotency key. Once the result has expired, it is the tombstone.
 struct KeyRecord {
   Digest fingerprint{};
   CallOrder call;
+};
+
+// The pieces of a call that has not published.
+struct LoosePieces {
+  CallOrder call;
+  std::uint32_t count = 0;
 };
 
 // Written with every batch.
@@ -23,6 +29,8 @@ struct Progress {
   std::uint64_t keys_written = 0;  // Less those swept. It only paces the sweep.
   std::uint64_t restored_steps = 0;
   std::uint64_t catalog_floor = 0;
+  std::vector<LoosePieces> loose;  // Ascending.
+  CallOrder dropped_through;       // Calls up to here may have lost pieces, and can publish none.
 };
 
 // Checkpoint::meta.
@@ -69,7 +77,7 @@ class Keys {
   }
 
  private:
-  static_assert(kResultGroups < 128);
+  static_assert(kResultGroups < 127);
   Bytes prefix_;
 };
 

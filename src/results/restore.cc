@@ -12,6 +12,7 @@ Result<Term> cut_results(FileSystem& disk, const std::string& folder, GroupId gr
   std::uint64_t step_bytes = 0;
   Retention retention;
   Progress progress;
+  Bytes last_result = keys.result({});
   for (const CheckpointFile& file : checkpoint.files) {
     for (auto& [key, value] : TH_TRY(read_dump_file(disk, keys, folder, file))) {
       if (key == keys.retention()) retention = TH_TRY(decode<Retention>(value));
@@ -22,6 +23,10 @@ Result<Term> cut_results(FileSystem& disk, const std::string& folder, GroupId gr
         step_bytes = 0;
       }
       step_bytes += key.size() + value.size();
+      // A result's pieces follow it. Those of a call that never published stay behind.
+      const bool is_piece = key.starts_with(keys.results_begin()) && key.size() > last_result.size();
+      if (is_piece && !key.starts_with(last_result)) continue;
+      if (key.starts_with(keys.results_begin()) && !is_piece) last_result = key;
       step.records.emplace_back(std::move(key), std::move(value));
     }
   }

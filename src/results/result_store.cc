@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/planted.h"
 #include "base/stored.h"
+#include "replica/cleared_ranges.h"
 #include "results/restore.h"
 
 namespace th {
@@ -17,7 +18,11 @@ namespace {
 using results::CheckpointMeta;
 using results::get_record;
 using results::KeyRecord;
+using results::LoosePieces;
 using results::Progress;
+
+// They are written with every batch. A group has a few at a time, and one more for each attempt that failed.
+constexpr std::size_t kMostLoose = 64;
 
 // Freeing the room of expired results needs some room itself, and may fail. Each try leaves a small file.
 constexpr Duration kReclaimRetry = 30s;
@@ -72,6 +77,10 @@ class ResultStore::Batch {
                                                   std::bind_front(&Batch::restore, this));
     }
     if (auto* const piece = std::get_if<StorePiece>(&decoded)) {
+      TH_TRY(store_piece(std::move(*piece)));
+      return Bytes();
+    }
+    if (auto* const piece = std::get_if<UnlistedPiece>(&decoded)) {
       const CallOrder call = order_of(piece->id);
       if (call > retention.results.passed) put(store_.keys_.piece(call, piece->number), std::move(piece->bytes));
       return Bytes();
@@ -84,6 +93,7 @@ class ResultStore::Batch {
     ageing = std::get<AgeResults>(decoded);
     retention.age(*ageing, progress.newest);
     retention_changed_ = true;
+    std::erase_if(progress.loose, [&](const LoosePieces& pieces) { return pieces.call <= retention.results.passed; });
     return Bytes();
   }
 
@@ -110,6 +120,35 @@ class ResultStore::Batch {
     return encode(PublishOutcome(fail(Code::unavailable, "replayed", "the command was applied before a restart")));
   }
 
+  Result<> store_piece(StorePiece piece) {
+    const CallOrder call = order_of(piece.id);
+    if (call <= std::max(retention.results.passed, progress.dropped_through)) return {};
+    // A late copy must not bring back a piece of a result that was erased.
+    if (call <= progress.newest && TH_TRY(get<StoredResult>(store_.keys_.result(call)))) return {};
+    auto loose = std::ranges::lower_bound(progress.loose, call, {}, &LoosePieces::call);
+    if (loose == progress.loose.end() || loose->call != call) loose = progress.loose.insert(loose, {call});
+    loose->count = std::max(loose->count, piece.number + 1);
+    put(store_.keys_.piece(call, piece.number), std::move(piece.bytes));
+    if (progress.loose.size() > kMostLoose) drop_loose(progress.loose.front().call);
+    return {};
+  }
+
+  void drop_loose(CallOrder through) {
+    for (; !progress.loose.empty() && progress.loose.front().call <= through;
+         progress.loose.erase(progress.loose.begin())) {
+      const auto [call, count] = progress.loose.front();
+      blank_pieces(call, count);
+      progress.dropped_through = call;
+    }
+  }
+
+  // Also has the store's files rewritten without what the call had.
+  void blank_pieces(CallOrder call, std::uint32_t count) {
+    for (std::uint32_t piece = 0; piece < count; ++piece) put(store_.keys_.piece(call, piece), {});
+    put(store_.keys_.erasures_begin() + store_.keys_.result(call), {});
+    erased = true;
+  }
+
   Result<PublishOutcome> publish(const Publish& command) {
     const results::Keys& keys = store_.keys_;
     const CallOrder call = order_of(command.result.id);
@@ -117,8 +156,9 @@ class ResultStore::Batch {
       const auto record = TH_TRY(get<KeyRecord>(keys.key_record(command.key->key)));
       if (record && record->call > retention.tombstones.passed) {
         TH_PROBE("results: a second publication under a key");
-        return answer_for(store_.group_, *command.key, *record, retention.results.passed,
-                          TH_TRY(get<StoredResult>(keys.result(record->call))));
+        auto first = TH_TRY(get<StoredResult>(keys.result(record->call)));
+        if (first && first->erased() && command.result.pieces) drop_loose(call);
+        return answer_for(store_.group_, *command.key, *record, retention.results.passed, std::move(first));
       }
     }
     if (call <= retention.results.passed) {
@@ -132,7 +172,10 @@ class ResultStore::Batch {
       TH_PROBE("results: a publication from below the floor");
       return PublishOutcome(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
     }
+    if (command.result.pieces && call <= progress.dropped_through)
+      return PublishOutcome(fail(Code::unavailable, "pieces_dropped", "an erasure took the unfinished answer"));
 
+    std::erase_if(progress.loose, [&](const LoosePieces& pieces) { return pieces.call == call; });
     if (call <= progress.newest) retention_changed_ |= retention.results.exclude(call);
     progress.newest = std::max(progress.newest, call);
     put(keys.result(call), encode(command.result));
@@ -148,17 +191,17 @@ class ResultStore::Batch {
     const CallOrder call = order_of(command.id);
     const Bytes key = store_.keys_.result(call);
     if (call <= retention.tombstones.passed) return Result<>(no_result());
+    std::uint32_t pieces = 0;
     if (call > retention.results.passed) {
       const auto stored = TH_TRY(get<StoredResult>(key));
       if (!stored || stored->principal != command.owner.value_or(stored->principal)) return Result<>(no_result());
       put(key, encode(StoredResult{.id = stored->id, .principal = stored->principal, .response = {.status = 0}}));
-      for (std::uint32_t piece = 0; piece < stored->pieces.value_or(Pieces()).count; ++piece)
-        put(store_.keys_.piece(call, piece), {});
+      pieces = stored->pieces.value_or(Pieces()).count;
     } else if (command.owner) {
       return Result<>();  // Whose it was is not known any more, and a rewrite of files is not for everyone to ask.
     }
-    put(store_.keys_.erasures_begin() + key, {});
-    erased = true;
+    blank_pieces(call, pieces);
+    if (!progress.loose.empty()) drop_loose(progress.loose.back().call);
     return Result<>();
   }
 
@@ -322,7 +365,8 @@ Result<> ResultStore::clear() {
     return false;
   });
   if (scanned && empty) return {};
-  TH_TRY(env_.key_values.erase_range(keys_.begin(), keys_.end()));
+  // They may hold a result that was erased elsewhere, or will be.
+  TH_TRY(replica::clear_range(env_.key_values, keys_.begin(), keys_.end()));
   if (!TH_TRY(disk_is_short())) return {};
   // What replaces them may need their room.
   TH_TRY(env_.key_values.flush());
@@ -345,7 +389,8 @@ bool ResultStore::keeps_more_than(std::uint64_t size_bytes) const {
 
 void ResultStore::discard() {
   show({});
-  std::ignore = clear();  // What a failure leaves is cleared if the group ever comes back.
+  // What a failure leaves is cleared if the group ever comes back, and rewritten by the next purge.
+  if (clear() && !disk_is_short().value_or(true)) std::ignore = replica::forget_cleared_ranges(env_.key_values);
 }
 
 Result<std::vector<Bytes>> ResultStore::apply(std::span<const Command> commands) {

@@ -156,6 +156,26 @@ TEST_F(Results, N1PiecesAreReadThroughTheirResultAndExpireWithOrWithoutOne) {
   EXPECT_EQ(a.reports->damage, 0);
 }
 
+TEST_F(Results, AnErasureTakesThePiecesOfAttemptsThatNeverPublished) {
+  const auto piece = [](std::uint64_t serial) { return encode(ResultCommand(StorePiece{id(serial), 0, "secret"})); };
+  const auto head = [](std::string_view name, std::uint64_t serial) {
+    return encode(ResultCommand(Publish{.key = key(name), .result = {.id = id(serial), .pieces = Pieces{1}}}));
+  };
+  const auto secrets = [&] {
+    return std::ranges::count_if(a.host.disk().copy().pairs, [](const auto& pair) { return pair.second == "secret"; });
+  };
+  a.run({piece(1), piece(2), head("k", 2), piece(3), head("other", 3), piece(4)});
+  const Bytes erasure = encode(ResultCommand(EraseResult{id(2)}));
+  a.log.push_back(erasure);
+  ASSERT_TRUE(a.store->apply(std::array{Command{LogIndex(a.log.size()), erasure}}));
+  EXPECT_EQ(secrets(), 1);
+  // Late copies, an attempt that began before the erasure, and a call that lost its piece to it.
+  EXPECT_THAT(a.run({piece(1), piece(2), head("third", 4), piece(5), head("k", 5)}),
+              ElementsAre("pieces_dropped", "result_expired"));
+  EXPECT_EQ(secrets(), 1);
+  EXPECT_EQ(a.store->read(id(3), 0)->response.body, "secret");
+}
+
 TEST_F(Results, ReplayOverAStoreThatIsAheadAgesNothingTwice) {
   a.run({publish(key("k"), 1, "first"), age(0s)});
   const Checkpoint checkpoint = a.checkpoint();
