@@ -2,6 +2,7 @@
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
+#include "base/contains.h"
 #include "cluster/ask_all.h"
 #include "cluster/proposer.h"
 
@@ -9,16 +10,42 @@ namespace th {
 namespace {
 
 constexpr Duration kAskTimeout = 5s;
-constexpr Duration kPurgeTimeout = 6h;  // A node may have to rewrite all its blocks. One that dies fails at once.
+constexpr Duration kPurgeTimeout =
+    6h;  // A node may have to rewrite all its blocks. One that falls silent fails sooner.
+constexpr Duration kWatchInterval = 1s;
+
+// While it stays the same, a node has taken in no files from another.
+struct CopyStamp {
+  std::uint64_t run = 0;  // Random, and new for each process.
+  std::uint64_t restores = 0;
+  bool operator==(const CopyStamp&) const = default;
+};
 
 struct PurgeFiles {
   static constexpr MessageKind kKind{811, Lane::calls};
-  using Reply = void;
+  using Reply = CopyStamp;        // From before it began.
   std::vector<LogIndex> through;  // By GroupId.
 };
 
+struct AskCopyStamp {
+  static constexpr MessageKind kKind{819, Lane::calls};
+  using Reply = CopyStamp;
+};
+
+// A node on a new disk would take its replicas from peers that have not been purged yet.
+Result<> check_has_replicas(const ApiParts& parts) {
+  const Catalog& catalog = *parts.cluster.catalog();
+  const std::vector<GroupId> held = parts.replicas.groups();
+  const std::set<GroupId> sorted(held.begin(), held.end());
+  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
+    if (contains(catalog.placement[group.value], parts.env.self) && !sorted.contains(group))
+      return fail(Code::unavailable, "no_copy", "it has yet to get its copy of group {}", group);
+  }
+  return {};
+}
+
 // One purge. It learns from each group's leader how far the log is committed, which covers every acknowledged delete,
-// and has every node purge its files through there.
+// and has every node purge its files through there. It succeeds if, once all are done, none has taken a copy meanwhile.
 class Purge : public std::enable_shared_from_this<Purge> {
  public:
   Purge(ApiParts& parts, Done<Unheard> done) : parts_(parts), done_(std::move(done)) {}
@@ -76,12 +103,44 @@ class Purge : public std::enable_shared_from_this<Purge> {
       if (!reply) unheard_.push_back(node);
     }
     cluster::ask_all(parts_.bus, catalog_->current_nodes(), PurgeFiles{through_}, kPurgeTimeout,
-                     [self = shared_from_this()](const auto& replies) { self->done_(self->conclude(replies)); });
+                     [self = shared_from_this()](auto replies) {
+                       self->purged_ = std::move(replies);
+                       self->ask_stamps();
+                     });
+    watch();
   }
 
-  Result<Unheard> conclude(const cluster::Replies<PurgeFiles>& replies) const {
+  // A frozen process keeps its connections, so only a question with a short timeout notices it.
+  void watch() {
+    parts_.env.loop.start_timer(kWatchInterval, [self = shared_from_this()] {
+      if (self->purged_.empty()) self->ask_stamps();
+    });
+  }
+
+  void ask_stamps() {
+    if (!done_) return;
+    cluster::ask_all(parts_.bus, catalog_->current_nodes(), AskCopyStamp{}, 2 * kAskTimeout,
+                     [self = shared_from_this(), last = !purged_.empty()](const auto& stamps) {
+                       if (!self->done_) return;
+                       if (last) return std::exchange(self->done_, nullptr)(self->conclude(stamps));
+                       const Result<> heard = all_answered(stamps);
+                       heard ? self->watch() : std::exchange(self->done_, nullptr)(std::unexpected(heard.error()));
+                     });
+  }
+
+  static Result<> all_answered(const std::map<NodeId, Result<CopyStamp>>& replies) {
     for (const auto& [node, reply] : replies) {
       if (!reply) return fail(Code::unavailable, "not_everywhere", "node {}: {}", node, reply.error().detail);
+    }
+    return {};
+  }
+
+  Result<Unheard> conclude(const cluster::Replies<AskCopyStamp>& stamps) const {
+    TH_TRY(all_answered(purged_));
+    TH_TRY(all_answered(stamps));
+    for (const auto& [node, stamp] : stamps) {
+      if (*stamp != *purged_.at(node))
+        return fail(Code::unavailable, "not_everywhere", "node {} has restarted or copied a replica meanwhile", node);
     }
     const Catalog& now = *parts_.cluster.catalog();
     const bool stayed =
@@ -96,13 +155,21 @@ class Purge : public std::enable_shared_from_this<Purge> {
   std::size_t unfenced_ = 0;
   std::optional<GroupId> failed_group_;
   Unheard unheard_;
+  cluster::Replies<PurgeFiles> purged_;  // Empty until all have answered.
 };
 
 }  // namespace
 
 void serve_purges(ApiParts& parts) {
-  parts.bus.serve<PurgeFiles>([&parts](NodeId /*from*/, PurgeFiles request, Done<> done) {
-    parts.replicas.purge(std::move(request.through), std::move(done));
+  const auto stamp = [&parts, run = parts.env.loop.random()] { return CopyStamp{run, parts.replicas.restores()}; };
+  parts.bus.serve<AskCopyStamp>(
+      [stamp](NodeId /*from*/, AskCopyStamp /*request*/, Done<CopyStamp> done) { done(stamp()); });
+  parts.bus.serve<PurgeFiles>([&parts, stamp](NodeId /*from*/, PurgeFiles request, Done<CopyStamp> done) {
+    if (Result<> whole = check_has_replicas(parts); !whole) return done(std::unexpected(std::move(whole).error()));
+    parts.replicas.purge(std::move(request.through),
+                         [before = stamp(), done = std::move(done)](Result<> purged) mutable {
+                           purged ? done(before) : done(std::unexpected(std::move(purged).error()));
+                         });
   });
 }
 

@@ -2,14 +2,22 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
+
+#include "env/disk_faults.h"
 
 namespace th {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A free inode stands for this much room, so the default reserve keeps 256 of them and `status` warns at 1,280.
+constexpr std::uint64_t kBytesForAnInode = 1_MiB;
+constexpr int kMostRemovals = 100;
 
 class PosixFile final : public File {
  public:
@@ -23,8 +31,12 @@ class PosixFile final : public File {
 
   Result<> read(std::uint64_t offset, std::span<char> out) const override {
     while (!out.empty()) {
-      const ssize_t count =
-          TEMP_FAILURE_RETRY(pread(descriptor_.get(), out.data(), out.size(), static_cast<off_t>(offset)));
+      ssize_t count = 0;
+      const bool bad = stays_refused([&] {
+        count = TEMP_FAILURE_RETRY(pread(descriptor_.get(), out.data(), out.size(), static_cast<off_t>(offset)));
+        return count < 0 && errno == EIO;
+      });
+      if (bad) return fail(Code::corrupt, kBadSector, "cannot read {} at byte {}: Input/output error", path_, offset);
       if (count < 0) return system_failure("read", path_, errno);
       if (count == 0) return fail(Code::corrupt, "short_file", "{} ends before byte {}", path_, offset + out.size());
       out = out.subspan(count);
@@ -72,10 +84,19 @@ Result<> sync_names(const fs::path& folder) {
 }  // namespace
 
 std::unexpected<Error> system_failure(std::string_view verb, const fs::path& path, int number) {
+  const bool shortage = number == EMFILE || number == ENFILE || number == ENOMEM;
   const auto [code, reason] = number == ENOENT                       ? std::pair(Code::not_found, "no_file")
                               : number == ENOSPC || number == EDQUOT ? std::pair(Code::disk_full, "disk_full")
-                                                                     : std::pair(Code::io, "io");
+                                                                     : std::pair(Code::io, shortage ? kShortage : "io");
   return fail(code, reason, "cannot {} {}: {}", verb, path.string(), std::generic_category().message(number));
+}
+
+bool stays_refused(absl::FunctionRef<bool()> is_refused) {
+  for (const Duration pause : {10ms, 100ms, 400ms}) {
+    if (!is_refused()) return false;
+    std::this_thread::sleep_for(pause);
+  }
+  return is_refused();
 }
 
 Descriptor::~Descriptor() {
@@ -122,20 +143,27 @@ Result<> PosixFiles::rename(const std::string& from, const std::string& to) {
   return {};
 }
 
+// remove_all() gives up when another thread removes or adds a file under it.
 Result<> PosixFiles::remove(const std::string& path) {
   std::error_code error;
-  fs::remove_all(at(path), error);
-  if (error && error.value() != ENOENT) return system_failure("remove", at(path), error.value());
-  return {};
+  for (int attempt = 0; attempt < kMostRemovals; ++attempt) {
+    fs::remove_all(at(path), error);
+    if (!error) return {};
+    if (error.value() != ENOENT && error.value() != ENOTEMPTY) break;
+    if (std::error_code absent; fs::symlink_status(at(path), absent).type() == fs::file_type::not_found) return {};
+  }
+  return system_failure("remove", at(path), error.value());
 }
 
 Result<> PosixFiles::sync_folder(const std::string& folder) { return sync_names(at(folder)); }
 
 Result<std::uint64_t> PosixFiles::free_bytes() {
-  std::error_code error;
-  const fs::space_info space = fs::space(root_, error);
-  if (error) return system_failure("measure", root_, error.value());
-  return space.available;
+  struct statvfs disk{};
+  if (statvfs(root_.c_str(), &disk) != 0) return system_failure("measure", root_, errno);
+  const std::uint64_t size_bytes = disk.f_bavail * disk.f_frsize;
+  // Some file systems have no fixed number of inodes, and report none.
+  const bool short_of_inodes = disk.f_files != 0 && disk.f_favail < size_bytes / kBytesForAnInode;
+  return short_of_inodes ? disk.f_favail * kBytesForAnInode : size_bytes;
 }
 
 }  // namespace th

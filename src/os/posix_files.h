@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <utility>
 
@@ -9,6 +11,10 @@ namespace th {
 
 // Describes a failed system call, as in "cannot open /a/b: No such file or directory".
 std::unexpected<Error> system_failure(std::string_view verb, const std::filesystem::path& path, int number);
+
+// Repeats a read, for about half a second, while `is_refused` says that the device answered it with EIO. Returns
+// whether it did so every time, which is how a disk reports a bad sector.
+bool stays_refused(absl::FunctionRef<bool()> is_refused);
 
 // Owns a file descriptor.
 class Descriptor {

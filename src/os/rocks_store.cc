@@ -6,7 +6,6 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 
@@ -17,6 +16,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "os/posix_files.h"
+#include "os/rocks_faults.h"
 
 #if __has_feature(thread_sanitizer)
 // Debian's RocksDB is not instrumented, so ThreadSanitizer sees its memory accesses but not its atomics.
@@ -39,15 +39,6 @@ class NodeLogger final : public rocksdb::Logger {
   [[gnu::format(printf, 2, 0)]] void Logv(const char* format, va_list arguments) override {
     std::array<char, 512> line{};
     if (std::vsnprintf(line.data(), line.size(), format, arguments) > 0) log::warn("the result store: {}", line.data());
-  }
-};
-
-// A compaction that ran out of room has changed nothing. RocksDB would remember it, until there is room for all of its
-// input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
-class CompactionsMayFail final : public rocksdb::EventListener {
- public:
-  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
-    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) *error = rocksdb::Status();
   }
 };
 
@@ -103,7 +94,7 @@ rocksdb::Options database_options(const Limits& limits) {
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
-  options.listeners.push_back(std::make_shared<CompactionsMayFail>());
+  handle_disk_faults(options);
   options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
@@ -158,14 +149,6 @@ rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   status = again.DeleteRange(from, to);
   if (status.ok()) status = write_batch(database, again);
   return status.ok() ? database.Flush({}) : status;
-}
-
-bool is_damage(const rocksdb::Status& status) { return status.IsCorruption() || status.IsPathNotFound(); }
-
-Result<> to_result(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  const Code code = is_damage(status) ? Code::corrupt : status.IsNoSpace() ? Code::disk_full : Code::io;
-  return fail(code, "result_store", "the result store failed: {}", status.ToString());
 }
 
 }  // namespace
@@ -369,7 +352,8 @@ Result<> RocksStore::forget_history(std::string_view prefix) {
     const Bytes beyond = Bytes(prefix) + '\xff';
     const rocksdb::Slice first(prefix);
     const rocksdb::Slice last(beyond);
-    return database.CompactRange(options, &first, &last);
+    const rocksdb::Status status = database.CompactRange(options, &first, &last);
+    return status.IsIOError() && database.Resume().ok() ? database.CompactRange(options, &first, &last) : status;
   });
 }
 

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/log.h"
+
 namespace th {
 namespace {
 
@@ -34,6 +36,8 @@ void set_up_thread(const char* name, int niceness) {
 WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness)
     : loop_(loop), name_(std::move(name)), most_threads_(most_threads), niceness_(niceness) {
   sem_init(&wake_ups_, 0, 0);
+  state_ = State{.threads = 1, .waking = 1};
+  threads_.emplace_back([this] { work(); });
 }
 
 WorkerPool::~WorkerPool() {
@@ -43,7 +47,7 @@ WorkerPool::~WorkerPool() {
 
 // Changes the state atomically, and calls for workers until `most_waking` are on their way or each task has one.
 template <class Change>
-void WorkerPool::update(unsigned most_waking, Change change) {
+void WorkerPool::update(unsigned most_waking, Change change, bool may_start) {
   unsigned to_signal = 0;
   unsigned to_start = 0;
   State next;
@@ -53,7 +57,7 @@ void WorkerPool::update(unsigned most_waking, Change change) {
     const unsigned wanted = std::min<unsigned>(next.queued, most_waking);
     const unsigned missing = wanted - std::min<unsigned>(next.waking, wanted);
     to_signal = std::min<unsigned>(missing, next.sleeping);
-    to_start = std::min<unsigned>(missing - to_signal, most_threads_ - next.threads);
+    to_start = may_start ? std::min<unsigned>(missing - to_signal, most_threads_ - next.threads) : 0;
     next.sleeping -= to_signal;
     next.threads += to_start;
     next.waking += to_signal + to_start;
@@ -70,7 +74,22 @@ void WorkerPool::post(Task task) {
 
 void WorkerPool::start_thread() {
   const std::lock_guard lock(threads_mutex_);
-  if (!stopping_) threads_.emplace_back([this] { work(); });
+  if (stopping_) return;
+  try {
+    threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error& refusal) {
+    if (!std::exchange(refused_, true))
+      log::warn("the pool {} goes on with {} threads, as the system refuses more: {}", name_, threads_.size(),
+                refusal.what());
+    // Those that it has take the work that this one was to start for.
+    update(
+        1,
+        [](State& state) {
+          --state.threads;
+          --state.waking;
+        },
+        /*may_start=*/false);
+  }
 }
 
 void WorkerPool::work() {

@@ -14,7 +14,8 @@
 
 namespace th {
 
-// Threads that take tasks in order. One is started only when the others are busy. Safe from any thread.
+// Threads that take tasks in order. The first starts with the pool, so that there is always one. Another is started
+// only when the others are busy, and if the system allows it. Safe from any thread.
 //
 // Waking a thread costs more than most tasks, and the loop is the scarce thread. So post() wakes a worker only if none
 // is already on its way, and workers wake each other for what is still queued.
@@ -38,7 +39,7 @@ class WorkerPool {
   };
 
   template <class Change>
-  void update(unsigned most_waking, Change change);
+  void update(unsigned most_waking, Change change, bool may_start = true);
   void start_thread();
   void work();
   Task take();
@@ -57,6 +58,7 @@ class WorkerPool {
   std::deque<Task> queue_;
   std::mutex threads_mutex_;
   std::vector<std::thread> threads_;
+  bool refused_ = false;
 };
 
 // The real Executor. Each pool but the log's has at least two threads more than its width, so that a guest that spins

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/stored.h"
+#include "env/disk_faults.h"
 
 namespace th {
 namespace {
@@ -117,6 +118,7 @@ Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, cons
       std::ranges::find_if(checkpoint.files, [](const CheckpointFile& one) { return one.name.ends_with(".manifest"); });
   if (file == checkpoint.files.end()) return damaged(folder, "it names no manifest");
   const auto bytes = read_file(disk, folder + "/" + file->name);
+  if (!bytes && only_unreadable(bytes.error())) return std::unexpected(bytes.error());
   if (!bytes) return damaged(folder, bytes.error().detail);
   if (checksum(*bytes) != file->sum) return damaged(folder, file->name);
   return decode<Manifest>(*bytes);

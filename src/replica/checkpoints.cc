@@ -39,13 +39,6 @@ Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()
   return offer;
 }
 
-std::vector<std::string> dropped_files(const Checkpoint& earlier, const Checkpoint& later) {
-  std::set<std::string> names;
-  for (const CheckpointFile& file : earlier.files) names.insert(file.name);
-  for (const CheckpointFile& file : later.files) names.erase(file.name);
-  return {names.begin(), names.end()};
-}
-
 }  // namespace
 
 std::deque<Checkpoints::Wish>::iterator Checkpoints::wish_for(Replica& replica) {
@@ -121,40 +114,39 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
   for (auto& taker : wish.takers) taker(made);
   if (made && replica.health != Health::leaving) {
     TH_PROBE("replica.checkpoint");
-    std::vector<std::string> dropped = dropped_files(replica.base.checkpoint, made->base.checkpoint);
     replica.base = std::move(made->base);
     replica.local_faults = 0;
     store_.save_base(replica, false);
     if (is_dump(wish)) request(replica);  // That frees the files once their takers close them.
-    return store_.after_sync([this, replica = std::move(wish.replica), dropped = std::move(dropped)]() mutable {
-      delete_files(replica, std::move(dropped));
-    });
+    return store_.after_sync([this, replica = std::move(wish.replica)] { delete_old_files(replica); });
   }
   replica.busy = false;
+  groups_.touch(replica);
   if (made) return;
   if (made.error().code == Code::corrupt || made.error().code == Code::not_found) {
     return machines_.report_damage(replica, made.error());
   }
-  log::warn("group {} could not make a checkpoint: {}", replica.id, made.error().detail);
+  try_again(replica, made.error());
+}
+
+void Checkpoints::try_again(Replica& replica, const Error& cause) {
+  log::warn("group {} could not make a checkpoint: {}", replica.id, cause.detail);
   resume_at_ = env_.loop.now() + kPauseAfterFailure;
   request(replica);
 }
 
-void Checkpoints::delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names) {
-  auto release = [this, replica] {
-    replica->busy = false;
-    groups_.touch(*replica);
-  };
-  if (names.empty()) return release();
+// It goes by the folder and not by the last checkpoint, since one that was written and not stored leaves files too.
+void Checkpoints::delete_old_files(const std::shared_ptr<Replica>& replica) {
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, folder = folder_of(replica->id), names = std::move(names)] {
-        for (const std::string& name : names) {
-          const Result<> removed = disk.remove(fmt::format("{}/{}", folder, name));
-          if (!removed) log::warn("an old file stays until the next start: {}", removed.error().detail);
-        }
+      [&disk = env_.disk, group = replica->id, checkpoint = replica->base.checkpoint] {
+        return remove_other_files(disk, group, checkpoint);
       },
-      std::move(release));
+      [this, replica](const Result<>& removed) {
+        replica->busy = false;
+        groups_.touch(*replica);
+        if (!removed) try_again(*replica, removed.error());
+      });
 }
 
 void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {

@@ -43,7 +43,8 @@ class Checkpoints {
   static bool is_dump(const Wish& wish);
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);
-  void delete_files(const std::shared_ptr<Replica>& replica, std::vector<std::string> names);
+  void try_again(Replica& replica, const Error& cause);
+  void delete_old_files(const std::shared_ptr<Replica>& replica);
   // `damaged` avoids reading the entries back. Returns false if the group can only carry a tail that is not tiny.
   bool release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
   void carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes);

@@ -6,6 +6,8 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/stored.h"
+#include "env/disk_faults.h"
+#include "replica/snapshot_files.h"
 
 namespace th::replica {
 namespace {
@@ -14,24 +16,38 @@ constexpr std::size_t kGroupsPerTask = 32;
 constexpr std::uint64_t kWeightPerTask = 1_MiB;
 constexpr unsigned kLocalFaultsBeforeRepair = 3;
 constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kFirstRecheck = 3s;
+constexpr Duration kLongestRecheck = 60s;
 
 Result<> restore_machine(FileSystem& disk, GroupId group, StateMachine& machine, const Checkpoint& checkpoint) {
+  TH_TRY(disk.make_folder(folder_of(group)));
+  TH_TRY(remove_other_files(disk, group, checkpoint));
+  return machine.restore(checkpoint);
+}
+
+Result<> verify_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoint) {
+  for (const CheckpointFile& file : checkpoint.files)
+    TH_TRY(verify(*TH_TRY(disk.open(fmt::format("{}/{}", folder_of(group), file.name), FileSystem::Mode::read)), file));
+  return {};
+}
+
+bool can_apply(const Replica& replica) {
+  return replica.health == Health::ready && !replica.applying && replica.applied < replica.raft.applicable() &&
+         !replica.machine->waits_for_checkpoint();
+}
+
+}  // namespace
+
+Result<> remove_other_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoint) {
   const std::string folder = folder_of(group);
-  TH_TRY(disk.make_folder(folder));
   std::set<std::string_view> named;
   for (const CheckpointFile& file : checkpoint.files) named.insert(file.name);
   for (const std::string& name : TH_TRY(disk.list(folder))) {
     if (!named.contains(name) && !name.ends_with(kDerivedSuffix))
       TH_TRY(disk.remove(fmt::format("{}/{}", folder, name)));
   }
-  return machine.restore(checkpoint);
+  return {};
 }
-
-bool can_apply(const Replica& replica) {
-  return replica.health == Health::ready && !replica.applying && replica.applied < replica.raft.applicable();
-}
-
-}  // namespace
 
 class Machines::Host final : public StateMachine::Host {
  public:
@@ -86,6 +102,7 @@ void Machines::restore(Replica& replica) {
   replica.health = Health::restoring;
   replica.busy = true;
   ++replica.restores;
+  ++restores_;
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   store_.after_sync([this, replica = replica.shared_from_this()] {
@@ -111,8 +128,9 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
 // After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
 void Machines::recover(Replica& replica, const Error& cause) {
   if (cause.reason == kNewerFormat) return env_.halt(cause);
-  const bool passing =
-      cause.code == Code::disk_full || (cause.code == Code::io && ++replica.local_faults <= kLocalFaultsBeforeRepair);
+  const DiskFault fault = classify(cause);
+  const bool passing = fault == DiskFault::shortage ||
+                       (fault == DiskFault::doubtful && ++replica.local_faults <= kLocalFaultsBeforeRepair);
   if (!passing) return report_damage(replica, cause);
   TH_PROBE("replica.local_fault");
   log::warn("group {} starts again from its checkpoint: {}", replica.id, cause.detail);
@@ -138,6 +156,30 @@ void Machines::report_damage(Replica& replica, const Error& cause) {
   replica.local_faults = 0;
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
+  if (only_unreadable(cause)) recheck(replica.shared_from_this(), replica.restores, kFirstRecheck);
+}
+
+// All replicas may meet the same trouble, or there may be only one, and then no peer has a copy to give.
+void Machines::recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause) {
+  const auto still_damaged = [replica, restores] {
+    return replica->health == Health::damaged && replica->restores == restores;
+  };
+  auto conclude = [this, replica, restores, pause, still_damaged](const Result<>& whole) {
+    if (!still_damaged() || (!whole && !only_unreadable(whole.error()))) return;
+    if (!whole || replica->busy || replica->applying)
+      return recheck(replica, restores, std::min(2 * pause, kLongestRecheck));
+    log::info("the files of group {} can be read again, and are whole", replica->id);
+    restore(*replica);
+  };
+  env_.loop.start_timer(pause, [this, replica, still_damaged, conclude = std::move(conclude)]() mutable {
+    if (!still_damaged()) return;
+    offload(
+        env_, Pool::storage,
+        [&disk = env_.disk, id = replica->id, checkpoint = replica->base.checkpoint] {
+          return verify_files(disk, id, checkpoint);
+        },
+        std::move(conclude));
+  });
 }
 
 void Machines::discard(std::shared_ptr<Replica> replica) {
@@ -147,18 +189,22 @@ void Machines::discard(std::shared_ptr<Replica> replica) {
     env_.loop.start_timer(env_.limits.heartbeat_interval, [this, replica] { discard(replica); });
     return;
   }
-  store_.after_sync([this, id = replica->id, machine = std::move(replica->machine)] {
-    offload(
-        env_, Pool::storage,
-        [&disk = env_.disk, id, machine] {
-          machine->discard();
-          return disk.remove(folder_of(id));
-        },
-        [this, id](const Result<>& removed) {
-          if (!removed) log::warn("the files of group {} stay until the next start: {}", id, removed.error().detail);
-          discarding_.erase(id);
-        });
-  });
+  store_.after_sync([this, id = replica->id, machine = std::move(replica->machine)] { remove_files(id, machine); });
+}
+
+// A purge waits for as long as this fails.
+void Machines::remove_files(GroupId group, const std::shared_ptr<StateMachine>& machine) {
+  offload(
+      env_, Pool::storage,
+      [&disk = env_.disk, group, machine] {
+        if (machine) machine->discard();
+        return disk.remove(folder_of(group));
+      },
+      [this, group](const Result<>& removed) {
+        if (removed) return void(discarding_.erase(group));
+        log::warn("the files of group {} stay for now: {}", group, removed.error().detail);
+        env_.loop.start_timer(kFirstRecheck, [this, group] { remove_files(group, nullptr); });
+      });
 }
 
 bool Machines::overloaded(const Replica& replica) const {
@@ -279,7 +325,7 @@ void Machines::run(Job& job) const {
     commands.push_back({index, entry.is_membership ? std::string_view() : *entry.payload});
   }
   job.outcomes = job.machine->apply(commands);
-  TH_CHECK(!job.outcomes || job.outcomes->size() == commands.size());
+  TH_CHECK(!job.outcomes || (!job.outcomes->empty() && job.outcomes->size() <= commands.size()));
 }
 
 void Machines::finish(Job& job) {
@@ -289,7 +335,7 @@ void Machines::finish(Job& job) {
   groups_.touch(replica);
   if (replica.health != Health::ready) return;
   if (!job.outcomes) return recover(replica, job.outcomes.error());
-  replica.applied = LogIndex(replica.applied.value + job.run.entries.size());
+  replica.applied = LogIndex(replica.applied.value + job.outcomes->size());
   groups_.touch(replica);
   while (!replica.proposals.empty() && replica.proposals.front().position.index <= replica.applied) {
     Proposal proposal = std::move(replica.proposals.front());

@@ -7,6 +7,9 @@
 
 namespace th::replica {
 
+// Removes all in the group's folder that is neither in the checkpoint nor derived. Blocks.
+Result<> remove_other_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoint);
+
 // Drives the state machines: restores them, applies committed entries in batches that span groups, and answers
 // proposals. Loop thread only.
 class Machines {
@@ -24,6 +27,9 @@ class Machines {
   void attach(Replica& replica);
   // Restores from `replica.base`, once that is durable. Nothing else may be using the machine.
   void restore(Replica& replica);
+  // How often any replica has begun to restore, as it does when it is new here or takes a peer's copy.
+  std::uint64_t restores() const { return restores_; }
+  // If its files were only unreadable, the replica goes on from them once they pass their checksums.
   void report_damage(Replica& replica, const Error& cause);
   // Deletes the machine and the files of a replica that was buried.
   void discard(std::shared_ptr<Replica> replica);
@@ -55,6 +61,9 @@ class Machines {
   void finish_restore(Replica& replica, const Result<>& restored);
   void recover(Replica& replica, const Error& cause);
   void retry_restore(const std::shared_ptr<Replica>& replica);
+  void recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause);
+  // `machine` is null once it has been discarded.
+  void remove_files(GroupId group, const std::shared_ptr<StateMachine>& machine);
   void fail_proposals(Replica& replica, LogIndex after);
   std::vector<Job> take_jobs(bool urgent);
   void start_tasks(bool urgent);
@@ -75,6 +84,7 @@ class Machines {
   unsigned urgent_tasks_ = 0;
   unsigned patient_tasks_ = 0;
   std::uint64_t proposed_weight_ = 0;
+  std::uint64_t restores_ = 0;
 };
 
 }  // namespace th::replica

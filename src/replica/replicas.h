@@ -92,6 +92,8 @@ class Replicas {
 
   // Succeeds once no file of this node holds what was deleted up to these entries, which are by GroupId.
   void purge(std::vector<LogIndex> through, Done<> done);
+  // It rises whenever a replica here is made or takes a copy, which may hold what was purged.
+  std::uint64_t restores() const;
 
   // Both take constant time. hint() has no leader while an election is due or running.
   bool leads(GroupId group) const;

@@ -40,9 +40,9 @@ inline constexpr std::string_view kDerivedSuffix = ".derived";
 
 // What a Raft group replicates. The replica never overlaps two calls of apply(), restore() or freeze().
 //
-// Files: the replica deletes a file once a stored checkpoint has named it and the latest one does not, and before
-// restore() it deletes all that the checkpoint does not name, except derived ones. Other files are the state
-// machine's to delete. File names hold a random part, so that a peer's never clash with local ones.
+// Files: once it has stored a checkpoint, and before restore(), the replica deletes all that the checkpoint does not
+// name, except derived ones, which are the state machine's to delete. File names hold a random part, so that a peer's
+// never clash with local ones.
 class StateMachine {
  public:
   enum class Purpose : std::uint8_t {
@@ -66,8 +66,12 @@ class StateMachine {
   virtual Result<> restore(const Checkpoint& checkpoint) = 0;
 
   // Applies consecutive committed entries, on Pool::apply, and returns an outcome for each. Outcomes and state depend
-  // on the commands alone. An error is a local fault (Code::corrupt, io), after which the replica restores.
+  // on the commands alone. An error is a local fault (Code::corrupt, io), after which the replica restores. It may stop
+  // early, though not before the first, if it then waits for a checkpoint.
   virtual Result<std::vector<Bytes>> apply(std::span<const Command> commands) = 0;
+  // Whether it holds so much memory that it has asked for a checkpoint, and should get no entry until that has been
+  // tried. Quick, and safe from any thread.
+  virtual bool waits_for_checkpoint() const { return false; }
 
   // Quickly fixes the state as of now. The returned job writes it out, on Pool::storage, while apply() goes on.
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.

@@ -1,6 +1,7 @@
 #include "rows/block.h"
 
 #include "base/check.h"
+#include "env/disk_faults.h"
 #include "rows/block_cache.h"
 #include "rows/block_reader.h"
 #include "rows/cached_block.h"
@@ -39,8 +40,10 @@ Result<Block::Source> Block::open() const {
   auto file = home_->env.disk.open(path, FileSystem::Mode::read);
   if (file) return Source(nullptr, *std::move(file));
   // Other failures to open, such as too many open files, say nothing about the data.
-  if (file.error().code != Code::not_found)
-    return fail(Code::unavailable, "block_unreadable", "{}", file.error().detail);
+  if (file.error().code != Code::not_found) {
+    const char* reason = classify(file.error()) == DiskFault::shortage ? kShortage : "block_unreadable";
+    return fail(Code::unavailable, reason, "{}", file.error().detail);
+  }
   const std::lock_guard lock(mutex_);
   if (kept_open_) return Source(nullptr, kept_open_);
   const Instant now = home_->env.loop.now();
@@ -53,7 +56,7 @@ std::uint64_t Block::reads_by_this_thread() { return reads; }
 
 Error Block::blame(Error error) const {
   error.detail = fmt::format("block {}/{}: {}", home_->folder, file_name(), error.detail);
-  if (error.code == Code::io) error.code = Code::corrupt;
+  if (error.code == Code::io) error.code = classify(error) == DiskFault::shortage ? Code::unavailable : Code::corrupt;
   std::unique_lock lock(mutex_);
   const bool in_use = !retired_;
   lock.unlock();

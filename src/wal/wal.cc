@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "env/disk_faults.h"
 #include "wal/recovery.h"
 #include "wal/segment_files.h"
 
@@ -144,11 +145,14 @@ void Wal::write(wal::Batch batch) {
       series_->sync_time.Observe(std::chrono::duration<double>(env_.loop.now() - started).count());
       return env_.loop.post([this] { finish_write(); });
     }
-    if (written.error().code == Code::disk_full) written = files_->remove_spares();
-    env_.loop.post([this, written = std::move(written), batch = std::move(batch)]() mutable {
-      if (!written) return env_.halt(written.error());
+    Error cause = std::move(written).error();
+    if (cause.code == Code::disk_full) {
+      if (Result<> removed = files_->remove_spares(); !removed) cause = std::move(removed).error();
+    }
+    env_.loop.post([this, cause = std::move(cause), batch = std::move(batch)]() mutable {
+      if (classify(cause) != DiskFault::shortage) return env_.halt(cause);
       TH_PROBE("wal.disk_full");
-      if (!std::exchange(waiting_for_room_, true)) log::warn("the disk is full; the log waits for room");
+      if (!std::exchange(waiting_for_room_, true)) log::warn("the log waits for room: {}", cause.detail);
       retry_.start(kFullDiskRetry, [this, batch = std::move(batch)]() mutable { write(std::move(batch)); });
     });
   });

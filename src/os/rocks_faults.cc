@@ -1,0 +1,81 @@
+#include "os/rocks_faults.h"
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/options.h>
+
+#include "env/disk_faults.h"
+#include "os/posix_files.h"
+
+namespace th {
+namespace {
+
+// A status has only the text of its errno.
+bool is_errno(const rocksdb::Status& status, int number) {
+  return status.IsIOError() && status.ToString().contains(std::generic_category().message(number));
+}
+
+class BackgroundErrors final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    // A compaction that ran out of room has changed nothing. RocksDB would remember it, until there is room for all of
+    // its input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) *error = rocksdb::Status();
+    // RocksDB takes other errors of the disk for fatal, and would refuse to resume. That is safe without a log of its
+    // own: a failed flush keeps its writes in memory, and Resume() replaces the table and the manifest by new files.
+    if (error->IsIOError() && error->severity() > rocksdb::Status::kHardError)
+      *error = rocksdb::Status(*error, rocksdb::Status::kHardError);
+  }
+};
+
+class RereadFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+
+  rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size_bytes, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext* debug) const override {
+    rocksdb::IOStatus status;
+    const bool bad = stays_refused([&] {
+      status = target()->Read(offset, size_bytes, options, result, scratch, debug);
+      return is_errno(status, EIO);
+    });
+    return bad ? rocksdb::IOStatus::Corruption(status.ToString()) : status;
+  }
+};
+
+class RereadFiles final : public rocksdb::FileSystemWrapper {
+ public:
+  RereadFiles() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "RereadFiles"; }
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* debug) override {
+    rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+    if (status.ok()) *file = std::make_unique<RereadFile>(std::move(*file));
+    return status;
+  }
+};
+
+}  // namespace
+
+void handle_disk_faults(rocksdb::Options& options) {
+  static rocksdb::Env* const kEnv = rocksdb::NewCompositeEnv(std::make_shared<RereadFiles>()).release();
+  options.env = kEnv;
+  options.listeners.push_back(std::make_shared<BackgroundErrors>());
+}
+
+bool is_damage(const rocksdb::Status& status) { return status.IsCorruption() || status.IsPathNotFound(); }
+
+Result<> to_result(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const bool full = status.IsNoSpace() || is_errno(status, EDQUOT);
+  const bool shortage = is_errno(status, EMFILE) || is_errno(status, ENOMEM);
+  return fail(is_damage(status) ? Code::corrupt
+              : full            ? Code::disk_full
+                                : Code::io,
+              shortage ? kShortage : "result_store", "the result store failed: {}", status.ToString());
+}
+
+}  // namespace th

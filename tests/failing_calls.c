@@ -1,0 +1,63 @@
+// Preloaded into nodes, it fails their system calls as the file named by FAILING_CALLS says. See failing_calls.py.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <pthread.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+// The rule is "CALL ERRNO ONCE PATTERN". One that holds only once is removed by the call that it fails.
+static int error_for(const char* call, int descriptor, const char* path) {
+  const char* const rule_path = getenv("FAILING_CALLS");
+  const int rule_file = rule_path ? (int)syscall(SYS_openat, AT_FDCWD, rule_path, O_RDONLY | O_CLOEXEC) : -1;
+  if (rule_file < 0) return 0;
+  char rule[1024] = "", failing[16] = "", pattern[900] = "", link[64] = "", target[1024] = "";
+  int number = 0, once = 0;
+  syscall(SYS_read, rule_file, rule, sizeof rule - 1);
+  close(rule_file);
+  if (sscanf(rule, "%15s %d %d %899s", failing, &number, &once, pattern) != 4 || strcmp(failing, call) != 0) return 0;
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
+  if (fnmatch(pattern, path ? path : target, 0) != 0 || (once && unlink(rule_path) != 0)) return 0;
+  dprintf(2, "failed on purpose: %s\n", call);
+  return number;
+}
+
+static int fails(const char* call, int descriptor, const char* path) {
+  const int before = errno;
+  const int number = error_for(call, descriptor, path);
+  errno = number ? number : before;
+  return number;
+}
+
+int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const int mode = va_arg(rest, int);
+  va_end(rest);
+  const int failed = fails("open", -1, path) || ((flags & O_ACCMODE) == O_RDONLY && fails("open-to-read", -1, path));
+  return failed ? -1 : (int)syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  return fails("read", file, NULL) ? -1 : syscall(SYS_pread64, file, bytes, size, offset);
+}
+
+ssize_t write(int file, const void* bytes, size_t size) {
+  return fails("write", file, NULL) ? -1 : syscall(SYS_write, file, bytes, size);
+}
+
+int open64(const char*, int, ...) __attribute__((alias("open")));
+ssize_t pread64(int, void*, size_t, off64_t) __attribute__((alias("pread")));
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*run)(void*), void* argument) {
+  __typeof__(pthread_create)* const real = dlsym(RTLD_NEXT, "pthread_create");
+  return fails("thread", -1, "") ? errno : real(thread, attributes, run, argument);
+}
