@@ -4,6 +4,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/stored.h"
+#include "partition/disk_relief.h"
 #include "partition/manifest.h"
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
@@ -15,6 +16,8 @@ namespace {
 
 // A merged block of this size is worth a checkpoint, to take it out of memory.
 constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
+// Apply measures a partition's memory each time that it has allocated this much, and lets one that holds less go on.
+constexpr std::uint64_t kMeasureEveryBytes = 64_KiB;
 constexpr std::uint64_t kSealedTextBytes = 32_KiB;
 constexpr std::uint32_t kLocatedRowsForAMergedRow = 8;  // They take the same time to write.
 // The memory tables that fill one block. Compaction that keeps up leaves about a dozen.
@@ -59,7 +62,7 @@ Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, 
   replace_contents(*load_contents({}, home_, upkeep_->shapes()));
 }
 
-Partition::~Partition() = default;
+Partition::~Partition() { upkeep_->count_unsaved(counted_bytes_, 0); }
 
 std::shared_ptr<const PartitionVersion> Partition::version() const {
   const std::lock_guard lock(version_mutex_);
@@ -89,6 +92,8 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   const std::lock_guard lock(mutex_);
   applied_ = checkpoint.index;
   replace_contents(std::move(contents));
+  measure_unsaved();
+  waits_for_checkpoint_ = false;
   std::vector<rows::KeyFiles*> tables;
   for (const auto& [id, table] : contents_->tables) tables.push_back(table.rows.version().key_files.get());
   rows::adopt_key_files(*home_, tables);
@@ -114,6 +119,10 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
     }
     applied_ = command.index;
     written_bytes += command.bytes.size();
+    if (!holds_too_much()) continue;
+    waits_for_checkpoint_ = true;
+    host_->request_checkpoint();
+    break;
   }
   publish();
 
@@ -127,6 +136,14 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   });
   if (untidy && !untidy_.exchange(true)) upkeep_->wake();
   return outcomes;
+}
+
+// The size of an entry says little: a small update stores whole rows, and a small write may start a memory table.
+bool Partition::holds_too_much() {
+  contents_->for_each_table([this](rows::Table& table) { unmeasured_bytes_ += table.take_allocated_bytes(); });
+  if (unmeasured_bytes_ < kMeasureEveryBytes) return false;
+  unmeasured_bytes_ = 0;
+  return measure_unsaved() >= kMeasureEveryBytes && !upkeep_->has_spare_memory();
 }
 
 // Compaction has a low priority and waits for apply(), so it falls behind a heavy load. Every key is then sought in
@@ -151,7 +168,14 @@ Fn<Result<Checkpoint>()> Partition::freeze(Purpose /*purpose*/) {
   contents_->for_each_table([](rows::Table& table) { table.clear_shed(); });
   publish();
   if (!untidy_.exchange(true)) upkeep_->wake();
-  return [frozen = std::move(frozen), unique = upkeep_->unique_name()] { return save_contents(frozen, unique); };
+  return [this, frozen = std::move(frozen), unique = upkeep_->unique_name()] {
+    Result<Checkpoint> saved = save_contents(frozen, unique);
+    const std::lock_guard relock(mutex_);
+    measure_unsaved();
+    // Also after a failure, or a full disk would keep out the entry that drops a table.
+    waits_for_checkpoint_ = false;
+    return saved;
+  };
 }
 
 std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {
@@ -216,8 +240,13 @@ Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan) {
 
 std::uint64_t Partition::unsaved_bytes() const {
   const std::lock_guard lock(mutex_);
+  return measure_unsaved();
+}
+
+std::uint64_t Partition::measure_unsaved() const {
   std::uint64_t total = 0;
   contents_->for_each_table([&](const rows::Table& table) { total += table.unsaved_bytes(); });
+  upkeep_->count_unsaved(std::exchange(counted_bytes_, total), total);
   return total;
 }
 
@@ -233,6 +262,13 @@ void Partition::purge_key_files() const {
   for (const auto& [id, table] : current->tables_) table.key_files->purge();
 }
 
+void Partition::remove_derived_files() {
+  const auto current = version();
+  for (const auto& [id, table] : current->tables_) table.key_files->remove_all();
+  const std::lock_guard lock(mutex_);
+  contents_->for_each_table([](rows::Table& table) { table.locators().remove_all(); });
+}
+
 std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::weak_ptr<const rows::Block>> all;
@@ -243,8 +279,11 @@ std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {
 }
 
 PartitionStore::PartitionStore(Env& env)
-    : upkeep_(std::make_shared<Upkeep>(env)), scrubber_(std::make_shared<Scrubber>(upkeep_)) {
+    : upkeep_(std::make_shared<Upkeep>(env)),
+      scrubber_(std::make_shared<Scrubber>(upkeep_)),
+      relief_(std::make_shared<DiskRelief>(upkeep_)) {
   scrubber_->start();
+  relief_->start();
 }
 
 std::shared_ptr<Partition> PartitionStore::make(const std::string& folder, std::shared_ptr<StateMachine::Host> host) {

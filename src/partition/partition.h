@@ -20,6 +20,7 @@ class Table;
 class TableScan;
 }  // namespace rows
 struct Contents;
+class DiskRelief;
 class Scrubber;
 class Upkeep;
 
@@ -96,6 +97,7 @@ class Partition final : public StateMachine {
 
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
+  bool waits_for_checkpoint() const override { return waits_for_checkpoint_; }
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   Fn<Result<bool>()> shed(Reach reach) override;
   void discard() override;
@@ -108,12 +110,14 @@ class Partition final : public StateMachine {
   bool untidy() const { return untidy_; }
   // Makes one merge or locator, while apply() goes on, and returns its size in rows; 0 if there was nothing to do.
   std::uint32_t compact(rows::Effort effort);
+  // Measures the memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;
   // Whether rows were deleted or purged since the last freeze(), so that a checkpoint would take them off the disk.
   bool has_stale_files() const;
   // Has the key files that hold rows of blocks that have gone made again.
   void purge_key_files() const;
+  void remove_derived_files();
   void request_checkpoint() const { host_->request_checkpoint(); }
 
  private:
@@ -122,6 +126,9 @@ class Partition final : public StateMachine {
   std::uint32_t make_locator(rows::Effort effort);
   // With `merge_mutex_` held. Returns the rows that it wrote.
   Result<std::uint32_t> run_merge(rows::MergePlan plan);
+  // These two with `mutex_` held.
+  std::uint64_t measure_unsaved() const;
+  bool holds_too_much();
   void replace_contents(Contents contents);
   void publish();
 
@@ -132,12 +139,15 @@ class Partition final : public StateMachine {
   std::shared_ptr<Host> host_;
   std::shared_ptr<const rows::BlockHome> home_;
   std::atomic<bool> untidy_ = false;
+  std::atomic<bool> waits_for_checkpoint_ = false;
 
   std::mutex merge_mutex_;  // Held from the choice of a merge until it is installed.
 
   mutable std::mutex mutex_;  // Guards what follows. Scans never take it.
   std::unique_ptr<Contents> contents_;
   LogIndex applied_;
+  mutable std::uint64_t counted_bytes_ = 0;  // Its part of the Upkeep's sum of unsaved bytes.
+  std::uint64_t unmeasured_bytes_ = 0;       // Allocated since apply() last measured that.
 };
 
 // What a node's partitions share: the cache, the memory budget of new rows, compaction and the scrub. Made on the
@@ -152,6 +162,7 @@ class PartitionStore {
  private:
   std::shared_ptr<Upkeep> upkeep_;
   std::shared_ptr<Scrubber> scrubber_;
+  std::shared_ptr<DiskRelief> relief_;
 };
 
 }  // namespace th

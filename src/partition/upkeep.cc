@@ -63,8 +63,13 @@ rows::Effort Upkeep::choose_effort() {
   return pouring_ ? rows::Effort::thrifty : rows::Effort::tidy;
 }
 
-// Returns the memory that is held now.
-std::uint64_t Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions) {
+void Upkeep::count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes) {
+  if ((unsaved_sum_bytes_ += now_bytes - before_bytes) > env_.limits.new_rows_bytes && now_bytes > before_bytes) wake();
+}
+
+bool Upkeep::has_spare_memory() const { return unsaved_sum_bytes_ / 2 <= env_.limits.new_rows_bytes; }
+
+void Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions) {
   std::vector<std::pair<std::uint64_t, std::size_t>> holders;
   std::uint64_t total = 0;
   for (std::size_t at = 0; at < partitions.size(); ++at) {
@@ -73,14 +78,13 @@ std::uint64_t Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> p
   }
   unsaved_bytes_.Set(static_cast<double>(total));
   const std::uint64_t budget = env_.limits.new_rows_bytes;
-  if (total <= budget) return total;
+  if (total <= budget) return;
   TH_PROBE("partition_over_memory_budget");
   std::ranges::sort(holders, std::greater());
   std::uint64_t left = total;
   for (auto holder = holders.begin(); left > budget - budget / 8; left -= holder++->first) {
     if (const auto partition = partitions[holder->second].lock()) partition->request_checkpoint();
   }
-  return total;
 }
 
 void Upkeep::count_write_ids(std::span<const std::weak_ptr<Partition>> partitions) {
@@ -94,8 +98,9 @@ void Upkeep::count_write_ids(std::span<const std::weak_ptr<Partition>> partition
 void Upkeep::run_round() {
   const bool trim_again = trim_cache();
   const auto all = partitions();
+  hold_to_budget(all);
   // Merging brings saved rows back into memory, so it waits when checkpoints fall far behind or fail.
-  const bool has_room = hold_to_budget(all) / 2 <= env_.limits.new_rows_bytes;
+  const bool has_room = has_spare_memory();
   count_write_ids(all);
   const rows::Effort effort = choose_effort();
   std::uint64_t merged = 0;

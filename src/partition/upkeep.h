@@ -26,6 +26,10 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
 
   // A partition has become untidy.
   void wake();
+  // Moves the node's sum of Partition::unsaved_bytes(), and starts a round if that is over its budget.
+  void count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes);
+  // Whether that sum is below twice its budget. Above it, checkpoints have fallen far behind or fail.
+  bool has_spare_memory() const;
   void count_merged(std::uint64_t rows) { merged_rows_.Increment(static_cast<double>(rows)); }
   void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }
 
@@ -34,7 +38,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   bool trim_cache();
   rows::Effort choose_effort();
   void count_write_ids(std::span<const std::weak_ptr<Partition>> partitions);
-  std::uint64_t hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
+  void hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
 
   Env& env_;
   std::shared_ptr<rows::BlockCache> cache_;
@@ -43,6 +47,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   std::shared_ptr<rows::KeyShelf> key_shelf_ = std::make_shared<rows::KeyShelf>(env_, cache_, run_id_);
   std::atomic<std::uint64_t> names_ = 0;
   std::atomic<std::uint64_t> written_bytes_ = 0;
+  std::atomic<std::uint64_t> unsaved_sum_bytes_ = 0;
   std::atomic<bool> round_due_ = false;
   std::mutex mutex_;
   std::vector<std::weak_ptr<Partition>> partitions_;

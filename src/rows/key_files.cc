@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "rows/cached_block.h"
+#include "rows/derived_room.h"
 #include "rows/key_file_maker.h"
 #include "rows/key_shelf.h"
 
@@ -129,9 +130,15 @@ void KeyFiles::remove_outdated() {
 void KeyFiles::retire() {
   std::unique_lock lock(mutex_);
   retired_ = true;
+  lock.unlock();
+  remove_all();
+}
+
+void KeyFiles::remove_all() {
+  std::unique_lock lock(mutex_);
   const auto files = files_;
   lock.unlock();
-  if (files) swap_files(*files, nullptr);
+  if (files && !files->empty()) swap_files(*files, nullptr);
 }
 
 void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> added) {
@@ -196,7 +203,8 @@ KeyFiles::Step KeyFiles::step(bool rested) {
       swap_files(plan->replaced, *std::move(made));
       return Step::made_a_file;
     }
-    log::warn("scans by key in {} go without a key file for now: {}", home_->folder, made.error().detail);
+    if (made.error().code != Code::disk_full)
+      log::warn("scans by key in {} go without a key file for now: {}", home_->folder, made.error().detail);
     retry_at_ = home_->env.loop.now() + kPauseAfterFailure;
   }
   lock.lock();
@@ -210,8 +218,7 @@ Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, cons
   std::uint64_t size_bytes = 0;
   for (const std::uint32_t segment : plan.segments)
     size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
-  if (TH_TRY(home_->env.disk.free_bytes()) / kFreeTimesBlocks < size_bytes)
-    return fail(Code::disk_full, "disk_full", "the disk is nearly full");
+  TH_TRY(check_room_for_derived(home_->env, kFreeTimesBlocks * size_bytes));
   auto file = TH_TRY(make_key_file(home_, layout.shape, blocks, demand.positions));
   // The key indexes that scans built meanwhile are of no more use.
   for (const auto& block : blocks) {

@@ -30,6 +30,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   void purge();
   // Removes those files at once, even one that is being made. Blocks.
   void remove_outdated();
+  // Removes all files. They are made again once there is room.
+  void remove_all();
   // Removes all files, for good.
   void retire();
 

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "base/secret_hash.h"
 #include "rows/block_cache.h"
+#include "rows/derived_room.h"
 
 namespace th::rows {
 namespace {
@@ -140,6 +141,10 @@ class Locator::Writer {
 
 Result<std::shared_ptr<Locator>> Locator::make(const std::shared_ptr<const BlockHome>& home, const std::string& name,
                                                std::span<const Source> sources, std::span<const Segment> segments) {
+  std::uint64_t size_bytes = 0;
+  for (const Source& source : sources) size_bytes += static_cast<std::uint64_t>(source.locator->file_bytes());
+  for (const Segment& segment : segments) size_bytes += segment.rows * sizeof(std::uint32_t);
+  TH_TRY(check_room_for_derived(home->env, size_bytes));
   Writer writer;
   for (const Source& source : sources) writer.add(source);
   for (const Segment& segment : segments) TH_TRY(writer.add(segment));

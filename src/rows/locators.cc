@@ -84,7 +84,7 @@ std::optional<LocatorPlan> Locators::choose(const Layout& layout, Effort effort)
   const Instant now = home_->env.loop.now();
   if (std::exchange(used_, false)) used_at_ = now;
   if (now - used_at_ > home_->env.limits.scrub_interval) {
-    *this = Locators(home_);
+    remove_all();
     return std::nullopt;
   }
   if (now < retry_at_) wanted_.clear();
@@ -130,7 +130,8 @@ void Locators::install(const LocatorPlan& plan, const Result<std::shared_ptr<Loc
     entries_.push_back({*made});
     return;
   }
-  log::warn("writes to {} go without a locator for now: {}", home_->folder, made.error().detail);
+  if (made.error().code != Code::disk_full)
+    log::warn("writes to {} go without a locator for now: {}", home_->folder, made.error().detail);
   retry_at_ = home_->env.loop.now() + kPauseAfterFailure;
 }
 

@@ -35,6 +35,7 @@ class Locators {
 
   explicit Locators(std::shared_ptr<const BlockHome> home) : home_(std::move(home)) {}
 
+  void remove_all() { *this = Locators(home_); }
   // The table has other blocks now.
   void blocks_changed() { stale_ = true; }
 

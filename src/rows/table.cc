@@ -148,6 +148,7 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
         {most_rows, 2 * std::max({kLeastMemoryRows, sealed_rows_, needed}), std::max(needed, resting_rows(shape()))});
     memory_ = memory_ ? memory_->grown(row, capacity) : std::make_shared<MemoryTable>(version_.layout->shape, capacity);
     version_.memory = memory_;
+    allocated_bytes_ += memory_->size_bytes();
   }
   version_.memory_rows = memory_->rows();
   if (const auto order = shape().order) {

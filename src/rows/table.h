@@ -50,6 +50,8 @@ class Table {
   void clear_shed() { shed_ = false; }
   // The size of the whole rows that updates have stored since the last call.
   std::uint64_t take_updated_bytes() { return std::exchange(updated_bytes_, 0); }
+  // The memory tables that it has allocated since the last call.
+  std::uint64_t take_allocated_bytes() { return std::exchange(allocated_bytes_, 0); }
   std::size_t memory_text_bytes() const { return memory_ ? memory_->text_bytes() : 0; }
   // The memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
@@ -69,6 +71,7 @@ class Table {
   bool changed_ = false;
   bool shed_ = false;
   std::uint64_t updated_bytes_ = 0;
+  std::uint64_t allocated_bytes_ = 0;
   std::uint32_t sealed_rows_ = 0;  // Of the last memory table: a guess at the size of the next.
 };
 
