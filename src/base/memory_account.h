@@ -74,6 +74,7 @@ class MemoryAccount {
   // To be called about once a second.
   void take_stock();
 
+  std::uint64_t bound_bytes() const { return memory_; }
   std::uint64_t leased_bytes() const { return leased_; }
   std::uint64_t refusals() const { return refusals_; }
 

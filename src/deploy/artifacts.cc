@@ -24,7 +24,12 @@ std::set<Digest> live_natives(const Catalog& catalog) {
 }  // namespace
 
 Artifacts::Artifacts(Env& env, Bus& bus, Cluster& cluster)
-    : env_(env), cluster_(cluster), blobs_(env, bus, cluster), retry_(env.loop), next_tidy_(env.loop) {
+    : env_(env),
+      cluster_(cluster),
+      blobs_(env, bus, cluster),
+      remakes_(env, bus, cluster, blobs_),
+      retry_(env.loop),
+      next_tidy_(env.loop) {
   bus.serve<deploy::Warm>([this](NodeId /*from*/, const deploy::Warm& request, Done<deploy::Warm::Reply> done) {
     load(request.native, request.source, [this, request, done = std::move(done)](const auto& program) mutable {
       if (!program) return done(std::unexpected(program.error()));
@@ -41,18 +46,28 @@ std::shared_ptr<const Program> Artifacts::find(const Digest& native) const {
   return found == entries_.end() ? nullptr : found->second.program;
 }
 
+std::optional<Error> Artifacts::failure(const Digest& native) const {
+  const auto found = entries_.find(native);
+  return found == entries_.end() ? std::nullopt : found->second.failure;
+}
+
 void Artifacts::load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done) {
   Entry& entry = entries_[native];
   entry.last_wanted = env_.loop.now();
   if (entry.program) return done(entry.program);
   entry.waiters.push_back(std::move(done));
   if (entry.waiters.size() > 1) return;
-  blobs_.get(native, source, [this, native](const Result<deploy::Blob>& blob) {
-    if (!blob) return finish_load(native, std::unexpected(blob.error()));
-    offload(
-        env_, Pool::request, [blob = *blob] { return Program::load(*blob); },
-        [this, native](const auto& program) { finish_load(native, program); });
-  });
+  blobs_.get(native, source, [this, native](const Result<deploy::Blob>& code) { open(native, code, false); });
+}
+
+void Artifacts::open(const Digest& native, const Result<deploy::Blob>& code, bool remade) {
+  if (!code) return finish_load(native, std::unexpected(code.error()));
+  offload(
+      env_, Pool::request, [code = *code] { return Program::load(*code); },
+      [this, native, remade](const auto& program) {
+        if (program || remade || program.error().reason != kOtherNativeFormat) return finish_load(native, program);
+        remakes_.get(native, [this, native](const Result<deploy::Blob>& again) { open(native, again, true); });
+      });
 }
 
 bool Artifacts::is_preparing(const Digest& live, const Digest& next) {
@@ -70,7 +85,9 @@ void Artifacts::finish_load(const Digest& native, const Result<std::shared_ptr<c
   Entry& entry = entries_.at(native);
   if (program) {
     entry.program = *program;
+    entry.failure.reset();
   } else {
+    entry.failure = program.error();
     if (++entry.failures <= kFailuresWhileCold) log::warn("cannot load a service: {}", program.error().detail);
     if (!retry_.pending()) retry_.start(kRetryAfter, [this] { load_live(); });
   }

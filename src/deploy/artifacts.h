@@ -5,6 +5,7 @@
 
 #include "cluster/cluster.h"
 #include "deploy/blobs.h"
+#include "deploy/remakes.h"
 #include "sandbox/program.h"
 
 namespace th {
@@ -17,6 +18,8 @@ class Artifacts {
 
   // Null unless it is loaded.
   std::shared_ptr<const Program> find(const Digest& native) const;
+  // Why it is not loaded, if loading it has failed.
+  std::optional<Error> failure(const Digest& native) const;
   // Loads it from disk, else from `source` or other peers. Concurrent loads share their work. If it is loaded,
   // `done` is called at once.
   void load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done);
@@ -33,10 +36,12 @@ class Artifacts {
     std::vector<Done<std::shared_ptr<const Program>>> waiters;  // Some exactly while it is loading.
     Instant last_wanted;
     unsigned failures = 0;
+    std::optional<Error> failure;           // Of the last load, unless a later one succeeded.
     std::shared_ptr<const bool> preparing;  // Set while a deploy asks, and true until it may go on.
   };
 
   bool is_preparing(const Digest& live, const Digest& next);
+  void open(const Digest& native, const Result<deploy::Blob>& code, bool remade);
   void finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program);
   void load_live();
   void report_warmth();
@@ -45,6 +50,7 @@ class Artifacts {
   Env& env_;
   Cluster& cluster_;
   deploy::Blobs blobs_;
+  deploy::Remakes remakes_;
   std::map<Digest, Entry> entries_;
   Successor prepare_;
   Timer retry_;

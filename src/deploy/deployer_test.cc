@@ -1,5 +1,6 @@
 #include "deploy/deployer.h"
 
+#include <elf.h>
 #include <gmock/gmock.h>
 
 #include "fake/world.h"
@@ -39,6 +40,18 @@ struct DeployNode {
 // Every "module" compiles to the unruly guest, with the module's text appended to give it a hash of its own.
 Bytes native_of(std::string_view wasm) { return unruly::native_code() + std::string(wasm); }
 std::string path_of(std::string_view blob) { return "artifacts/" + to_hex(sha256(blob)); }
+
+// The same as another release would have made it: the first word of `tallyhost_module` is its format.
+Bytes in_format_1(Bytes native) {
+  const auto& head = *reinterpret_cast<const Elf64_Ehdr*>(native.data());
+  const auto* const sections = reinterpret_cast<const Elf64_Shdr*>(native.data() + head.e_shoff);
+  const Elf64_Shdr& table = *std::ranges::find(sections, sections + head.e_shnum, SHT_DYNSYM, &Elf64_Shdr::sh_type);
+  const auto* const symbols = reinterpret_cast<const Elf64_Sym*>(native.data() + table.sh_offset);
+  const Elf64_Sym& module = symbols[table.sh_size / sizeof(Elf64_Sym) - 1];
+  const Elf64_Shdr& home = sections[module.st_shndx];
+  native[home.sh_offset + module.st_value - home.sh_addr] = 1;
+  return native;
+}
 
 class DeployTest : public testing::Test {
  protected:
@@ -101,6 +114,23 @@ class DeployTest : public testing::Test {
   NodeId entry{1};
   int compiles = 0;
 };
+
+TEST_F(DeployTest, CodeOfAnotherReleaseIsMadeAgainByWhicheverNodeCan) {
+  form(5);
+  const Bytes earlier = in_format_1(native_of("one"));
+  ASSERT_EQ(Program::load(earlier).error().reason, kOtherNativeFormat);
+  int tries = 0;
+  world.set_compiler([&](std::string_view wasm) -> Result<Bytes> {
+    if (++tries != 3) return fail(Code::failed, "compile_failed", "this node has no toolchain");
+    return native_of(wasm);
+  });
+  for (const Bytes& blob : {Bytes("one"), earlier}) {
+    node(keepers[0]).artifacts.blobs().add(sha256(blob), std::make_shared<const Bytes>(blob));
+  }
+  ASSERT_TRUE(change(ActivateService{"s", {.artifact = sha256("one"), .native = sha256(earlier), .tables = {"t"}}}));
+  world.run_for(10s);
+  for (const NodeId id : world.nodes()) EXPECT_NE(node(id).artifacts.find(sha256(earlier)), nullptr) << id.value;
+}
 
 TEST_F(DeployTest, EveryNodeIsWarmBeforeItsCatalogNamesTheVersion) {
   form(6);

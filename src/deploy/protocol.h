@@ -21,6 +21,13 @@ struct Keep {
   std::vector<std::string_view> blobs;
 };
 
+// Asks for native code in this release's format, in place of the one that the catalog lists.
+struct Remake {
+  static constexpr MessageKind kKind{509, Lane::bulk};
+  using Reply = Bytes;
+  Digest native{};
+};
+
 // Answered once the program is loaded. By then the node can pass it on.
 struct Warm {
   static constexpr MessageKind kKind{502, Lane::calls};

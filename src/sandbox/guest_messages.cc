@@ -16,6 +16,9 @@ constexpr std::size_t kMaxTables = 64;
 constexpr std::size_t kMaxColumns = 1024;
 constexpr std::size_t kMaxFilters = 256;
 constexpr std::size_t kMaxNameBytes = 255;
+// What the lists of a decoded plan may take, since one byte of an empty string decodes to 32. It is room for five times
+// the default `plan_keys` as strings, and twenty times as integers.
+constexpr std::uint64_t kMaxPlanListBytes = 16_MiB;
 
 bool is_plain_text(std::string_view text) {
   return text.size() <= kMaxNameBytes && std::ranges::all_of(text, [](char c) { return c >= ' ' && c <= '~'; });
@@ -90,6 +93,12 @@ std::unexpected<Error> bad_decision(std::string_view what) {
   return fail(Code::failed, "function_trapped", "the function returned {}", what);
 }
 
+bool is_plan(std::string_view decision) { return abi::Reader(decision).varint() == abi::Decision(abi::Plan()).index(); }
+
+bool is_well_formed(const abi::KeyColumn& key) {
+  return is_name(key.table) && is_name(key.column.name) && key.column.type <= abi::ColumnType::decimal;
+}
+
 Result<> check(const abi::Response& response, const abi::Manifest& /*manifest*/) {
   if (response.status < 200 || response.status > 599) return bad_decision("a status outside 200 to 599");
   const bool bodiless = response.status == 204 || response.status == 205 || response.status == 304;
@@ -102,6 +111,10 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
   if (plan.stage >= manifest.stages.size()) return bad_decision("a plan for a stage that its manifest lacks");
   if (plan.filters.size() != manifest.stages[plan.stage].inputs.size()) {
     return bad_decision("a plan without one list of filters for each input");
+  }
+  if ((plan.key_type && plan.key_type->type > abi::ColumnType::decimal) || plan.key_columns.size() > kMaxTables ||
+      !std::ranges::all_of(plan.key_columns, is_well_formed)) {
+    return bad_decision("keys of a malformed type or column");
   }
   for (const auto& filters : plan.filters) {
     if (filters.size() > kMaxFilters) return bad_decision(fmt::format("more than {} filters on an input", kMaxFilters));
@@ -124,13 +137,20 @@ Result<abi::Manifest> read_manifest(std::string_view bytes) {
   if (!manifest) return bad_manifest("it cannot be decoded");
   TH_TRY(check_routes(manifest->routes));
   TH_TRY(check_tables(manifest->tables));
+  TH_TRY(check_count(manifest->partition_columns.size(), kMaxColumns, "partition columns"));
+  if (!std::ranges::all_of(manifest->partition_columns, is_well_formed)) {
+    return bad_manifest("a partition column has a bad name or type");
+  }
   TH_TRY(check_count(manifest->stages.size(), kMaxStages, "stages"));
   for (const abi::Stage& stage : manifest->stages) TH_TRY(check_stage(stage, manifest->tables));
   return *std::move(manifest);
 }
 
 Result<abi::Decision> read_decision(std::string_view bytes, const abi::Manifest& manifest) {
-  auto decision = abi::decode<abi::Decision>(bytes);
+  auto decision = abi::decode<abi::Decision>(bytes, kMaxPlanListBytes);
+  if (!decision && is_plan(bytes) && bytes.size() * sizeof(std::string) > kMaxPlanListBytes) {
+    return fail(Code::budget, "plan_bytes", "the plan's keys and filters take more than {} bytes", kMaxPlanListBytes);
+  }
   if (!decision) return bad_decision("neither a response nor a plan");
   TH_TRY(std::visit([&](const auto& choice) { return check(choice, manifest); }, *decision));
   return *std::move(decision);

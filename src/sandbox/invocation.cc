@@ -31,7 +31,7 @@ std::string_view describe(ThTrap trap) {
     case TH_TRAP_INVALID_CONVERSION:
       return "conversion of NaN to an integer";
     case TH_TRAP_UNREACHABLE:
-      return "unreachable code reached";
+      return "an index out of range, an empty optional, or other unreachable code reached";
     case TH_TRAP_CALL_INDIRECT:
       return "call through a bad function pointer";
     case TH_TRAP_EXHAUSTION:
@@ -61,6 +61,7 @@ void Invocation::feed(const abi::Stage& stage, RowSource& rows) {
 }
 
 Result<Bytes> Invocation::run(ThEntry entry) {
+  awaits_initial_memory_ = entry == TH_INITIALIZE;
   std::ignore = TH_TRY(call(entry));
   return std::move(output_);
 }
@@ -114,7 +115,9 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
 }
 
 Result<> Invocation::grow(std::uint64_t size_bytes) {
-  if (instance_.size_bytes() == 0 && size_bytes > kReservedGuard.size_bytes) instance_.set_guard(kReservedGuard);
+  if (std::exchange(awaits_initial_memory_, false) && size_bytes > kReservedGuard.size_bytes) {
+    instance_.set_guard(kReservedGuard);
+  }
   const NullGuard& guard = instance_.guard();
   if (size_bytes - (guard.shares_stack ? 0 : guard.size_bytes) > budget_.memory_bytes) {
     return fail(Code::budget, "memory", "the function needs more than its {} bytes of memory{}", budget_.memory_bytes,

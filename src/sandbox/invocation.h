@@ -53,6 +53,7 @@ class Invocation {
   Position position_ = Position::before_partitions;
   std::uint64_t partition_rows_ = 0;
   std::uint64_t taken_rows_ = 0;
+  bool awaits_initial_memory_ = false;  // The next growth is to the size that the module declares.
 };
 
 }  // namespace th

@@ -13,7 +13,7 @@
 #include <stdint.h>
 
 enum {
-  TH_NATIVE_FORMAT = 1,
+  TH_NATIVE_FORMAT = 2,  // In format 1, a module's own names could move the members of its instance.
   TH_CONTROL_BELOW_MEMORY = 32768,
   TH_GLOBALS_BELOW_MEMORY = 32768 - 64,
   TH_PAGE_BYTES = 65536,

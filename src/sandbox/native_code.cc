@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "sandbox/program.h"
+
 namespace th {
 namespace {
 
@@ -37,8 +39,9 @@ Result<std::unique_ptr<NativeCode>> NativeCode::open(std::string_view library) {
   code->library_ = dlopen(fmt::format("/proc/self/fd/{}", code->file_).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (code->library_ == nullptr) return fail(Code::failed, "bad_native_code", "cannot load a service: {}", dlerror());
   code->module_ = static_cast<const ThModule*>(dlsym(code->library_, "tallyhost_module"));
-  if (code->module_ == nullptr || code->module_->format != TH_NATIVE_FORMAT) {
-    return fail(Code::failed, "bad_native_code", "the service was compiled for another release; deploy it again");
+  if (code->module_ == nullptr) return fail(Code::failed, "bad_native_code", "the service's code describes no module");
+  if (code->module_->format != TH_NATIVE_FORMAT) {
+    return fail(Code::failed, kOtherNativeFormat, "the service was compiled by another release");
   }
   code->by_address_.assign(code->module_->functions, code->module_->functions + code->module_->function_count);
   std::ranges::sort(code->by_address_, {}, start_of);

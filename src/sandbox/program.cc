@@ -7,6 +7,8 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/memory_account.h"
+#include "sandbox/earlier_sdks.h"
 #include "sandbox/guest_messages.h"
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
@@ -25,13 +27,10 @@ std::unexpected<Error> failed_to_start(const Error& error) {
   return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
 }
 
-// A module of an SDK that reserved no guard is known by the names of its functions and the place of its stack.
+// A module of an SDK that reserved no guard is known by the place of its stack.
 NullGuard guard_for(const ThModule& module, const Instance& initialized) {
-  const auto of_sdk = [](const ThFunction& function) {
-    return std::string_view(function.name).contains("tallyhost::detail::");
-  };
-  const bool stack_first = initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes &&
-                           std::ranges::any_of(std::span(module.functions, module.function_count), of_sdk);
+  const bool stack_first =
+      initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes && is_of_sdk(module);
   return stack_first && initialized.guard().size_bytes == 0 ? kSharedGuard : initialized.guard();
 }
 
@@ -41,18 +40,33 @@ class Registry {
   std::shared_ptr<const Program> find(const Digest& hash) {
     const std::lock_guard lock(mutex_);
     const auto found = programs_.find(hash);
-    return found == programs_.end() ? nullptr : found->second.lock();
+    return found == programs_.end() ? nullptr : found->second.program.lock();
   }
 
-  void add(const Digest& hash, const std::shared_ptr<const Program>& program) {
+  Result<> add(const Digest& hash, const std::shared_ptr<const Program>& program, std::uint64_t size_bytes) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(programs_, [](const auto& entry) { return entry.second.expired(); });
-    programs_[hash] = program;
+    std::erase_if(programs_, [](const auto& entry) { return entry.second.program.expired(); });
+    std::uint64_t others_bytes = 0;
+    for (const auto& [other, loaded] : programs_) others_bytes += other == hash ? 0 : loaded.size_bytes;
+    const std::uint64_t most_bytes = MemoryAccount::of_process().bound_bytes() / 4;
+    if (others_bytes + size_bytes > most_bytes) {
+      return fail(Code::budget, "service_memory",
+                  "the service's code and initial memory take {} bytes, other services take {}, and all may take {}, a "
+                  "quarter of the node's memory; remove a service, or give the nodes more",
+                  size_bytes, others_bytes, most_bytes);
+    }
+    programs_[hash] = {program, size_bytes};
+    return {};
   }
 
  private:
+  struct Loaded {
+    std::weak_ptr<const Program> program;
+    std::uint64_t size_bytes = 0;
+  };
+
   std::mutex mutex_;
-  std::map<Digest, std::weak_ptr<const Program>> programs_;
+  std::map<Digest, Loaded> programs_;
 };
 
 }  // namespace
@@ -77,6 +91,7 @@ struct Program::Parts {
     const auto output = run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
+    needs_rebuild = manifest.sdk_revision < abi::kSdkRevision && is_of_sdk(code->module());
     stages.resize(manifest.stages.size());
     return start_heap(*TH_TRY(Instance::create()));
   }
@@ -114,6 +129,10 @@ struct Program::Parts {
     return output;
   }
 
+  Result<> check_ranking(std::string_view partial) const {
+    return needs_rebuild && manifest.abi_version == 1 ? check_earliest_ranking(partial) : Result<>();
+  }
+
   Result<StagePools*> pools_of(std::uint32_t stage) {
     if (stage >= stages.size()) return fail(Code::internal, "no_such_stage", "the service has no stage {}", stage);
     return &stages[stage];
@@ -122,6 +141,8 @@ struct Program::Parts {
   std::unique_ptr<NativeCode> code;
   Image image;
   abi::Manifest manifest;
+  bool needs_rebuild = false;
+  MemoryAccount::Lease resident;  // For the code and the image.
   InstancePool handlers;
   std::deque<StagePools> stages;
 };
@@ -136,12 +157,17 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native) {
   auto parts = std::make_unique<Parts>();
   parts->code = TH_TRY(NativeCode::open(native));
   TH_TRY(parts->start());
+  std::uint64_t size_bytes = native.size();
+  for (const Image::Piece& piece : parts->image.pieces) size_bytes += piece.bytes.size();
   std::shared_ptr<const Program> program(new Program(std::move(parts)));
-  registry->add(hash, program);
+  TH_TRY(registry->add(hash, program, size_bytes));
+  TH_TRY(program->parts_->resident.adopt(size_bytes));
   return program;
 }
 
 const abi::Manifest& Program::manifest() const { return parts_->manifest; }
+
+bool Program::needs_rebuild() const { return parts_->needs_rebuild; }
 
 Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
                                       const Allowance& allowance) const {
@@ -155,6 +181,7 @@ Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& r
 Result<abi::Decision> Program::reduce(std::uint32_t stage, const abi::Reduction& input,
                                       const Allowance& allowance) const {
   InstancePool& pool = TH_TRY(parts_->pools_of(stage))->reduce;
+  TH_TRY(parts_->check_ranking(input.partial));
   const Bytes output = TH_TRY(parts_->invoke(pool, TH_REDUCE, stage, encode(input), allowance));
   return read_decision(output, manifest());
 }
@@ -163,7 +190,9 @@ Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args
                                       const Allowance& allowance) const {
   Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
   InstancePool& pool = rows.depth() == abi::kListRows ? pools.listing : pools.partition;
-  return parts_->invoke(pool, TH_PARTITION, stage, args, allowance, &rows);
+  Bytes partial = TH_TRY(parts_->invoke(pool, TH_PARTITION, stage, args, allowance, &rows));
+  TH_TRY(parts_->check_ranking(partial));
+  return partial;
 }
 
 void Program::trim() const {

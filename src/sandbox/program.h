@@ -9,6 +9,9 @@
 
 namespace th {
 
+// The reason why Program::load() refuses native code that must be compiled again from its module.
+inline constexpr const char* kOtherNativeFormat = "other_native_format";
+
 // Feeds th_partition. An error ends the invocation and is returned from it unchanged.
 class RowSource {
  public:
@@ -46,11 +49,14 @@ bool deserves_more(const Error& error);
 class Program {
  public:
   // `native` is what Compiler::compile() made. Reads and checks the manifest. A fault of the service gives
-  // Code::bad_request. Loads of the same bytes in one process share one Program.
+  // Code::bad_request. Loads of the same bytes in one process share one Program. The code and initial memory of all
+  // that are loaded may take a quarter of the process's memory, and one more gives Code::budget.
   static Result<std::shared_ptr<const Program>> load(std::string_view native);
   ~Program();
 
   const abi::Manifest& manifest() const;
+  // Whether the C++ SDK built it before a wrong answer was mended there.
+  bool needs_rebuild() const;
 
   // A returned plan has a stage of the manifest and one filter list for each of its inputs. A returned response has
   // a status and content type that are safe to send.

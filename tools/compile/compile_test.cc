@@ -47,6 +47,41 @@ TEST_F(CompileTest, TheSameModuleGivesTheSameBytes) {
   EXPECT_EQ(compiler.compile(service("")).value(), compiler.compile(service("")).value());
 }
 
+TEST_F(CompileTest, NamesInACustomSectionChangeNothing) {
+  const Bytes plain = service("(global $g (mut i64) (i64.const 7))",
+                              "(drop (memory.grow (i32.const 1))) (i64.store (i32.const 0) (global.get $g))");
+  using namespace std::string_literals;
+  // Version 2 of a "linking" section, whose table of symbols calls global 0 "memory".
+  const Bytes linking = "\7linking\2\x08\x0b\1\2\0\0\6memory"s;
+  const Bytes named = plain + '\0' + static_cast<char>(linking.size()) + linking;
+  ASSERT_EQ(compiler.compile(named).value(), compiler.compile(plain).value());
+  EXPECT_EQ(run(named).value(), number(7));
+}
+
+TEST_F(CompileTest, AMemoryThatStartsEmptyGetsNoGuardWhenItGrows) {
+  const auto growing = [](std::string_view alloc) {
+    return assemble(fmt::format(R"((module
+      (import "tallyhost" "output" (func $output (param i32 i32)))
+      (memory 0)
+      (data $manifest "\04\01\01\02\03GET\01/\01\02\01s\01\01\01t\01\01\01t")
+      (func (export "th_alloc") (param i32) (result i32) {} (i32.const 0))
+      (func (export "th_manifest")
+        (drop (memory.grow (i32.const 1)))
+        (memory.init $manifest (i32.const 0) (i32.const 0) (i32.const 22))
+        (call $output (i32.const 0) (i32.const 22)))
+      (func (export "th_handle") (export "th_reduce") (export "th_partition") (param i32 i32 i32)
+        (drop (memory.grow (i32.const 4097))))))",
+                                alloc));
+  };
+  for (const std::string_view alloc : {"", "(drop (memory.grow (i32.const 4097)))"}) {
+    const auto program = load(growing(alloc)).value();
+    for (int call = 0; call < 3; ++call) {
+      unruly::Rows rows;
+      EXPECT_EQ(program->run_partitions(0, "", rows, unruly::kAllowance).error().reason, "memory");
+    }
+  }
+}
+
 TEST_F(CompileTest, RefusesWhatIsNotValidWasm) {
   EXPECT_THAT(refusal(""), HasSubstr("not a valid WebAssembly module"));
   EXPECT_THAT(refusal(unruly::native_code()), HasSubstr("bad magic"));

@@ -3,12 +3,16 @@
 #include <wabt/apply-names.h>
 #include <wabt/binary-reader-ir.h>
 #include <wabt/binary-reader.h>
+#include <wabt/binary.h>
 #include <wabt/c-writer.h>
 #include <wabt/generate-names.h>
+#include <wabt/leb128.h>
 #include <wabt/stream.h>
 #include <wabt/validator.h>
 
 #include <array>
+#include <memory>
+#include <utility>
 
 #include "module_rules.h"
 
@@ -61,7 +65,23 @@ Result<> read_module(std::string_view wasm, bool with_names, wabt::Module& modul
               first == errors.end() ? "it cannot be read" : printable(first->message));
 }
 
-// Replaces every name that the module chose, so that none of its text reaches the C compiler.
+// wabt takes names from custom sections, such as "linking", even when it is told to read none. They have no meaning,
+// so the module that is translated is read without them. `wasm` is valid, and so its framing is sound.
+std::string without_custom_sections(std::string_view wasm) {
+  constexpr std::size_t kHeadBytes = 8;
+  std::string kept(wasm.substr(0, kHeadBytes));
+  for (std::string_view rest = wasm.substr(kHeadBytes); !rest.empty();) {
+    const auto* const section = reinterpret_cast<const std::uint8_t*>(rest.data());
+    std::uint32_t size = 0;
+    const std::size_t head = 1 + wabt::ReadU32Leb128(section + 1, section + rest.size(), &size);
+    if (section[0] != std::to_underlying(wabt::BinarySection::Custom)) kept += rest.substr(0, head + size);
+    rest = rest.substr(head + size);
+  }
+  return kept;
+}
+
+// Replaces every name that the module chose, so that none of its text reaches the C compiler. Without custom sections
+// it has only those of its exports, and of its imports, which check_module() has found among the ABI's.
 Result<> impose_names(wabt::Module& module) {
   std::erase_if(module.exports, [](wabt::Export* exported) {
     exported->name = internal_export_name(exported->name);
@@ -109,8 +129,9 @@ std::string text_of(wabt::MemoryStream& stream) {
 }  // namespace
 
 Result<Sources> translate(std::string_view wasm) {
+  TH_TRY(read_module(wasm, false, *std::make_unique<wabt::Module>()));
   wabt::Module module;
-  TH_TRY(read_module(wasm, false, module));
+  TH_TRY(read_module(without_custom_sections(wasm), false, module));
   TH_TRY(check_module(module));
   TH_TRY(impose_names(module));
 

@@ -10,6 +10,8 @@ void th_leave(void);
 
 _Static_assert(sizeof(struct ThControl) <= TH_CONTROL_BELOW_MEMORY - TH_GLOBALS_BELOW_MEMORY, "");
 _Static_assert(sizeof(w2c_g) <= TH_GLOBALS_BELOW_MEMORY, "too many globals");
+_Static_assert(__builtin_types_compatible_p(__typeof__(((w2c_g*)0)->w2c_memory), wasm_rt_memory_t),
+               "TH_INSTANCE_OF finds the instance from this member");
 
 static inline u32 th_request(void* instance, enum ThRequest what, u32 a, u32 b, u32 c) {
   struct ThControl* control = (struct ThControl*)((u8*)instance + TH_GLOBALS_BELOW_MEMORY - TH_CONTROL_BELOW_MEMORY);

@@ -6,6 +6,7 @@
 // of fields. A reader leaves missing trailing fields at their defaults and refuses extra ones. So a format evolves by
 // appending fields and variant alternatives, never by reordering or removing them.
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
@@ -151,7 +152,9 @@ class Writer {
 // A std::string_view that is read points into the input.
 class Reader {
  public:
-  explicit Reader(std::string_view in) : in_(in), spare_bytes_(std::uint64_t{in.size()} * 64 + 65536) {}
+  // The elements of all lists together may take up to `most_bytes` of memory.
+  explicit Reader(std::string_view in, std::uint64_t most_bytes = UINT64_MAX)
+      : in_(in), spare_bytes_(std::min(std::uint64_t{in.size()} * 64 + 65536, most_bytes)) {}
 
   bool ok() const { return ok_; }
   std::string_view rest() const { return in_; }
@@ -310,8 +313,8 @@ std::string encode(const T& value) {
 
 // Empty unless `bytes` are exactly one T. Enum values are not range-checked.
 template <class T>
-std::optional<T> decode(std::string_view bytes) {
-  Reader reader(bytes);
+std::optional<T> decode(std::string_view bytes, std::uint64_t most_bytes = UINT64_MAX) {
+  Reader reader(bytes, most_bytes);
   T value = reader.get<T>();
   if (!reader.ok() || !reader.rest().empty()) return std::nullopt;
   return value;

@@ -26,8 +26,12 @@
 
 namespace tallyhost::abi {
 
-// Version 2 added offer_rows. Guests of every earlier version still run.
-inline constexpr std::uint32_t kVersion = 2;
+// Version 2 added offer_rows. Version 3 added what says which SDK built a guest, and which columns its keys are of.
+// Guests of every earlier version still run.
+inline constexpr std::uint32_t kVersion = 3;
+
+// Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
+inline constexpr std::uint32_t kSdkRevision = 1;
 
 enum class Failure : std::uint8_t { trap, memory, overflow, keys };
 
@@ -40,6 +44,16 @@ struct ColumnUse {
   bool nullable = false;   // Whether the guest copes with nulls.
 };
 
+// Caps of one call. Zero in a manifest means the cluster's default.
+struct Budget {
+  std::uint64_t rows = 0;           // Delivered from one partition.
+  std::uint64_t cpu_ms = 0;         // Of a handler, a reducer, or the function over one partition.
+  std::uint64_t memory_bytes = 0;   // Of one instance.
+  std::uint64_t keys = 0;           // In one partial, before or after a merge.
+  std::uint64_t partial_bytes = 0;  // Of one partial on a host, before or after a merge.
+  std::uint64_t call_bytes = 0;     // Of all that reaches the coordinator.
+};
+
 struct Input {
   std::string table;
   std::vector<ColumnUse> columns;  // In the order of a chunk's columns.
@@ -47,6 +61,9 @@ struct Input {
   bool grouped = false;
   // Columns that the function trusts to be the table's partition column, for example to keep only a local top K.
   std::vector<std::string> assumed_partition_columns;
+  // Its rows are only found by the partition keys of another input, so a plan's keys suit it whatever its column's
+  // name.
+  bool looked_up = false;
 };
 
 // One per-partition function and its reducer.
@@ -62,16 +79,10 @@ struct Stage {
   bool additive = false;
   // Where it would get the depth kKeepAll, it may get kListRows instead. See partial.h.
   bool lists_rows = false;
-};
-
-// Caps of one call. Zero in a manifest means the cluster's default.
-struct Budget {
-  std::uint64_t rows = 0;           // Delivered from one partition.
-  std::uint64_t cpu_ms = 0;         // Of a handler, a reducer, or the function over one partition.
-  std::uint64_t memory_bytes = 0;   // Of one instance.
-  std::uint64_t keys = 0;           // In one partial, before or after a merge.
-  std::uint64_t partial_bytes = 0;  // Of one partial on a host, before or after a merge.
-  std::uint64_t call_bytes = 0;     // Of all that reaches the coordinator.
+  Budget budget;  // Raises the caps of any route for a plan that runs this stage.
+  // The function may carry rows of one input over to another in ways that the guest does not check, so its tables must
+  // be partitioned alike.
+  bool needs_alike_tables = false;
 };
 
 struct Route {
@@ -86,11 +97,19 @@ struct TableUse {
   std::vector<ColumnUse> columns;  // Every column that the service reads or filters on.
 };
 
+struct KeyColumn {
+  std::string table;
+  ColumnUse column;
+};
+
 struct Manifest {
   std::uint32_t abi_version = kVersion;
   std::vector<Route> routes;
   std::vector<Stage> stages;
   std::vector<TableUse> tables;
+  std::uint32_t sdk_revision = 0;  // Zero from other SDKs, and from the C++ SDK before version 3.
+  // What the service takes to be the partition columns of tables, whether or not it reads them.
+  std::vector<KeyColumn> partition_columns;
 };
 
 struct Request {
@@ -120,12 +139,20 @@ struct Filter {
   Values values;
 };
 
+struct KeyType {
+  ColumnType type = ColumnType::int64;  // int64 stands for int32 too.
+  std::uint8_t scale = 0;
+  bool operator==(const KeyType&) const = default;
+};
+
 struct Plan {
   std::uint32_t stage = 0;
   std::optional<Values> keys;                // Values of the partition column. Absent means all rows.
   std::vector<std::vector<Filter>> filters;  // For each input of the stage, the filters that a row must all pass.
   std::string args;                          // For the per-partition function; sent to every host.
   std::string state;                         // For the reducer; stays on the coordinator.
+  std::optional<KeyType> key_type;           // Of the keys.
+  std::vector<KeyColumn> key_columns;        // If there are any, the keys are values of these columns and no others.
 };
 
 using Decision = std::variant<Response, Plan>;
