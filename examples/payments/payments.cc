@@ -60,29 +60,40 @@ TH_ROUTE("POST /spend", Spend);
 
 // ---- A sketch, and a second round that makes its answer exact
 
-// The `rank`-th smallest of the amounts that the plan selects.
-struct ExactRank {
+// A percentile of the amounts, if it lies from `lowest` to `highest`. Rows may have changed since the round that found
+// those bounds, so this one counts all of them again.
+struct ExactPercentile {
   static constexpr bool combine = true;
   struct Args {
-    std::int64_t rank = 1;
-    TH_FIELDS(rank)
+    std::int64_t p = 0;
+    Money lowest, highest;
+    TH_FIELDS(p, lowest, highest)
   };
   struct Partial {
-    Tally<Money, Count> counts;
-    TH_FIELDS(counts)
+    Count total, below;
+    Tally<Money, Count> within;
+    TH_FIELDS(total, below, within)
   };
 
-  static void partition(const Args& /*args*/, Rows<payments::amount> rows, Partial& out) {
-    for (auto [amount] : rows) ++out.counts[amount];
+  static void partition(const Args& args, Rows<payments::amount> rows, Partial& out) {
+    for (auto [amount] : rows) {
+      ++out.total;
+      if (amount < args.lowest) {
+        ++out.below;
+      } else if (amount <= args.highest) {
+        ++out.within[amount];
+      }
+    }
   }
 
   static Response reduce(const Args& args, const Partial& all) {
-    std::int64_t seen = 0;
-    for (const auto& [amount, count] : all.counts) {
+    const std::int64_t rank = std::max<std::int64_t>((args.p * all.total.value() + 99) / 100, 1);
+    std::int64_t seen = all.below.value();
+    for (const auto& [amount, count] : all.within) {
+      if (seen < rank && rank <= seen + count.value()) return json({{"amount", amount}, {"approximate", false}});
       seen += count.value();
-      if (seen >= args.rank) return json({{"amount", amount}, {"approximate", false}});
     }
-    return problem(409, "conflict", "rows_changed", "payments were deleted between the two rounds");
+    return problem(409, "conflict", "rows_changed", "the percentile moved between the two rounds; ask again");
   }
 };
 
@@ -107,8 +118,7 @@ struct Percentile : OverPeriod {
     const double fraction = static_cast<double>(args.p) / 100;
     const auto near = all.amounts.bracket(fraction);
     if (!near || args.exact != true) return json({{"amount", all.amounts.quantile(fraction)}, {"approximate", true}});
-    return scan(args.filter(), payments::amount >= near->lowest, payments::amount <= near->highest)
-        .run<ExactRank>({near->rank});
+    return scan(args.filter()).run<ExactPercentile>({args.p, near->lowest, near->highest});
   }
 };
 TH_ROUTE("POST /percentile", Percentile);

@@ -2,6 +2,7 @@
 #include "api/first_token.h"
 #include "api/json.h"
 #include "cluster/diagnosis.h"
+#include "deploy/service_problems.h"
 
 namespace th {
 namespace {
@@ -43,7 +44,8 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"free_bytes", node.free_bytes}};
 }
 
-Json describe(const Env& env, const Catalog& catalog, const ClusterReport& report) {
+Json describe(const Env& env, const Catalog& catalog, const ClusterReport& report,
+              const std::vector<Problem>& of_services) {
   Json nodes = Json::array();
   for (const NodeReport& node : report.nodes) {
     if (const NodeInfo* info = catalog.find(node.id)) nodes.push_back(describe(*info, node));
@@ -55,7 +57,10 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
     list.push_back(describe(static_cast<std::uint32_t>(list.size()), report.groups[group.value]));
   }
   Json problems = Json::array();
-  for (const Problem& one : diagnose(catalog, report, env.limits)) {
+  std::vector<Problem> found = diagnose(catalog, report, env.limits);
+  found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), of_services.begin(),
+               of_services.end());
+  for (const Problem& one : found) {
     problems.push_back({{"severity", one.severity}, {"what", one.what}, {"advice", one.advice}});
   }
   return {{"cluster", fmt::format("{:016x}", catalog.cluster.value)},
@@ -76,8 +81,9 @@ Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
   parts.cluster.report([&parts, respond = std::move(exchange.respond)](ClusterReport report) mutable {
     offload(
         parts.env, Pool::request,
-        [&env = parts.env, catalog = parts.cluster.catalog(), report = std::move(report)] {
-          return json_response(describe(env, *catalog, report));
+        [&env = parts.env, catalog = parts.cluster.catalog(), report = std::move(report),
+         of_services = deploy::diagnose_services(*parts.cluster.catalog(), parts.deployer.artifacts())] {
+          return json_response(describe(env, *catalog, report, of_services));
         },
         std::move(respond));
   });

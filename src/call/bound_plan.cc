@@ -1,9 +1,12 @@
 #include "call/bound_plan.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/path.h"
+#include "call/key_check.h"
+#include "deploy/manifest_check.h"
 
 namespace th {
 namespace {
@@ -63,23 +66,14 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
       *keys);
 }
 
-// The table may have been dropped and made again since the deploy checked it. A plan's filters and keys are bare
-// numbers, so their columns must still be as the service declared them. bind_scan() checks the columns that are read.
-Result<> check_selection(const abi::Manifest& manifest, const std::string& table, const Schema& schema,
-                         std::span<const abi::Filter> filters, bool has_keys) {
-  const std::string& key = schema.find(schema.partition_by)->name;
+// The table may have been dropped and made again since the deploy checked it. A plan's filters are bare numbers, so
+// their columns must still be as the service declared them. bind_scan() checks the columns that are read.
+Result<> check_filters(const abi::Manifest& manifest, const std::string& table, const Schema& schema,
+                       std::span<const abi::Filter> filters) {
   for (const abi::TableUse& declared : manifest.tables) {
     if (declared.name != table) continue;
     for (const abi::ColumnUse& use : declared.columns) {
-      const bool filtered = std::ranges::find(filters, use.name, &abi::Filter::column) != filters.end();
-      if (filtered || (has_keys && use.name == key)) TH_TRY(check_column(schema, use));
-    }
-  }
-  if (!has_keys) return {};
-  // The keys are of the column that any stage takes for the partition column, whether or not this one reads it.
-  for (const abi::Stage& stage : manifest.stages) {
-    for (const abi::Input& input : stage.inputs) {
-      if (input.table == table) TH_TRY(check_partition_columns(schema, input));
+      if (std::ranges::count(filters, use.name, &abi::Filter::column) != 0) TH_TRY(check_column(schema, use));
     }
   }
   return {};
@@ -95,25 +89,38 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
     return fail(Code::failed, "table_missing", "the service reads the table {}, which does not exist", input.table);
   }
   const Schema& schema = table->second.schema;
-  const Column& key = *schema.find(schema.partition_by);
-  if (plan.keys && std::holds_alternative<std::vector<std::string>>(*plan.keys) != (key.type == ColumnType::string)) {
-    return fail(Code::failed, "bad_plan", "the plan's keys are not of the type of {}.{}", input.table, key.name);
-  }
   const std::vector<abi::Filter>& filters = plan.filters[number];
   auto spec = [&]() -> Result<ScanSpec> {
-    TH_TRY(check_selection(scope.program->manifest(), input.table, schema, filters, plan.keys.has_value()));
+    TH_TRY(check_filters(scope.program->manifest(), input.table, schema, filters));
     return bind_scan(table->second.id, schema, input, filters);
   }();
   if (!spec) return fail(Code::failed, "bad_plan", "table {}: {}", input.table, spec.error().detail);
   return spec;
 }
 
+constexpr std::array kCaps{&abi::Budget::rows, &abi::Budget::cpu_ms,        &abi::Budget::memory_bytes,
+                           &abi::Budget::keys, &abi::Budget::partial_bytes, &abi::Budget::call_bytes};
+
+// For each segment, 0 if it is literal, 1 for a {name} and 2 for a {...} that takes the rest.
+std::vector<int> looseness(std::string_view pattern) {
+  std::vector<int> segments;
+  for (std::size_t at = pattern.find('/'); at != std::string_view::npos; at = pattern.find('/', at + 1)) {
+    const std::string_view rest = pattern.substr(at + 1);
+    segments.push_back(rest == "{...}" ? 2 : static_cast<int>(rest.starts_with('{')));
+  }
+  return segments;
+}
+
 }  // namespace
 
 Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path) {
+  std::optional<std::uint32_t> best;
   for (std::uint32_t i = 0; i < manifest.routes.size(); ++i) {
-    if (manifest.routes[i].method == method && match_path(manifest.routes[i].path, path)) return i;
+    const abi::Route& route = manifest.routes[i];
+    if (route.method != method || !match_path(route.path, path)) continue;
+    if (!best || looseness(route.path) < looseness(manifest.routes[*best].path)) best = i;
   }
+  if (best) return *best;
   if (method == "HEAD") return match_route(manifest, "GET", path);  // RFC 9110, section 9.3.2.
   std::string known;
   for (const abi::Route& route : manifest.routes) {
@@ -123,11 +130,18 @@ Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_vie
 }
 
 abi::Budget grant_budget(const abi::Budget& asked, const Limits& limits) {
-  using abi::Budget;
-  Budget granted;
-  for (const auto cap : {&Budget::rows, &Budget::cpu_ms, &Budget::memory_bytes, &Budget::keys, &Budget::partial_bytes,
-                         &Budget::call_bytes}) {
+  abi::Budget granted;
+  for (const auto cap : kCaps) {
     granted.*cap = std::min(asked.*cap == 0 ? limits.default_budget.*cap : asked.*cap, limits.budget_ceiling.*cap);
+  }
+  return granted;
+}
+
+abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limits& limits) {
+  const abi::Budget& asked = scope.program->manifest().stages[stage].budget;
+  abi::Budget granted = scope.budget;
+  for (const auto cap : kCaps) {
+    granted.*cap = std::max(granted.*cap, std::min(asked.*cap, limits.budget_ceiling.*cap));
   }
   return granted;
 }
@@ -137,11 +151,16 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
           .flow = scope.flow,
           .stage = plan.stage,
           .args = std::move(plan.args),
-          .budget = scope.budget,
+          .budget = plan_budget(scope, plan.stage, limits),
           .wants_receipt = scope.wants_receipt};
   for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
     job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
   }
+  const abi::Manifest& manifest = scope.program->manifest();
+  if (const Result<> alike = deploy::check_alike(manifest.stages[plan.stage], *scope.catalog); !alike) {
+    return fail(Code::failed, "bad_plan", "{}", alike.error().detail);
+  }
+  TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job), .state = std::move(plan.state)};
   if (bound.job.size() > limits.plan_bytes) {
     return fail(Code::budget, "plan_bytes", "the plan's arguments and filters take {} bytes, and the limit is {}",

@@ -29,11 +29,15 @@ struct BoundPlan {
   Bytes forecast;  // As in the job.
 };
 
-// The manifest's route for a request; Code::not_found names the routes that there are.
+// The manifest's route for a request. Of several that match, it is the one with a literal segment where they first
+// differ. Code::not_found names the routes that there are.
 Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path);
 
 // A route's caps: the defaults where it asks for nothing, and never above the ceiling.
 abi::Budget grant_budget(const abi::Budget& asked, const Limits& limits);
+
+// The caps of a call from the plan on that runs this stage: those so far, raised to what the stage asks for.
+abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limits& limits);
 
 Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits);
 

@@ -126,6 +126,7 @@ void Execution::follow(Result<Next> next) {
   }
   doing_ = nullptr;
   plan_ = std::get<BoundPlan>(*std::move(next));
+  scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
   scatter();
 }

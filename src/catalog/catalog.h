@@ -146,6 +146,8 @@ struct Catalog {
   std::vector<KeyedChange> keyed_changes;  // The latest few thousand, oldest first.
   std::uint64_t narrowed_at = 0;           // The version that last took a right or a token from any principal.
   std::int64_t time_us = 0;                // The time by which rows expire; see Timekeeper. Zero until it is first set.
+  // For each listed .wasm, the partition column of each table that was dropped under it, as it first was.
+  std::map<Digest, std::map<std::string, Column>> former_keys;
 
   // Null if no change is remembered under the key's id.
   const KeyedChange* find(const ChangeKey& key) const;

@@ -63,6 +63,19 @@ Result<> run(Catalog& catalog, const DefineTable& define) {
   return {};
 }
 
+// A service that names no column for its keys means the one that partitioned the table when it was deployed.
+void note_former_key(Catalog& catalog, const std::string& table, const Schema& schema) {
+  decltype(catalog.former_keys) listed;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) {
+      listed.insert(catalog.former_keys.extract(version.artifact));
+      if (std::ranges::count(version.tables, table) == 0) continue;
+      listed[version.artifact].emplace(table, *schema.find(schema.partition_by));
+    }
+  }
+  catalog.former_keys = std::move(listed);
+}
+
 Result<> run(Catalog& catalog, const RemoveTable& remove) {
   if (const auto job = catalog.table_jobs.find(remove.name); job != catalog.table_jobs.end()) {
     if (job->second.drop) return {};
@@ -70,6 +83,7 @@ Result<> run(Catalog& catalog, const RemoveTable& remove) {
   }
   const auto table = catalog.tables.extract(remove.name);
   if (!table) return fail(Code::not_found, "unknown_table", "there is no table {}", remove.name);
+  note_former_key(catalog, remove.name, table.mapped().schema);
   catalog.table_jobs[remove.name] = {.table = {table.mapped().id, table.mapped().version + 1}, .drop = true};
   return {};
 }

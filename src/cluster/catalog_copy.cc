@@ -8,7 +8,7 @@
 namespace th::cluster {
 namespace {
 
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 constexpr Duration kFencePatience = 1s;
 
 }  // namespace

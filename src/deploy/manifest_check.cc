@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "rows/scan_spec.h"
@@ -18,11 +19,32 @@ constexpr std::array<std::pair<std::string_view, std::uint64_t abi::Budget::*>, 
     {"call_bytes", &abi::Budget::call_bytes},
 }};
 
-Result<> check_budget(const abi::Route& route, const abi::Budget& ceiling) {
+Result<> check_budget(std::string_view asker, const abi::Budget& budget, const abi::Budget& ceiling) {
   for (const auto& [name, cap] : kCaps) {
-    if (route.budget.*cap <= ceiling.*cap) continue;
-    return fail(Code::bad_request, "over_ceiling", "the route {} {} asks for {} = {}, and the cluster allows {}",
-                route.method, route.path, name, route.budget.*cap, ceiling.*cap);
+    if (budget.*cap <= ceiling.*cap) continue;
+    return fail(Code::bad_request, "over_ceiling", "the {} asks for {} = {}, and the cluster allows {}", asker, name,
+                budget.*cap, ceiling.*cap);
+  }
+  return {};
+}
+
+// The route without the names in its braces.
+std::string shape_of(const abi::Route& route) {
+  std::string shape = route.method + ' ' + route.path;
+  for (std::size_t at = shape.find("/{"); at != std::string::npos; at = shape.find("/{", at + 1)) {
+    if (shape.substr(at) != "/{...}") shape.replace(at + 1, shape.find('/', at + 1) - at - 1, "{}");
+  }
+  return shape;
+}
+
+Result<> check_routes(const std::vector<abi::Route>& routes, const abi::Budget& ceiling) {
+  std::map<std::string, const abi::Route*> shapes;
+  for (const abi::Route& route : routes) {
+    TH_TRY(check_budget(fmt::format("route {} {}", route.method, route.path), route.budget, ceiling));
+    if (const auto [earlier, added] = shapes.emplace(shape_of(route), &route); !added) {
+      return fail(Code::bad_request, "bad_manifest", "the routes {} {} and {} match the same requests", route.method,
+                  earlier->second->path, route.path);
+    }
   }
   return {};
 }
@@ -39,6 +61,31 @@ std::unexpected<Error> mismatch(const std::string& table, const Error& cause) {
 }
 
 }  // namespace
+
+abi::KeyType key_type(const Column& key) {
+  return {key.type == ColumnType::int32 ? ColumnType::int64 : key.type,
+          key.type == ColumnType::decimal ? key.scale : std::uint8_t{0}};
+}
+
+Result<> check_alike(const abi::Stage& stage, const Catalog& catalog) {
+  const auto key_of = [&](const abi::Input& input) -> const Column& {
+    const Schema& schema = catalog.tables.at(input.table).schema;
+    return *schema.find(schema.partition_by);
+  };
+  if (!stage.needs_alike_tables) return {};
+  const auto first = std::ranges::find(stage.inputs, false, &abi::Input::looked_up);
+  for (auto input = first; input != stage.inputs.end(); ++input) {
+    const Column& key = key_of(*input);
+    if (input->looked_up || (key.name == key_of(*first).name && key_type(key) == key_type(key_of(*first)))) continue;
+    return fail(
+        Code::bad_request, "wrong_join",
+        "the stage {} reads {}, partitioned by {}, with {}, partitioned by {}, so rows that belong together "
+        "may lie in different partitions: give each input a tally of its own, with nothing else in the Partial, "
+        "and join them in reduce(). If both columns hold the same keys, read both as PartitionColumns",
+        stage.name, first->table, key_of(*first).name, input->table, key.name);
+  }
+  return {};
+}
 
 Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, const Catalog& catalog,
                                                 const std::vector<std::string>& grantable_tables,
@@ -61,8 +108,10 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
       if (const auto scan = bind_scan(table->id, table->schema, input, {}); !scan)
         return mismatch(input.table, scan.error());
     }
+    TH_TRY(check_alike(stage, catalog));
+    TH_TRY(check_budget("stage " + stage.name, stage.budget, ceiling));
   }
-  for (const abi::Route& route : manifest.routes) TH_TRY(check_budget(route, ceiling));
+  TH_TRY(check_routes(manifest.routes, ceiling));
   return std::vector<std::string>(names.begin(), names.end());
 }
 

@@ -10,4 +10,11 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
                                                 const std::vector<std::string>& grantable_tables,
                                                 const abi::Budget& ceiling);
 
+// Equal for partition columns whose equal values are the same key, and so lie in the same partition.
+abi::KeyType key_type(const Column& key);
+
+// Refuses a stage that needs its tables partitioned alike, by columns of one name and type, if they are not. The
+// catalog has every table of the stage.
+Result<> check_alike(const abi::Stage& stage, const Catalog& catalog);
+
 }  // namespace th::deploy

@@ -59,13 +59,17 @@ def to_call(schema: Schema, question: Question, in_query: bool) -> Call:
     # A query has no way to write a list that ends with the empty string.
     if in_query and not any("" in cells for _, cells in lists.values()):
         query = f"?k={question.k}&skip={question.skip}" + "".join(
-            f"&{name}={','.join(quote(column.text(cell), safe='') for cell in cells)}"
-            for name, (column, cells) in lists.items()
+            f"&{name}={query_list([column.text(cell) for cell in cells])}" for name, (column, cells) in lists.items()
         )
         if len(query) < LONGEST_QUERY:
             return Call("GET", path + query, "")
     members = "".join(f',"{name}":[{",".join(map(column.json, cells))}]' for name, (column, cells) in lists.items())
     return Call("POST", path, f'{{"k":{question.k},"skip":{question.skip}{members}}}')
+
+
+def query_list(texts: list[str]) -> str:
+    """A lone string that holds a comma is told from two strings by a plain comma at its end."""
+    return ",".join(quote(text, safe="") for text in texts) + ("," if len(texts) == 1 and "," in texts[0] else "")
 
 
 def is_over_budget(response: Response) -> bool:

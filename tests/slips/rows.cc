@@ -47,10 +47,10 @@ struct LookupJoin : Route {
 TH_ROUTE("POST /lookup-join", LookupJoin);
 
 struct MapJoin : Route {
-  static void partition(Rows<shop, amount> rows, Rows<shop_id, shop_kind> shops, Partial& out) {
+  static void partition(Rows<card, shop, amount> rows, Rows<shop_id, shop_kind> shops, Partial& out) {
     Map<std::int64_t, std::int64_t> kinds;
     for (auto [id, kind] : shops) kinds[id] = kind;
-    for (auto [payee, paid] : rows) {
+    for (auto [payer, payee, paid] : rows) {
       if (const auto* kind = kinds.find(payee)) out.sums[*kind] += paid;
     }
   }

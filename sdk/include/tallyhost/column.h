@@ -3,6 +3,7 @@
 // Columns and the filters made from them. Every column that a service uses is checked against its table at deploy.
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,11 +21,6 @@ struct ColumnName {
 };
 
 template <class T>
-struct NotNull : std::type_identity<T> {};
-template <class T>
-struct NotNull<std::optional<T>> : std::type_identity<T> {};
-
-template <class T>
 constexpr abi::ColumnType column_type() {
   using enum abi::ColumnType;
   if constexpr (std::is_same_v<T, std::int32_t>) return int32;
@@ -34,6 +30,12 @@ constexpr abi::ColumnType column_type() {
   if constexpr (std::is_same_v<T, std::string>) return string;
   if constexpr (std::is_same_v<T, Time>) return timestamp;
   return decimal;
+}
+
+template <class T>
+constexpr std::uint8_t scale_of() {
+  if constexpr (AnyDecimal<T>) return T::kScale;
+  return 0;
 }
 
 // Links itself into a list of its kind while the module initialises, without touching the heap.
@@ -63,7 +65,29 @@ struct ColumnEntry {
   bool nullable;
 
   abi::ColumnUse use() const { return {std::string(name), type, scale, nullable}; }
+  abi::KeyColumn as_key() const { return {std::string(table), use()}; }
 };
+
+// A PartitionColumn that the service declares, whether or not it uses it.
+struct PartitionEntry : ColumnEntry {};
+
+template <const auto& Entry, bool IsPartition>
+struct Declared {};
+template <const auto& Entry>
+struct Declared<Entry, true> {
+  static inline const Registered<PartitionEntry> kRegistered{{Entry}};
+  using Instantiated = std::integral_constant<const Registered<PartitionEntry>*, &kRegistered>;
+};
+
+// The Args, while a reducer runs.
+inline std::span<const std::byte> reducer_args;
+
+// An absent argument turns its filter off. A null key or an empty measure must not, though its type may be the same.
+inline bool may_stand_for_null(const void* empty_optional) {
+  const std::uintptr_t offset =
+      reinterpret_cast<std::uintptr_t>(empty_optional) - reinterpret_cast<std::uintptr_t>(reducer_args.data());
+  return gave_no_value && !reducer_args.empty() && offset >= reducer_args.size();
+}
 
 template <class T, class Range>
 abi::Values to_values(const Range& range) {
@@ -73,7 +97,7 @@ abi::Values to_values(const Range& range) {
     return std::vector<double>(range.begin(), range.end());
   } else {
     std::vector<std::int64_t> values(range.size());
-    std::ranges::transform(range, values.begin(), [](const T& value) { return to_int(value); });
+    std::ranges::transform(range, values.begin(), [](const auto& value) { return to_int(exactly<T>(value)); });
     return values;
   }
 }
@@ -81,7 +105,7 @@ abi::Values to_values(const Range& range) {
 }  // namespace detail
 
 // Conditions that a row must all pass. One made from an absent optional passes every row.
-struct Filter {
+struct [[nodiscard]] Filter {
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
 
   friend Filter operator&&(Filter left, const Filter& right) {
@@ -99,9 +123,14 @@ struct Column {
   static_assert(Name.view().find('.') != std::string_view::npos, "name a column as \"table.column\"");
   static_assert(detail::column_type<Value>() != abi::ColumnType::decimal || detail::AnyDecimal<Value>,
                 "a column is int32_t, int64_t, double, bool, std::string, Time or Decimal<scale>");
+  static_assert(!detail::AnyDecimal<Value> || std::is_same_v<Value, Decimal<detail::scale_of<Value>()>>,
+                "a decimal column is a Decimal<scale>, without a type for its units");
 
   static constexpr std::string_view kTable = Name.view().substr(0, Name.view().find('.'));
   static constexpr bool kPartition = IsPartition;
+  static constexpr detail::ColumnEntry kEntry{kTable, Name.view().substr(kTable.size() + 1),
+                                              detail::column_type<Value>(), detail::scale_of<Value>(),
+                                              detail::Optional<T>};
 
   // An int32 column may be compared with any int64.
   using Operand = std::conditional_t<std::is_same_v<Value, std::int32_t>, std::int64_t, Value>;
@@ -110,18 +139,30 @@ struct Column {
     template <class Given>
     Bound(const Given& given) {
       if constexpr (detail::Optional<Given>) {
-        if (given) values_ = Bound(*given).values_;
+        if (given) {
+          *this = Bound(*given);
+        } else if (abi::shape::is<Given, Measured>) {
+          passes_none_ = true;
+        } else if (detail::may_stand_for_null(&given)) {
+          fail(
+              "a filter got an empty optional that may be a null key or a measure of no values, and would pass every "
+              "row: test it first, and use is_null() to select nulls");
+        }
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
         static_assert(std::is_convertible_v<Given, Operand>,
                       "compare a column with a value of its own type, such as a Time or Decimal<2>{1250} for 12.50");
-        values_.push_back(given);
+        values_.push_back(detail::exactly<Operand>(given));
       }
     }
-    Filter filter(abi::Compare compare) const { return values_.empty() ? Filter{} : make(compare, values_); }
+    Filter filter(abi::Compare compare) const {
+      if (passes_none_) return make(abi::Compare::in, {});
+      return values_.empty() ? Filter{} : make(compare, values_);
+    }
 
    private:
     std::vector<Operand> values_;
+    bool passes_none_ = false;
   };
 
   Filter operator==(const Bound& value) const { return value.filter(abi::Compare::eq); }
@@ -133,6 +174,12 @@ struct Column {
   // From `from` up to, but without, `to`.
   Filter between(const Bound& from, const Bound& to) const { return *this >= from && *this < to; }
   Filter in(const std::vector<Operand>& values) const { return make(abi::Compare::in, values); }
+  template <std::convertible_to<Operand> Given>
+  Filter in(const std::vector<Given>& values) const {
+    std::vector<Operand> operands;
+    for (const Given& value : values) operands.push_back(detail::exactly<Operand>(value));
+    return in(operands);
+  }
   template <class List>
   Filter in(const std::optional<List>& values) const {
     return values ? in(*values) : Filter{};
@@ -144,16 +191,12 @@ struct Column {
   static const detail::ColumnEntry& entry() { return kRegistered.entry; }
 
  private:
-  static constexpr std::uint8_t scale() {
-    if constexpr (detail::AnyDecimal<Value>) return Value::kScale;
-    return 0;
-  }
   static Filter make(abi::Compare compare, const std::vector<Operand>& values) {
     return {{{kTable, {std::string(entry().name), compare, detail::to_values<Operand>(values)}}}};
   }
 
-  static inline const detail::Registered<detail::ColumnEntry> kRegistered{
-      {kTable, Name.view().substr(kTable.size() + 1), detail::column_type<Value>(), scale(), detail::Optional<T>}};
+  static inline const detail::Registered<detail::ColumnEntry> kRegistered{kEntry};
+  static_assert(sizeof(detail::Declared<kEntry, IsPartition>) > 0);  // Makes it register itself.
 };
 
 // The column by which its table is partitioned. A deploy fails if it is not.

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "tallyhost/detail/key_index.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/rfc3339.h"
 #include "tallyhost/values.h"
@@ -63,7 +64,8 @@ inline void write_string(std::string& out, std::string_view text) {
 inline void write_number(std::string& out, Int128 units, int scale = 0) {
   constexpr std::int64_t kSplit = power_of_ten(18);
   if (units < 0) out += '-';
-  Int128 rest = units < 0 ? -units : units;
+  auto rest = static_cast<__uint128_t>(units);
+  if (units < 0) rest = -rest;
   std::string low_digits;
   for (; rest > INT64_MAX; rest /= kSplit) {
     std::string piece;
@@ -107,12 +109,38 @@ std::string to_text(const T& value) {
   if constexpr (Stringy<T>) {
     return std::string(borrow(value));
   } else if constexpr (AnyTime<T>) {
-    return format_time(value);
+    return format_time(exactly<Time>(value));
   } else {
     std::string out;
     write_json(out, value);
     return out;
   }
+}
+
+// The names of one JSON object, as a client will read them. A parser would keep only one of two equal names.
+class MemberNames {
+ public:
+  void add(std::string_view name) {
+    std::string read;
+    for (std::string_view rest = name; !rest.empty(); rest.remove_prefix(std::max<std::size_t>(utf8_length(rest), 1))) {
+      read += utf8_length(rest) == 0 ? "\xef\xbf\xbd" : rest.substr(0, utf8_length(rest));
+    }
+    const std::uint32_t before = names_.size();
+    if (names_.insert(read) == before) return;
+    fail("a JSON object would have the name \"" + read + "\" twice: rename one, or print a tally with table()");
+  }
+
+ private:
+  BytesIndex<> names_;
+};
+
+// Whether no other key of a map can have this name.
+template <class Container>
+bool names_one_key(std::string_view name) {
+  using Key = typename Container::key_type;
+  if constexpr (requires(Container map, Key key) { map.equal_range(key); }) return false;
+  if constexpr (Stringy<Key>) return std::ranges::all_of(name, [](char c) { return (c & 0x80) == 0; });
+  return Countable<Key> || (std::floating_point<Key> && name != "null");
 }
 
 template <class T>
@@ -125,7 +153,12 @@ void write_composite(std::string& out, const T& value) {
     static_assert(!Tuple<typename T::key_type> && !Optional<typename T::key_type>,
                   "such keys cannot name the members of a JSON object: use table(tally, \"name\", ...)");
     out += '{';
-    for (const auto& [key, mapped] : value) write_member(out, to_text(key), mapped);
+    MemberNames names;
+    for (const auto& [key, mapped] : value) {
+      const std::string name = to_text(key);
+      if (!names_one_key<T>(name)) names.add(name);
+      write_member(out, name, mapped);
+    }
     out += '}';
   } else if constexpr (Tuple<T>) {
     out += '[';
@@ -149,16 +182,18 @@ void write_json(std::string& out, const T& value) {
     out += "null";
   } else if constexpr (std::is_same_v<T, bool>) {
     out += value ? "true" : "false";
-  } else if constexpr (std::integral<T> || std::is_same_v<T, Int128>) {
-    write_number(out, value);
+  } else if constexpr (Integer<T>) {
+    write_number(out, exactly<Int128>(value));
   } else if constexpr (std::floating_point<T>) {
-    write_double(out, value);
+    write_double(out, exactly<double>(value));
   } else if constexpr (AnyDecimal<T>) {
-    write_number(out, value.units, T::kScale);
+    write_number(out, exactly<Int128>(count_of(value)), T::kScale);
   } else if constexpr (Stringy<T> || AnyTime<T>) {
     write_string(out, to_text(value));
+  } else if constexpr (AnyDuration<T>) {
+    write_json(out, value.count());
   } else if constexpr (Countable<T>) {
-    write_number(out, to_int(value));
+    write_number(out, count_of(value));
   } else if constexpr (Optional<T>) {
     value ? write_json(out, *value) : write_json(out, nullptr);
   } else {
@@ -194,7 +229,11 @@ struct Member {
 
 inline Json object(std::initializer_list<Member> members) {
   std::string out = "{";
-  for (const Member& member : members) detail::write_member(out, member.name, member.value);
+  detail::MemberNames names;
+  for (const Member& member : members) {
+    names.add(member.name);
+    detail::write_member(out, member.name, member.value);
+  }
   return Json::verbatim(out + '}');
 }
 
@@ -209,6 +248,13 @@ Json table(const Entries& entries, const Names&... given) {
     constexpr std::size_t kParts = detail::kKeyParts<Key>;
     static_assert(sizeof...(Names) == kParts + 1 || (sizeof...(Names) == kParts && detail::Record<Value>),
                   "table() takes a name for each part of the key, then one for the value unless it is a struct");
+    if (out.size() == 1) {
+      detail::MemberNames distinct;
+      for (const std::string_view name : names) distinct.add(name);
+      if constexpr (sizeof...(Names) == kParts) {
+        for (const std::string_view name : Value::th_names()) distinct.add(name);
+      }
+    }
     std::size_t used = 0;
     const auto named = [&](const auto&... parts) { (detail::write_member(out, names[used++], parts), ...); };
     detail::separate(out);

@@ -6,7 +6,7 @@
 namespace tallyhost {
 
 // A fast hash map that keeps the order of insertion. A key is a number, time, decimal, string, optional or tuple of
-// these. References to values last until the next insertion.
+// these. References to its keys and values last until it is cleared or destroyed.
 template <class Key, class Value>
 class Map : detail::KeyedValues<Key, Value> {
   using Base = detail::KeyedValues<Key, Value>;
@@ -17,20 +17,23 @@ class Map : detail::KeyedValues<Key, Value> {
   using Base::empty;
   using Base::keys;
   using Base::size;
+  using typename Base::value_type;
+
+  Map(detail::Place place = {__builtin_LINE()}) : check_(place) {}
 
   // For a tuple, write `map[std::tuple(currency, country)]`.
   template <class Given>
   Value& operator[](const Given& key) {
     const std::size_t before = size();
     Value& value = Base::operator[](key);
-    check_.template use<Key>(key, size() != before);
+    check_.use(key, size() != before);
     return value;
   }
 
   // Null if the key is absent.
   template <class Given>
   const Value* find(const Given& key) const {
-    check_.template use<Key>(key, false);
+    check_.use(key, false);
     return Base::find(key);
   }
 
@@ -40,9 +43,14 @@ class Map : detail::KeyedValues<Key, Value> {
   }
 
   struct Iterator : Base::Iterator {
+    Iterator& operator++() {
+      ++this->place;
+      return *this;
+    }
+    Iterator operator++(int) { return {{this->map, this->place++}}; }
     bool operator==(const Iterator& other) const {
-      const bool at_end = this->row == other.row;
-      static_cast<const Map*>(this->map)->check_.list(!at_end);
+      const bool at_end = this->place == other.place;
+      if (this->map != nullptr) static_cast<const Map*>(this->map)->check_.list(!at_end);
       return at_end;
     }
   };

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <ranges>
 
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/fields.h"
@@ -25,7 +26,14 @@ concept AnySlice = abi::shape::is<T, Slice>;
 // Adds one cell to a measure or to every measure of a struct.
 template <class Target, class Cell>
 [[gnu::always_inline]] inline void feed(Target& target, const Cell& cell) {
-  if constexpr (Optional<Cell>) {
+  static_assert(!Measure<Cell>, "a measure takes values, and not another measure");
+  static_assert(!std::ranges::range<Cell> || Stringy<Cell> || AnySlice<Cell>,
+                "a measure takes one value or a Slice: add the elements of a container one by one");
+  if constexpr (AnySlice<Cell>) {
+    for (const auto each : cell) feed(target, each);
+  } else if constexpr (std::is_same_v<Cell, std::nullopt_t>) {
+    return;
+  } else if constexpr (Optional<Cell>) {
     if (cell) feed(target, *cell);
   } else if constexpr (requires { target.add_one(cell); }) {
     target.add_one(cell);
@@ -56,7 +64,7 @@ class Addable {
   }
 };
 
-// Whether a Given is a T without loss.
+// Whether a measure of T takes a Given. One that is no T after all, such as -1 for an unsigned, ends the call.
 template <class Given, class T>
 concept Fits =
     std::is_same_v<Given, T> || (std::integral<T> && std::integral<Given> && sizeof(Given) <= sizeof(T)) ||
@@ -126,9 +134,8 @@ class Sum : public detail::Addable<Sum<T>> {
   }
   // The sum as a T. One that does not fit ends the call with `budget`.
   T narrow() const {
-    const T value = detail::from_int<T>(sum_.low);
-    if (sum_ != abi::Wide{detail::to_int(value)}) fail("a sum does not fit its type", abi::Failure::overflow);
-    return value;
+    if (!detail::fits<detail::CountOf<T>>(sum_.value())) fail("a sum does not fit its type", abi::Failure::overflow);
+    return detail::from_count<T>(sum_.value());
   }
 
   template <detail::Fits<T> Given>
@@ -163,7 +170,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  std::optional<T> value() const { return seen_ ? std::optional(from_ordered<T>(best_)) : std::nullopt; }
+  Measured<T> value() const { return seen_ ? Measured<T>(from_ordered<T>(best_)) : no_value<T>(); }
 
   template <Fits<T> Given>
   void add_one(const Given& value) {
@@ -172,7 +179,9 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   }
   template <Fits<T> Given>
   void add_all(const detail::Cells<Given>& values) {
-    if (const abi::Extremes* given = values.extremes(); given != nullptr && !std::floating_point<T>) {
+    // The shortcuts compare cells as they lie in the chunk.
+    constexpr bool kAsStored = std::is_same_v<Given, T> && Countable<T> && sizeof(T) == 8;
+    if (const abi::Extremes* given = kAsStored ? values.extremes() : nullptr) {
       best_ = better(best_, kLowest ? given->lowest : given->highest);
       seen_ = true;
       return;
@@ -182,7 +191,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
     std::int64_t best = best_;
     std::size_t row = 0;
     for (; row + kBlock <= values.size(); row += kBlock) {
-      if constexpr (detail::Countable<Given> && sizeof(Given) == 8) {
+      if constexpr (kAsStored) {
         if (!any_beyond<kBlock>(values.data() + row, best)) continue;
       }
 #pragma clang loop vectorize(disable) unroll_count(4)
@@ -204,7 +213,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static std::int64_t better(std::int64_t a, std::int64_t b) { return kLowest ? std::min(a, b) : std::max(a, b); }
   template <class Given>
   static std::int64_t ordered(const Given& value) {
-    return to_ordered(static_cast<std::conditional_t<std::floating_point<T>, double, Given>>(value));
+    return to_ordered(exactly<T>(value));
   }
 
   template <std::size_t Count>

@@ -22,22 +22,46 @@ struct StageCall {
 template <class Stage>
 StageCall call_stage(const typename Stage::Args& args);
 
+template <class Key>
+constexpr abi::KeyType key_type() {
+  if constexpr (AnyDecimal<Key> || column_type<Key>() != abi::ColumnType::decimal) {
+    if constexpr (!std::is_same_v<Key, std::int32_t>) return {column_type<Key>(), scale_of<Key>()};
+  }
+  return {abi::ColumnType::int64};
+}
+
+// True until its owner is moved from.
+struct Unspent {
+  Unspent() = default;
+  Unspent(const Unspent&) = default;
+  Unspent(Unspent&& other) noexcept : value(std::exchange(other.value, false)) {}
+  Unspent& operator=(Unspent other) noexcept {
+    value = other.value;
+    return *this;
+  }
+  bool value = true;
+};
+
 }  // namespace detail
 
 // Which rows a stage runs on.
-class Plan {
+class [[nodiscard]] Plan {
  public:
   explicit Plan(Filter filter) : filter_(std::move(filter)) {}
 
-  // Reads only the rows of these partition keys, and visits only their partitions.
-  template <class Key>
-  Plan keys(const std::vector<Key>& list) && {
-    keys_ = detail::to_values<Key>(list);
+  // Reads only the rows of these partition keys, and visits only their partitions. After an earlier keys(), only the
+  // keys of both lists. If the stage's tables call their partition columns differently, `columns` names them all.
+  template <class Key, class... Columns>
+  Plan keys(const std::vector<Key>& list, Columns... /*columns*/) && {
+    static_assert((Columns::kPartition && ...), "keys are values of PartitionColumns");
+    using Sent = std::conditional_t<detail::AnyTime<Key>, Time, Key>;
+    select(detail::to_values<Sent>(list), detail::key_type<Sent>());
+    (key_columns_.push_back(Columns::kEntry.as_key()), ...);
     return std::move(*this);
   }
-  template <class Key, std::size_t Most>
-  Plan keys(const Keys<Key, Most>& given) && {
-    return given.list() ? std::move(*this).keys(*given.list()) : std::move(*this);
+  template <class Key, std::size_t Most, class... Columns>
+  Plan keys(const Keys<Key, Most>& given, Columns... columns) && {
+    return given.list() ? std::move(*this).keys(*given.list(), columns...) : std::move(*this);
   }
 
   // Runs another stage than the route's own. A reducer's plan must name one.
@@ -48,10 +72,14 @@ class Plan {
   }
 
   bool has_stage() const { return call_.has_value(); }
+  const Filter& filter() const { return filter_; }
+  const std::optional<abi::Values>& selected_keys() const { return keys_; }
 
   abi::Plan finish() && {
+    if (!unspent_.value) fail("keys() and run() use up a plan and return a new one: return that instead");
     if (!call_) fail("this plan names no stage: add .run<Stage>(args)");
-    abi::Plan plan{call_->stage, std::move(keys_), {}, std::move(call_->args), std::move(call_->state)};
+    abi::Plan plan{call_->stage, std::move(keys_),       {}, std::move(call_->args), std::move(call_->state),
+                   key_type_,    std::move(key_columns_)};
     plan.filters.resize(call_->tables.size());
     for (const auto& [table, condition] : filter_.conditions) {
       if (std::ranges::count(call_->tables, table) == 0) {
@@ -66,8 +94,26 @@ class Plan {
   }
 
  private:
+  void select(abi::Values keys, abi::KeyType type) {
+    if (keys_) {
+      if (key_type_ != type) fail("keys() was given two lists of different types");
+      std::visit(
+          [this]<class List>(List& later) {
+            List& earlier = std::get<List>(*keys_);
+            std::ranges::partial_sort(earlier, earlier.end());  // A fraction of the code of sort().
+            std::erase_if(later, [&](const auto& key) { return !std::ranges::binary_search(earlier, key); });
+          },
+          keys);
+    }
+    keys_ = std::move(keys);
+    key_type_ = type;
+  }
+
   Filter filter_;
   std::optional<abi::Values> keys_;
+  std::optional<abi::KeyType> key_type_;
+  std::vector<abi::KeyColumn> key_columns_;
+  detail::Unspent unspent_;
   std::optional<detail::StageCall> call_;
 };
 

@@ -11,12 +11,20 @@
 namespace tallyhost {
 namespace detail {
 
+// A time with finer digits, or in a leap second, lies between two microseconds. See handle_route().
+struct FineTimes {
+  bool round_down = false;
+  std::size_t count = 0;  // That have been read.
+};
+inline FineTimes fine_times;
+
 // Consumes a timestamp from the left. The first mismatch sticks.
 class TimeScanner {
  public:
   explicit TimeScanner(std::string_view text) : text_(text) {}
 
   bool finished() const { return ok_ && text_.empty(); }
+  bool dropped_digits() const { return finer_; }
 
   bool take(std::string_view any_of) {
     if (text_.empty() || any_of.find(text_.front()) == std::string_view::npos) return false;
@@ -35,13 +43,12 @@ class TimeScanner {
   std::chrono::microseconds fraction() {
     if (!take(".")) return {};
     int micros = digit() * 100'000;
-    bool finer = false;
     for (int unit = 10'000; at_digit(); unit /= 10) {
       const int next = digit();
       micros += next * unit;
-      finer = finer || (unit == 0 && next != 0);
+      finer_ = finer_ || (unit == 0 && next != 0);
     }
-    return std::chrono::microseconds(micros + (finer ? 1 : 0));
+    return std::chrono::microseconds(micros);
   }
 
   std::chrono::minutes offset() {
@@ -64,6 +71,7 @@ class TimeScanner {
 
   std::string_view text_;
   bool ok_ = true;
+  bool finer_ = false;
 };
 
 inline void append_padded(std::string& out, std::int64_t value, std::size_t digits) {
@@ -73,7 +81,7 @@ inline void append_padded(std::string& out, std::int64_t value, std::size_t digi
 
 }  // namespace detail
 
-// Reads RFC 3339. Digits beyond microseconds round up, which keeps `from <= ts < to` exact.
+// Reads RFC 3339. A time between two microseconds rounds up, which keeps `from <= ts < to` exact.
 inline std::optional<Time> parse_time(std::string_view text) {
   namespace chrono = std::chrono;
   detail::TimeScanner in(text);
@@ -82,16 +90,24 @@ inline std::optional<Time> parse_time(std::string_view text) {
   const chrono::day day(static_cast<unsigned>(in.number(2, 31, "Tt ")));
   chrono::microseconds clock = chrono::hours(in.number(2, 23, ":"));
   clock += chrono::minutes(in.number(2, 59, ":"));
-  clock += chrono::seconds(in.number(2, 60));
-  clock += in.fraction();
+  constexpr chrono::microseconds kTick(1);
+  const chrono::seconds second(in.number(2, 60));
+  clock += std::min<chrono::microseconds>(second + in.fraction(), chrono::minutes(1) - kTick);
   clock -= in.offset();
   const chrono::year_month_day date(year, month, day);
   if (!in.finished() || !date.ok()) return std::nullopt;
+  if (in.dropped_digits() || second == chrono::minutes(1)) {
+    ++detail::fine_times.count;
+    if (!detail::fine_times.round_down) clock += kTick;
+  }
   return chrono::sys_days(date) + clock;
 }
 
 // RFC 3339 in UTC, with a fraction only if there is one.
 inline std::string format_time(Time time) {
+  constexpr std::chrono::sys_days kFirst = std::chrono::year::min() / 1 / 1;
+  constexpr std::chrono::sys_days kLast = std::chrono::year::max() / 12 / 31;
+  if (time < kFirst || time >= kLast) fail("a time is beyond the years that can be printed", abi::Failure::overflow);
   const auto midnight = std::chrono::floor<std::chrono::days>(time);
   const std::chrono::year_month_day date(midnight);
   const std::chrono::hh_mm_ss clock(time - midnight);

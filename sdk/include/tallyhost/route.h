@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "tallyhost/detail/arguments.h"
+#include "tallyhost/detail/fine_times.h"
 #include "tallyhost/detail/stage.h"
 
 namespace tallyhost {
@@ -34,7 +35,7 @@ struct RouteEntry {
 };
 
 template <class Route>
-Decision handle_route(const Request& request, std::string_view path) {
+[[gnu::noinline]] Decision decide(const Request& request, std::string_view path) {
   typename Route::Args args{};
   if (const Verdict wrong = read_arguments(request, path, args)) return bad_request(wrong->sentence());
   Decision decision = Route::handle(request, args);
@@ -43,6 +44,19 @@ Decision handle_route(const Request& request, std::string_view path) {
     if (plan != nullptr && !plan->has_stage()) return std::move(*plan).template run<Route>(args);
   }
   return decision;
+}
+
+template <class Route>
+Decision handle_route(const Request& request, std::string_view path) {
+  fine_times = {};
+  Decision decision = decide<Route>(request, path);
+  const std::size_t rounded = fine_times.count;
+  if (rounded == 0) return decision;
+  fine_times.round_down = true;
+  const bool right = survives_rounding(decision, decide<Route>(request, path), rounded);
+  fine_times = {};
+  if (right) return decision;
+  return bad_request("a time must have at most six digits after the second, and no leap second, for this route");
 }
 
 template <class Route>

@@ -54,21 +54,26 @@ class ChunkReader {
     return kTables[0];
   }
 
-  static abi::Input describe(bool grouped) {
-    abi::Input input{std::string(table()), {Columns.entry().use()...}, grouped, {}};
+  static abi::Input describe(InputKind kind) {
+    abi::Input input{
+        std::string(table()), {Columns.entry().use()...}, kind == InputKind::groups, {}, kind == InputKind::lookup};
     ((Columns.kPartition ? void(input.assumed_partition_columns.emplace_back(Columns.entry().name)) : void()), ...);
     return input;
   }
 
   void start_partition() {
     started_ = false;
-    had_rows_ = false;
+    passed_ = false;
     if constexpr ((std::is_same_v<typename decltype(Columns)::Value, std::string> || ...)) {
       for (ColumnState& column : buffer_->columns) column.forget_copies();
     }
   }
   void start_reading() {
     if (std::exchange(started_, true)) fail("the rows of a partition can be read only once");
+  }
+  // For the ranges that start reading when they are made, and may be copied before a loop over them begins.
+  void start_pass() {
+    if (std::exchange(passed_, true)) fail("the rows of a partition can be read only once");
   }
   // The service's loop over these rows begins.
   void start_loop(bool has_rows) const {
@@ -80,7 +85,7 @@ class ChunkReader {
     if (kHasPartitionColumn && notes_keys_ && !key_->is_noted) partition_keys->note_chunk(*key_);
     const std::uint32_t rows = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
     if (rows == 0) {
-      end();
+      input_loops.end(input_ + 1);
       return 0;
     }
     for (ColumnState& column : buffer_->columns) {
@@ -88,7 +93,6 @@ class ChunkReader {
       column.id = ChunkId{next_text_id += kIdsPerColumn};
     }
     if (kHasPartitionColumn && notes_keys_) key_->is_noted = false;
-    had_rows_ = true;
     return rows;
   }
 
@@ -106,19 +110,12 @@ class ChunkReader {
     std::array<ColumnState, sizeof...(Columns)> columns;
   };
 
-  void end() const {
-    input_loops.end(input_ + 1);
-    if (!kHasPartitionColumn || had_rows_) return;
-    ++input_loops.empty_inputs;
-    input_loops.empty_type = key_->type;
-  }
-
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;
   ColumnState* key_ = nullptr;
   bool notes_keys_ = false;
   bool started_ = false;
-  bool had_rows_ = false;
+  bool passed_ = false;
 };
 
 template <class Reader>
@@ -140,6 +137,7 @@ class RowCursor {
   }
   bool operator==(std::default_sentinel_t /*end*/) const { return rows_ == 0; }
 
+  void start_pass() const { reader_->start_pass(); }
   void start_loop() const { reader_->start_loop(rows_ != 0); }
   // A copy of a cursor is left behind when the original moves to another chunk.
   void check_chunk() const {
@@ -192,6 +190,10 @@ class Chunks : public OnePass<Chunks<Reader>> {
     advance();
     reader.start_loop(!done_);
   }
+  auto begin() {
+    reader_.start_pass();
+    return OnePass<Chunks>::begin();
+  }
   bool done() const { return done_; }
   auto current() const { return reader_.template chunk<typename Reader::AllSlices>(); }
   void advance() { done_ = reader_.next() == 0; }
@@ -243,7 +245,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
     auto begin() {
       if (number_ != groups_.number_) fail("the rows of a group were kept past their group: copy their values instead");
-      if (std::exchange(groups_.group_begun_, true) && done()) fail("the rows of a group can be read only once");
+      if (std::exchange(groups_.group_begun_, true)) fail("the rows of a group can be read only once");
       return detail::OnePass<Group>::begin();
     }
     bool done() const { return groups_.done() || !(std::get<0>(*groups_.cursor_) == groups_.key_); }
@@ -256,7 +258,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   };
 
   auto begin() {
-    if (std::exchange(begun_, true) && done()) fail("the rows of a partition can be read only once");
+    cursor_.start_pass();
     return detail::OnePass<Groups>::begin();
   }
   bool done() const { return cursor_ == std::default_sentinel; }
@@ -289,7 +291,6 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   detail::RowCursor<Reader> cursor_;
   detail::TypeOf<Key> key_{};
   std::uint64_t number_ = 0;  // Of the current group.
-  bool begun_ = false;
   bool group_begun_ = false;
   std::deque<detail::TypeOf<Key>> given_keys_;  // So that a view of a string key lasts as long as that of a Text.
 };

@@ -2,6 +2,16 @@
 
 // The whole SDK. A service includes this header alone; docs/sdk.md describes it.
 
+// The library's templates are checked like the service's own code, since they compute with its types.
+#include <algorithm>
+#include <chrono>
+#include <numeric>
+
+// The SDK's own loops wrap on purpose or have proved their bounds, and its doors check by exactly().
+#ifdef __wasm__
+#pragma clang attribute push(__attribute__((no_sanitize("integer", "float-cast-overflow"))), apply_to = function)
+#endif
+#include "tallyhost/detail/arithmetic_checks.h"
 #include "tallyhost/detail/exports.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/json.h"
@@ -11,3 +21,6 @@
 #include "tallyhost/sketches.h"
 #include "tallyhost/tally.h"
 #include "tallyhost/top.h"
+#ifdef __wasm__
+#pragma clang attribute pop
+#endif

@@ -59,10 +59,11 @@ class Histogram : public detail::Addable<Histogram<Edges...>> {
 };
 
 // Quantiles to within 0.8% of the value, from 64 buckets for each power of two. Integers up to 127 are exact.
-// A NaN or an infinity adds nothing.
+// Each infinity has a bucket, and NaN counts as above every number.
 template <class T = std::int64_t>
 class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   static_assert(detail::Ordered<T>);
+  static_assert(!detail::AnyTime<T>, "0.8% of a time is several months: add its distance from a start instead");
 
  public:
   static constexpr abi::ColumnHeader kColumn = detail::Counters<std::int64_t>::kColumn;
@@ -80,19 +81,20 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   }
 
   // About the smallest value that a `fraction` of the values do not exceed, like SQL's percentile_disc.
-  std::optional<T> quantile(double fraction) const {
+  Measured<T> quantile(double fraction) const {
     const std::optional<Bracket> range = bracket(fraction);
-    if (!range) return std::nullopt;
-    const std::int64_t lowest = detail::to_ordered(range->lowest);
+    if (!range) return detail::no_value<T>();
+    const std::int64_t lowest = place_of(range->lowest);
     if (lowest == 0) return range->lowest;
-    return detail::from_ordered<T>(lowest + (detail::to_ordered(range->highest) - lowest) / 2);
+    return value_at(lowest + (place_of(range->highest) - lowest) / 2);
   }
 
   std::optional<Bracket> bracket(double fraction) const {
+    if (!(fraction >= 0 && fraction <= 1)) fail("a quantile is a fraction from 0 to 1, such as 0.99");
     const std::int64_t total = count();
     if (total == 0) return std::nullopt;
     // 0.07 * 100 is a little over 7 as a double, and must not round up to 8.
-    const double place = std::ceil(std::clamp(fraction, 0.0, 1.0) * static_cast<double>(total) * (1 - 0x1p-50));
+    const double place = std::ceil(fraction * static_cast<double>(total) * (1 - 0x1p-50));
     std::int64_t rank = place >= 1 ? static_cast<std::int64_t>(place) : 1;
     std::optional<Bracket> found;
     entries([&](std::int32_t index, abi::Wide count) {
@@ -104,11 +106,9 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
 
   template <detail::Fits<T> Given>
   void add_one(const Given& given) {
-    const auto value = static_cast<T>(given);
-    if constexpr (kFloat) {
-      if (!std::isfinite(value)) return;
-    }
-    const std::int64_t ordered = detail::to_ordered(value);
+    // Rounding an integer to a double is well within the error.
+    const std::int64_t ordered =
+        place_of(kFloat && detail::Integer<Given> ? static_cast<T>(given) : detail::exactly<T>(given));
     if (ordered == 0) return void(++zeros_);
     const auto bits = static_cast<std::uint64_t>(ordered);
     (ordered < 0 ? negative_ : positive_).add(bucket_of(ordered < 0 ? ~bits + (kFloat ? 0 : 1) : bits), 1);
@@ -132,6 +132,26 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   static constexpr bool kFloat = std::floating_point<T>;
   static constexpr int kBits = 6;
 
+  // Values as integers in their order, with zero at zero.
+  static std::int64_t place_of(const T& value) {
+    if constexpr (kFloat) {
+      return detail::to_ordered(value);
+    } else {
+      return detail::to_int(value);
+    }
+  }
+  // The nearest T, since the last bucket may reach beyond the type.
+  static T value_at(Int128 place) {
+    const auto narrow = static_cast<std::int64_t>(std::clamp<Int128>(place, INT64_MIN, INT64_MAX));
+    if constexpr (kFloat) {
+      return detail::from_ordered<T>(narrow);
+    } else {
+      using Count = detail::CountOf<T>;
+      if (detail::fits<Count>(narrow)) return detail::from_int<T>(narrow);
+      return detail::from_count<T>(narrow < 0 ? std::numeric_limits<Count>::min() : std::numeric_limits<Count>::max());
+    }
+  }
+
   // A magnitude is an integer's absolute value, or the bits of a double's.
   static std::int32_t bucket_of(std::uint64_t magnitude) {
     if constexpr (kFloat) return static_cast<std::int32_t>(magnitude >> (52 - kBits));
@@ -144,13 +164,14 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
     return Int128{bucket - (shift << kBits)} << shift;
   }
   static Bracket bracket_of(std::int32_t index, std::int64_t rank) {
-    if (index == 0) return {detail::from_ordered<T>(0), detail::from_ordered<T>(0), rank};
+    if (index == 0) return {value_at(0), value_at(0), rank};
     const auto value = [index](Int128 magnitude) {
-      constexpr Int128 kHighest = std::is_same_v<T, std::int32_t> ? INT32_MAX : INT64_MAX;
-      const Int128 ordered = index > 0 ? magnitude : -magnitude - (kFloat ? 1 : 0);
-      return detail::from_ordered<T>(static_cast<std::int64_t>(std::clamp(ordered, -kHighest - 1, kHighest)));
+      return value_at(index > 0 ? magnitude : -magnitude - (kFloat ? 1 : 0));
     };
     const T near = value(first_magnitude(std::abs(index) - 1));
+    if constexpr (kFloat) {
+      if (!std::isfinite(near)) return {near, near, rank};
+    }
     const T far = value(first_magnitude(std::abs(index)) - 1);
     return index > 0 ? Bracket{near, far, rank} : Bracket{far, near, rank};
   }
@@ -190,7 +211,7 @@ class ApproxDistinct : public detail::Addable<ApproxDistinct> {
   void add_one(const Given& value) {
     std::uint64_t hash = 0;
     if constexpr (detail::Ordered<Given>) {
-      hash = mix(static_cast<std::uint64_t>(detail::to_ordered(value)));
+      hash = mix(bits_of(value));
     } else {
       for (std::string_view rest = detail::borrow(value); !rest.empty();
            rest.remove_prefix(std::min<std::size_t>(8, rest.size()))) {
@@ -225,6 +246,23 @@ class ApproxDistinct : public detail::Addable<ApproxDistinct> {
     bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
     bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
     return bits ^ (bits >> 31);
+  }
+
+  // The same for one integer in any width, and for one time or duration in any unit.
+  template <class Given>
+  static std::uint64_t bits_of(const Given& value) {
+    if constexpr (std::floating_point<Given>) {
+      return static_cast<std::uint64_t>(detail::to_ordered(value));
+    } else if constexpr (std::is_convertible_v<Given, Time>) {
+      return static_cast<std::uint64_t>(detail::to_int(detail::exactly<Time>(value)));
+    } else if constexpr (std::is_convertible_v<Given, Time::duration>) {
+      return static_cast<std::uint64_t>(detail::to_int(detail::exactly<Time::duration>(value)));
+    } else {
+      const auto count = detail::count_of(value);
+      const auto low = static_cast<std::uint64_t>(count);
+      if (detail::fits<std::int64_t>(count) || detail::fits<std::uint64_t>(count)) return low;
+      return mix(static_cast<std::uint64_t>(static_cast<__uint128_t>(count) >> 64)) ^ low;
+    }
   }
 
   void raise(std::uint32_t index, int rank) {

@@ -21,6 +21,12 @@ struct SliceAccess {
     return slice.cells_;
   }
 
+  // Equal for slices of one input.
+  template <class T>
+  static const char* chunk(const Slice<T>& slice) {
+    return slice.column_ != nullptr ? slice.column_->chunk : nullptr;
+  }
+
   template <class T>
   static ColumnState* column(const Slice<T>& slice) {
     return slice.column_;
@@ -37,7 +43,12 @@ class Slice {
   explicit Slice(detail::ColumnState& column) : cells_(column), column_(&column), id_(column.id) {}
 
   std::size_t size() const { return cells_.size(); }
-  auto operator[](std::size_t row) const { return detail::SliceAccess::cells(*this)[row]; }
+  auto operator[](std::size_t row) const {
+    if (row >= size()) [[unlikely]] {
+      fail("a Slice has no such row");
+    }
+    return detail::SliceAccess::cells(*this)[row];
+  }
 
   struct Iterator;
   Iterator begin() const { return {*this, 0}; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,7 @@
 
 namespace tallyhost {
 
-// Measures by key, like SQL's GROUP BY. The reducer gets every key, in ascending order.
+// Measures by key, like SQL's GROUP BY. It lists every key, in ascending order.
 template <class Key, class Value, class Front = detail::DenseSums>
 class Tally : protected detail::KeyedValues<Key, Value> {
   using Base = detail::KeyedValues<Key, Value>;
@@ -19,6 +20,8 @@ class Tally : protected detail::KeyedValues<Key, Value> {
  public:
   using key_type = Key;
   using mapped_type = Value;
+  using typename Base::Iterator;
+  using typename Base::value_type;
 
   Tally() = default;
   Tally(const Tally&) = delete;
@@ -35,14 +38,20 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   }
   std::size_t size() const { return whole().size(); }
   bool empty() const { return whole().empty(); }
-  auto begin() const { return whole().begin(); }
-  auto end() const { return whole().end(); }
-  std::vector<Key> keys() const { return whole().keys(); }
+  Iterator begin() const { return {&whole(), 0, ascending()}; }
+  Iterator end() const { return whole().end(); }
+  std::vector<Key> keys() const { return keys_in(ascending()); }
 
   // Adds each value to every measure of the key in the same row. Much faster than a loop over the rows.
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
+    check_alike(keys, values);
     add_cells(detail::SliceAccess::cells(keys), detail::SliceAccess::cells(values));
+  }
+
+  // Says that this is a member of the Partial that partition() fills.
+  void set_depth(std::uint32_t /*depth*/, std::uint32_t /*position*/) {
+    if constexpr (std::is_same_v<Front, detail::DenseSums>) front_.allow();
   }
 
   void write(detail::Writer& out, abi::TallyHeader header) {
@@ -57,7 +66,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
       header.key_kind = abi::KeyKind::bytes;
       out.tally(header, columns, index.size(), [&](std::size_t row) { return index.end(row); }, index.bytes());
     }
-    detail::write_columns(out, this->values_.data(), index.size());
+    detail::write_columns(out, this->values_.view(), index.size());
   }
 
   void read(const abi::TallyView& tally) {
@@ -69,13 +78,42 @@ class Tally : protected detail::KeyedValues<Key, Value> {
       }
     }
     if (this->index_.size() != tally.size()) fail("the partial repeats a key");
-    this->values_.resize(tally.size());
-    detail::read_columns(tally, this->values_.data());
+    this->values_.grow_to(tally.size());
+    detail::read_columns(tally, this->values_.view());
+    in_order_ = true;
   }
 
  protected:
   // One integer sum by an integer key is the common large tally, and gets a faster table in front of the map.
   static constexpr bool kLoneSum = Base::kIntegerKey && detail::Measure<Value> && detail::only_sums<Value>();
+
+  using typename Base::Order;
+
+  template <class K, class V>
+  static void check_alike(const Slice<K>& keys, const Slice<V>& values) {
+    if (detail::SliceAccess::chunk(keys) != detail::SliceAccess::chunk(values)) {
+      fail("add() takes two slices of one chunk of rows");
+    }
+  }
+
+  // The first `most` rows by an order of rows.
+  template <class Before>
+  Order first_rows(std::size_t most, Before before) const {
+    std::vector<std::uint32_t> rows(size());
+    std::iota(rows.begin(), rows.end(), 0U);
+    most = std::min(most, rows.size());
+    std::ranges::partial_sort(rows, rows.begin() + static_cast<std::ptrdiff_t>(most), before);
+    rows.resize(most);
+    return std::make_shared<const std::vector<std::uint32_t>>(std::move(rows));
+  }
+
+  std::vector<Key> keys_in(const Order& order) const {
+    if (!order) return whole().keys();
+    std::vector<Key> all;
+    all.reserve(order->size());
+    for (const std::uint32_t row : *order) all.push_back(this->key_at(row));
+    return all;
+  }
 
   // What one row adds to a lone sum.
   template <class V>
@@ -99,8 +137,17 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   }
 
   Front front_;
+  bool in_order_ = false;  // The runtime has filled it, so its rows are those to be listed, in their order.
 
  private:
+  Order ascending() const {
+    if (in_order_) return nullptr;
+    if (!ascending_ || ascending_->size() != size()) {
+      ascending_ = first_rows(SIZE_MAX, [this](auto a, auto b) { return this->index_.key(a) < this->index_.key(b); });
+    }
+    return ascending_;
+  }
+
   template <class K, class V>
   void add_cells(const detail::Cells<K>& keys, const detail::Cells<V>& values) {
     if constexpr (Tally::kIntegerKey) {
@@ -140,7 +187,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     const auto key = [=, this, front = front_](std::size_t i) {
       return i < mapped ? this->index_.key(i) : front.key(i - mapped);
     };
-    const auto sum = [=, values = this->values_.data(), front = front_](std::size_t i) {
+    const auto sum = [=, values = this->values_.view(), front = front_](std::size_t i) {
       return i < mapped ? values[i].cell() : abi::Wide{front.sum(i - mapped)};
     };
     out.tally(header, 1, rows, key, {}, keys);
@@ -151,14 +198,16 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   void add_by_integer(const detail::Cells<K> keys, const detail::Cells<V> values) {
     std::array<std::uint32_t, abi::kChunkRows> rows;
     this->index_.insert_all(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, rows.data());
-    this->values_.resize(this->index_.size());
-    Value* const targets = this->values_.data();
+    this->values_.grow_to(this->index_.size());
+    const auto targets = this->values_.view();
 #pragma clang loop unroll_count(4)
     for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(targets[rows[i]], values[i]);
   }
+
+  mutable Order ascending_;  // Right for as long as no key is added.
 };
 
-// Small items for a reducer that does its own merging, such as one struct from each partition. The reducer gets them
+// Small items for a reducer that does its own merging, such as one struct from each partition. It lists them
 // in ascending order, member by member, with repeats.
 template <class Item>
 class List {

@@ -28,8 +28,10 @@ abi::Wide score(const Value& value) {
 
 template <class Key, class Value, abi::Ranking Kind, class Front = DenseSums>
 class Ranked : public Tally<Key, Value, Front> {
+  using All = Tally<Key, Value, Front>;
+
  public:
-  // How many keys the reducer gets. Every partition must give the same number. Without this call it gets them all.
+  // How many keys it lists and finds. Every partition must give the same number. Without this call, all of them.
   void keep(std::int64_t count) {
     if (count < 1) fail("keep() needs a count of at least 1");
     const auto wanted = static_cast<std::uint32_t>(std::min<std::int64_t>(count, abi::kKeepAll));
@@ -37,14 +39,36 @@ class Ranked : public Tally<Key, Value, Front> {
     keep_ = wanted;
   }
 
+  // These see only the keys that are kept as things stand, by rank. While partition() fills it as a member of the
+  // Partial, other partitions are yet to add to it, and so no key is left out.
+  std::size_t size() const { return std::min(All::size(), most_listed()); }
+  typename All::Iterator begin() const { return {&this->whole(), 0, by_rank()}; }
+  typename All::Iterator end() const { return {&this->whole(), size()}; }
+  std::vector<Key> keys() const { return this->keys_in(by_rank()); }
+  template <class Given>
+  const Value* find(const Given& key) const {
+    const Value* const value = All::find(key);
+    if (value == nullptr || All::size() <= most_listed()) return value;
+    const std::uint32_t found = *this->index_.find(this->encode(key));
+    const abi::Wide points = score(*value);
+    std::size_t ahead = 0;
+    for (std::uint32_t row = 0; row < this->values_.size() && ahead < keep_; ++row) {
+      ahead += outranks(score(this->values_[row]), row, points, found) ? 1 : 0;
+    }
+    return ahead < keep_ ? value : nullptr;
+  }
+
   // `position` is its place in the Partial.
   void set_depth(std::uint32_t depth, std::uint32_t position) {
+    All::set_depth(depth, position);
+    is_partial_ = true;
     lists_rows_ = depth == abi::kListRows;
     position_ = position;
   }
 
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
+    this->check_alike(keys, values);
     if constexpr (Ranked::kLoneSum && Countable<V>) {
       if (lists_rows_ && keep_ != abi::kKeepAll) return list_rows(SliceAccess::cells(keys), SliceAccess::cells(values));
     }
@@ -79,20 +103,28 @@ class Ranked : public Tally<Key, Value, Front> {
     return header;
   }
 
+  std::size_t most_listed() const { return is_partial_ ? SIZE_MAX : keep_; }
+
+  bool outranks(abi::Wide points, std::uint32_t row, abi::Wide other_points, std::uint32_t other) const {
+    return points != other_points ? other_points < points : this->index_.key(row) < this->index_.key(other);
+  }
+
+  [[gnu::noinline]] typename All::Order best_rows(std::size_t count) const {
+    std::vector<abi::Wide> points(All::size());
+    for (std::size_t row = 0; row < points.size(); ++row) points[row] = score(this->values_[row]);
+    return this->first_rows(count, [&](auto a, auto b) { return outranks(points[a], a, points[b], b); });
+  }
+
+  typename All::Order by_rank() const { return this->in_order_ ? nullptr : best_rows(most_listed()); }
+
   // Leaves the best keys, in order of rank.
   [[gnu::noinline]] void trim(std::uint32_t count) {
-    std::vector<std::pair<abi::Wide, std::uint32_t>> order;
-    for (std::uint32_t row = 0; row < this->size(); ++row) order.emplace_back(score(this->values_[row]), row);
-    const std::size_t kept = std::min<std::size_t>(order.size(), count);
-    std::ranges::partial_sort(
-        order, order.begin() + static_cast<std::ptrdiff_t>(kept), [this](const auto& a, const auto& b) {
-          return a.first != b.first ? b.first < a.first : this->index_.key(a.second) < this->index_.key(b.second);
-        });
-    order.resize(kept);
+    const auto order = best_rows(count);
     const auto index = this->index_;
-    std::vector<Value> values = std::exchange(this->values_, {});
+    StableVector<Value> values = std::move(this->values_);
     this->clear();
-    for (const auto& [points, row] : order) append(index.key(row), std::move(values[row]));
+    this->values_.reserve(order->size());
+    for (const std::uint32_t row : *order) append(index.key(row), std::move(values[row]));
   }
 
   template <class Encoded>
@@ -100,11 +132,12 @@ class Ranked : public Tally<Key, Value, Front> {
     if (this->index_.insert(key) != this->values_.size()) {
       fail("a LocalTop met one key in two partitions: use Top unless the key is the partition column");
     }
-    this->values_.push_back(std::move(value));
+    this->values_.emplace_back(std::move(value));
   }
 
   std::uint32_t keep_ = abi::kKeepAll;
   bool lists_rows_ = false;
+  bool is_partial_ = false;
   IntList row_keys_;
 
  private:
@@ -148,8 +181,10 @@ class Ranked : public Tally<Key, Value, Front> {
 
   // Adds the keys that were tallied one by one to the list. If a sum is too wide for that, it tallies the list instead.
   bool list_tallied() {
-    const std::size_t tallied = this->size();
-    if (std::ranges::any_of(this->values_, [](const Value& value) { return value.cell().carry != 0; })) {
+    const std::size_t tallied = All::size();
+    bool too_wide = false;
+    for (std::size_t row = 0; row < tallied; ++row) too_wide = too_wide || this->values_[row].cell().carry != 0;
+    if (too_wide) {
       for (std::size_t piece = 0; piece < row_keys_.pieces().pieces.size(); ++piece) {
         const std::int64_t* amount = row_amounts_.pieces().pieces[piece].data();
         for (const std::int64_t key : row_keys_.pieces().pieces[piece]) this->spill()(key, *amount++);
@@ -255,7 +290,7 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
 
   [[gnu::noinline]] bool note_own_keys() {
     if (!detail::partition_keys->take_over_from_top()) return false;
-    for (const auto& [key, value] : *this) detail::partition_keys->note(key);
+    for (const Key& key : this->whole().keys()) detail::partition_keys->note(key);
     for (const auto& piece : this->row_keys_.pieces().pieces) {
       for (const std::int64_t key : piece) detail::partition_keys->note(key);
     }
@@ -276,6 +311,8 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
   struct Leaders : detail::Ranked<Key, Value, abi::Ranking::local> {
     using detail::Ranked<Key, Value, abi::Ranking::local>::trim;
 
+    Leaders() { this->is_partial_ = true; }
+
     std::uint32_t wanted() const { return abi::deepen(this->keep_, depth); }
 
     template <class Encoded>
@@ -288,7 +325,7 @@ class LocalTop : public detail::Ranked<Key, Value, abi::Ranking::local, detail::
       this->append(key, std::move(value));
       if (this->size() / 2 < wanted()) return;
       trim(wanted());
-      bar = detail::score(this->values_.back());
+      bar = detail::score(this->values_[this->size() - 1]);
     }
 
     abi::Wide bar{0, INT64_MIN};  // Enough keys score at least this.

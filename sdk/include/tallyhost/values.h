@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/detail/exactly.h"
 #include "tallyhost/detail/host.h"
 #include "tallyhost/text.h"
 
@@ -65,7 +66,7 @@ class Keys {
   }
 
   const List& list() const {
-    if (withheld_) fail("Keys are only for making a plan: use a std::vector for a list that other code reads");
+    if (withheld_) fail("partition() cannot read Keys: use a std::vector for a list that it needs");
     return list_;
   }
 
@@ -74,10 +75,56 @@ class Keys {
   bool withheld_ = false;
 };
 
+// What a measure gives that may have had no values. Unlike an absent argument, an empty one does not turn a filter off:
+// as in SQL, no row passes a comparison with it.
+template <class T>
+struct Measured : std::optional<T> {
+  using std::optional<T>::optional;
+  Measured(const std::optional<T>& value) : std::optional<T>(value) {}
+
+  const std::optional<T>& plain() const { return *this; }
+};
+
+// Without these, std::optional would take a Measured for a value to compare its own with.
+#define TH_COMPARE(op)                                                       \
+  template <class T, class U>                                                \
+  bool operator op(const Measured<T>& left, const Measured<U>& right) {      \
+    return left.plain() op right.plain();                                    \
+  }                                                                          \
+  template <class T, class U>                                                \
+  bool operator op(const Measured<T>& left, const std::optional<U>& right) { \
+    return left.plain() op right;                                            \
+  }                                                                          \
+  template <class T, class U>                                                \
+  bool operator op(const std::optional<T>& left, const Measured<U>& right) { \
+    return left op right.plain();                                            \
+  }
+TH_COMPARE(==)
+TH_COMPARE(!=)
+TH_COMPARE(<)
+TH_COMPARE(<=)
+TH_COMPARE(>)
+TH_COMPARE(>=)
+#undef TH_COMPARE
+
 namespace detail {
 
+// Set when the service has been handed a null key or a measure of no values. An empty optional may then be a copy of
+// it.
+inline bool gave_no_value = false;
+
 template <class T>
-concept Optional = abi::shape::is<T, std::optional>;
+Measured<T> no_value() {
+  gave_no_value = true;
+  return std::nullopt;
+}
+
+template <class T>
+concept Optional = abi::shape::is<T, std::optional> || abi::shape::is<T, Measured>;
+template <class T>
+struct NotNull : std::type_identity<T> {};
+template <class T>
+struct NotNull<std::optional<T>> : std::type_identity<T> {};
 template <class T>
 concept Vector = abi::shape::is<T, std::vector>;
 template <class T>
@@ -97,43 +144,93 @@ concept AnyTime = abi::shape::is<T, std::chrono::time_point>;
 template <class T>
 concept AnyDuration = abi::shape::is<T, std::chrono::duration>;
 
-// Types that one int64 stands for, in the same order.
+// Types that one integer stands for, in the same order.
 template <class T>
-concept Countable = std::integral<T> || std::is_enum_v<T> || AnyDecimal<T> || AnyInt<T> || AnyTime<T> || AnyDuration<T>;
+concept Countable = Integer<T> || std::is_enum_v<T> || AnyDecimal<T> || AnyInt<T> || AnyTime<T> || AnyDuration<T>;
+
+// That integer, in its own width.
+template <Countable T>
+auto count_of(const T& value) {
+  if constexpr (AnyDecimal<T>) {
+    return count_of(value.units);
+  } else if constexpr (AnyTime<T>) {
+    return count_of(value.time_since_epoch());
+  } else if constexpr (AnyDuration<T>) {
+    static_assert(Integer<typename T::rep>, "use a duration of integers, or its count() as a double");
+    return value.count();
+  } else if constexpr (std::is_enum_v<T>) {
+    return static_cast<std::underlying_type_t<T>>(value);
+  } else if constexpr (AnyInt<T>) {
+    return static_cast<std::int64_t>(value);
+  } else {
+    return value;
+  }
+}
+template <Countable T>
+using CountOf = decltype(count_of(std::declval<T>()));
+
+template <Countable T>
+T from_count(Integer auto count) {
+  const auto fitted = exact_number<CountOf<T>>(count);
+  if constexpr (AnyDecimal<T>) {
+    return {fitted};
+  } else if constexpr (AnyTime<T>) {
+    return T(typename T::duration(fitted));
+  } else {
+    return static_cast<T>(fitted);
+  }
+}
+
+// The one conversion at every door of the SDK. It keeps the value, or does not compile, or ends the call.
+template <class T, class Given>
+T exactly(const Given& value) {
+  static_assert(std::is_convertible_v<const Given&, T>,
+                "this value is of another kind than its key, measure or column");
+  static_assert(!Number<T> || !std::is_pointer_v<std::decay_t<Given>>, "a string is no number, nor true or false");
+  if constexpr (std::is_same_v<T, Given>) {
+    return value;
+  } else if constexpr (Number<T> && Number<Given>) {
+    return exact_number<T>(value);
+  } else if constexpr (Number<T> && Countable<Given>) {
+    return exact_number<T>(count_of(value));
+  } else if constexpr (AnyInt<T>) {
+    return exactly<std::int64_t>(value);
+  } else if constexpr ((AnyTime<T> && AnyTime<Given>) || (AnyDuration<T> && AnyDuration<Given>)) {
+    CountOf<T> count{};
+    if (__builtin_mul_overflow(count_of(value), std::ratio_divide<typename Given::period, typename T::period>::num,
+                               &count)) {
+      fail_to_fit();
+    }
+    return from_count<T>(count);
+  } else {
+    return value;
+  }
+}
 
 template <Countable T>
 std::int64_t to_int(const T& value) {
-  if constexpr (AnyDecimal<T>) {
-    return value.units;
-  } else if constexpr (AnyTime<T>) {
-    return value.time_since_epoch().count();
-  } else if constexpr (AnyDuration<T>) {
-    return value.count();
-  } else {
-    return static_cast<std::int64_t>(value);
-  }
+  return exact_number<std::int64_t>(count_of(value));
 }
 
 template <Countable T>
 T from_int(std::int64_t value) {
-  if constexpr (AnyDecimal<T>) {
-    return {value};
-  } else if constexpr (AnyTime<T>) {
-    return T(from_int<typename T::duration>(value));
-  } else if constexpr (AnyDuration<T>) {
-    return T(static_cast<typename T::rep>(value));
-  } else {
-    return static_cast<T>(value);
-  }
+  return from_count<T>(value);
 }
 
-// As to_int(), and for a double an int64 that sorts like it. There is one zero, and one NaN, above all numbers.
+// Whether all 64 bits count upwards, as those of a hash do.
+template <class T>
+concept Unsigned64 = Countable<T> && std::is_unsigned_v<CountOf<T>> && sizeof(CountOf<T>) == 8;
+
+// An int64 that sorts like the value among those of its type. Of doubles there is one zero, and one NaN, above all
+// numbers.
 template <class T>
 std::int64_t to_ordered(const T& value) {
   if constexpr (std::floating_point<T>) {
     if (std::isnan(value)) return INT64_MAX;
-    const auto bits = std::bit_cast<std::int64_t>(value + 0.0);
+    const auto bits = std::bit_cast<std::int64_t>(exact_number<double>(value) + 0.0);
     return bits < 0 ? bits ^ INT64_MAX : bits;
+  } else if constexpr (Unsigned64<T>) {
+    return static_cast<std::int64_t>(count_of(value)) ^ INT64_MIN;
   } else {
     return to_int(value);
   }
@@ -143,6 +240,8 @@ template <class T>
 T from_ordered(std::int64_t value) {
   if constexpr (std::floating_point<T>) {
     return static_cast<T>(std::bit_cast<double>(value < 0 ? value ^ INT64_MAX : value));
+  } else if constexpr (Unsigned64<T>) {
+    return from_count<T>(static_cast<std::uint64_t>(value ^ INT64_MIN));
   } else {
     return from_int<T>(value);
   }
@@ -151,13 +250,13 @@ T from_ordered(std::int64_t value) {
 template <class T>
 concept Ordered = Countable<T> || std::floating_point<T>;
 
-// Converts a key, but never so that two keys could become one.
+// Converts a key. Where the types show that it may well not fit, that is not left for a call to find.
 template <class T, class Given>
 T widen(const Given& value) {
   static_assert(
       !std::integral<T> || (!std::floating_point<Given> && (!std::integral<Given> || sizeof(Given) <= sizeof(T))),
       "this value may not fit the type of the key: widen the key or cast the value");
-  return value;
+  return exactly<T>(value);
 }
 
 constexpr std::int64_t power_of_ten(int exponent) { return exponent == 0 ? 1 : 10 * power_of_ten(exponent - 1); }

@@ -4,6 +4,7 @@
 #include "ingest/schema_json.h"
 #include "ingest/write.h"
 #include "os/local_files.h"
+#include "os/time_zones.h"
 
 namespace th::develop {
 namespace {
@@ -49,8 +50,8 @@ Result<> SampleTables::create(const std::string& table, const std::filesystem::p
 
 Result<std::uint64_t> SampleTables::load(const std::string& table, const std::string& path,
                                          const std::map<std::string, std::string>& read_options) {
-  Write write =
-      TH_TRY(Write::open(TH_TRY(read_sample(catalog_.tables.at(table).schema, path, read_options)), WriteId{}));
+  Write write = TH_TRY(Write::open(TH_TRY(read_sample(catalog_.tables.at(table).schema, path, read_options)), WriteId{},
+                                   find_system_zone));
   std::vector<Result<Bytes>> outcomes;
   for (const Proposal& proposal : TH_TRY(write.split(catalog_.tables.at(table), catalog_.partitions))) {
     outcomes.push_back(apply(partition_of(proposal.group), proposal.command));

@@ -1,9 +1,11 @@
 #include "cli/develop/toolchain.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
+#include "cli/develop/definitions.h"
 #include "os/child_process.h"
 #include "os/local_files.h"
 
@@ -39,6 +41,36 @@ Result<> run(std::vector<std::string> command) {
   return {};
 }
 
+// What the compiler makes of one file when `steps` stop it before linking.
+Result<std::string> translate(const std::string& source, const std::vector<std::string>& steps,
+                              const fs::path& scratch_file, const std::vector<std::string>& more_flags) {
+  const fs::path sdk = TH_TRY(sdk_folder());
+  const std::string flags = TH_TRY(read_local_file(sdk / "flags.txt"));
+  std::vector<std::string> command = absl::StrSplit(flags, '\n', absl::SkipEmpty());
+  std::erase_if(command,
+                [](const std::string& flag) { return flag.starts_with("-mexec-model"); });  // Only for linking.
+  command.insert(command.begin(), {compiler(), "-isystem", sdk / "include", "-o", scratch_file, "-w", source});
+  command.insert(command.end(), steps.begin(), steps.end());
+  command.insert(command.end(), more_flags.begin(), more_flags.end());
+  const absl::Cleanup remove = [&] {
+    std::error_code ignored;
+    fs::remove(scratch_file, ignored);
+  };
+  TH_TRY(run(std::move(command)));
+  return read_local_file(scratch_file);
+}
+
+Result<> check_definitions(const std::vector<std::string>& sources, const fs::path& scratch_file,
+                           const std::vector<std::string>& more_flags) {
+  Definitions definitions(TH_TRY(sdk_folder()) / "include/tallyhost");
+  const std::vector<std::string> steps{"-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
+  for (const std::string& source : sources) {
+    const std::string assembly = TH_TRY(translate(source, steps, scratch_file, more_flags));
+    TH_TRY(definitions.add(assembly));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<fs::path> sdk_folder() {
@@ -52,6 +84,7 @@ std::string service_name(const fs::path& folder) { return fs::canonical(folder).
 Result<> build_service(const fs::path& folder, const fs::path& output, const std::vector<std::string>& more_flags) {
   const fs::path sdk = TH_TRY(sdk_folder());
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
+  if (sources.size() > 1) TH_TRY(check_definitions(sources, output.string() + ".ll", more_flags));
   std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-isystem", sdk / "include", "-o",
                                    output};
   command.insert(command.end(), more_flags.begin(), more_flags.end());
@@ -61,22 +94,9 @@ Result<> build_service(const fs::path& folder, const fs::path& output, const std
 
 Result<std::string> preprocess_service(const fs::path& folder, const fs::path& scratch_file,
                                        const std::vector<std::string>& more_flags) {
-  const fs::path sdk = TH_TRY(sdk_folder());
-  const std::string flags = TH_TRY(read_local_file(sdk / "flags.txt"));
-  std::vector<std::string> command = absl::StrSplit(flags, '\n', absl::SkipEmpty());
-  std::erase_if(command,
-                [](const std::string& flag) { return flag.starts_with("-mexec-model"); });  // Only for linking.
-  command.insert(command.begin(), {compiler(), "-E", "-isystem", sdk / "include", "-o", scratch_file});
-  command.insert(command.end(), more_flags.begin(), more_flags.end());
-  command.emplace_back("-w");
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
   std::string text;
-  for (const std::string& source : sources) {
-    command.push_back(source);
-    TH_TRY(run(command));
-    command.pop_back();
-    text += TH_TRY(read_local_file(scratch_file));
-  }
+  for (const std::string& source : sources) text += TH_TRY(translate(source, {"-E"}, scratch_file, more_flags));
   return text;
 }
 

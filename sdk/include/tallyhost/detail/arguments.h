@@ -64,7 +64,9 @@ Verdict read_decimal(JsonReader& in, T& value) {
     if (units >= power_of_ten(17)) return wrong();
     units = units * 10 + (digit - '0');
   }
-  value.units = text[0] == '-' ? -units : units;
+  if (text[0] == '-') units = -units;
+  if (!fits<CountOf<T>>(units)) return must("be within the range of its type");
+  value = from_int<T>(units);
   return std::nullopt;
 }
 
@@ -191,7 +193,9 @@ Verdict read_json(JsonReader& in, T& value) {
     return value || in.take("false") ? std::nullopt : must("be true or false");
   } else if constexpr (std::integral<T>) {
     using Range = std::numeric_limits<T>;
-    return read_integer(in, value, Range::min(), std::min<std::uint64_t>(Range::max(), INT64_MAX));
+    return read_integer(in, value,
+                        fits<std::int64_t>(Range::min()) ? static_cast<std::int64_t>(Range::min()) : INT64_MIN,
+                        fits<std::int64_t>(Range::max()) ? static_cast<std::int64_t>(Range::max()) : INT64_MAX);
   } else if constexpr (AnyInt<T>) {
     return read_integer(in, value, T::kLowest, T::kHighest);
   } else if constexpr (AnyDecimal<T>) {
@@ -256,6 +260,12 @@ std::string_view take_element(std::string_view& list) {
   return std::exchange(list, {});
 }
 
+// Most clients encode every comma, so this may be a list of several strings or of one.
+inline bool has_only_encoded_commas(std::string_view list) {
+  constexpr auto kNone = std::string_view::npos;
+  return list.find(',') == kNone && (list.find("%2C") != kNone || list.find("%2c") != kNone);
+}
+
 // A value from a path or query, still percent-encoded.
 template <class T>
 Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX) {
@@ -267,6 +277,11 @@ Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t
     value = T(std::move(list));
     return wrong;
   } else if constexpr (Vector<T>) {
+    if (in_query && Stringy<typename NotNull<typename T::value_type>::type> && has_only_encoded_commas(encoded)) {
+      return Complaint{"",
+                       "is ambiguous, since its only commas are encoded: write a,b for two strings, and a%2Cb, with a "
+                       "plain comma at the end, for one string that holds a comma"};
+    }
     for (value.clear(); !encoded.empty();) {
       if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
       typename T::value_type element{};

@@ -25,7 +25,7 @@ template <class Value, class Visit, class Pick = std::identity>
   } else {
     static_assert(Record<Value>, "a partial holds measures, such as Sum<> or Count, and structs and arrays of them");
     using Members = decltype(std::declval<Value&>().th_fields());
-    static_assert(covers<Value>(std::type_identity<Members>{}), "TH_FIELDS misses a member");
+    check_fields<Value>();
     [&]<std::size_t... I>(std::index_sequence<I...>) {
       (each_measure<std::remove_reference_t<std::tuple_element_t<I, Members>>>(
            visit, [pick](auto& root) -> auto& { return std::get<I>(pick(root).th_fields()); }),
@@ -66,10 +66,12 @@ std::size_t count_columns() {
 
 using Writer = abi::PartialWriter<std::reference_wrapper<Output>>;
 
-template <class Value>
-void write_columns(Writer& out, const Value* values, std::size_t rows) {
+// `values` is a pointer or another cheap handle that gives each row's value.
+template <class Values>
+void write_columns(Writer& out, Values values, std::size_t rows) {
+  using Value = std::remove_cvref_t<decltype(values[0])>;
   each_measure<Value>([&](auto pick) {
-    constexpr abi::ColumnHeader kColumn = std::remove_cvref_t<decltype(pick(*values))>::kColumn;
+    constexpr abi::ColumnHeader kColumn = std::remove_cvref_t<decltype(pick(values[0]))>::kColumn;
     if constexpr (kColumn.sparse) {
       out.sparse_column(kColumn.merge, rows, [=](std::size_t row, auto emit) { pick(values[row]).entries(emit); });
     } else {
@@ -79,11 +81,12 @@ void write_columns(Writer& out, const Value* values, std::size_t rows) {
 }
 
 // `values` are new, one for each key of the tally.
-template <class Value>
-void read_columns(const abi::TallyView& tally, Value* values) {
+template <class Values>
+void read_columns(const abi::TallyView& tally, Values values) {
+  using Value = std::remove_cvref_t<decltype(values[0])>;
   auto column = tally.columns.begin();
   each_measure<Value>([&](auto pick) {
-    constexpr abi::ColumnHeader kColumn = std::remove_cvref_t<decltype(pick(*values))>::kColumn;
+    constexpr abi::ColumnHeader kColumn = std::remove_cvref_t<decltype(pick(values[0]))>::kColumn;
     if (column == tally.columns.end() || column->header != kColumn) fail("the partial is not of this stage");
     for (std::size_t row = 0; row < tally.size(); ++row) {
       if constexpr (kColumn.sparse) {

@@ -38,6 +38,8 @@ T* fresh_zeros(std::size_t count) {
 // then twice the sum plus one.
 class DenseSums {
  public:
+  // Its memory is never freed, so only the tallies of a Partial, which are few, may open one.
+  void allow() { next_try_rows_ = kFewestRows; }
   bool open() const { return span_ != 0; }
 
   // Adds value(i) to key(i). False, having added nothing, if the rows are too few or their keys too far apart.
@@ -56,6 +58,7 @@ class DenseSums {
   // Spills everything and closes for good.
   template <class Spill>
   void drain(Spill spill) {
+    next_try_rows_ = UINT64_MAX;
     if (!open()) return;
     for (std::size_t i = 0, size = list(); i < size; ++i) spill(key(i), sum(i));
   }
@@ -99,6 +102,7 @@ class DenseSums {
  private:
   static constexpr std::uint64_t kLimit = 1 << 30;
   static constexpr std::uint64_t kMostCells = 1 << 22;
+  static constexpr std::uint64_t kFewestRows = 256;
   static constexpr std::uint64_t kCellsPerRow = 16;
   static constexpr std::size_t kBlock = 64;
   static constexpr std::size_t kBatch = 8;
@@ -163,7 +167,7 @@ class DenseSums {
   std::uint64_t base_ = 0;
   std::size_t span_ = 0;
   std::uint64_t rows_ = 0;
-  std::uint64_t next_try_rows_ = 256;
+  std::uint64_t next_try_rows_ = UINT64_MAX;
 };
 
 }  // namespace tallyhost::detail

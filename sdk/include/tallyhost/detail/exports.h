@@ -26,6 +26,10 @@ inline abi::Manifest manifest() {
     if (table == manifest.tables.end()) table = manifest.tables.insert(table, {std::string(column.table), {}});
     table->columns.push_back(column.use());
   }
+  for (std::uint32_t i = 0; i < Registered<PartitionEntry>::count; ++i) {
+    manifest.partition_columns.push_back(Registered<PartitionEntry>::at(i).as_key());
+  }
+  manifest.sdk_revision = abi::kSdkRevision;
   return manifest;
 }
 

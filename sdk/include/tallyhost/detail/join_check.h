@@ -3,9 +3,13 @@
 // Refuses a join through a Map that would miss rows. Rows of two tables meet in one partition only if they share its
 // key. So a Map that is filled in the loop over one input, and used in the loop over another, must have a partition
 // key in each of its keys.
+//
+// One partition may have rows of only one input, and so see only half of a wrong join. So each also tells the reducer
+// what its loops did with each Map, and the reducer puts the halves together.
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "tallyhost/column.h"
 #include "tallyhost/detail/partition_keys.h"
@@ -24,10 +28,7 @@ struct InputLoops {
   bool nested = false;  // Two loops have been open at once, so a key may come from either.
   std::uint32_t open = 0;
   std::uint32_t listed = 0;  // The input that filled the Map that is being iterated.
-  // The inputs that had a PartitionColumn and no rows, and the type of that column in the last of them.
-  std::uint32_t empty_inputs = 0;
-  abi::ColumnType empty_type = abi::ColumnType::int64;
-  std::int32_t unfilled_maps = 0;
+  std::uint32_t maps = 0;    // That were made or cleared outside of the loops.
 
   void begin(std::uint32_t input) {
     nested = nested || (open != 0 && open != input);
@@ -38,47 +39,79 @@ struct InputLoops {
 };
 inline InputLoops input_loops;
 
+// What the loop over one input did with one Map, in some partition.
+struct MapUse {
+  std::uint32_t map = 0;
+  std::uint8_t input = 0;
+  bool inserted = false;
+  bool foreign_key = false;  // Not a partition key.
+
+  std::int64_t packed() const {
+    return std::int64_t{map} << 16 | input << 8 | (inserted ? 2 : 0) | (foreign_key ? 1 : 0);
+  }
+  static MapUse of(std::int64_t packed) {
+    return {static_cast<std::uint32_t>(packed >> 16), static_cast<std::uint8_t>(packed >> 8), (packed & 2) != 0,
+            (packed & 1) != 0};
+  }
+};
+inline IntIndex<>* map_uses = nullptr;  // Packed. Set while a stage with several inputs runs.
+
+// `uses` are those of all partitions, in ascending order of their packed form.
+inline void check_map_uses(const std::vector<MapUse>& uses) {
+  for (auto one = uses.begin(); one != uses.end(); ++one) {
+    for (auto other = one + 1; other != uses.end() && other->map == one->map; ++other) {
+      const bool joins = one->input != other->input && (one->inserted || other->inserted);
+      if (joins && (one->foreign_key || other->foreign_key)) fail_join();
+    }
+  }
+}
+
+// Where a Map is declared.
+struct Place {
+  std::uint32_t line;
+};
+
 // The history of one Map.
 class JoinCheck {
  public:
-  template <class Key, class Given>
+  explicit JoinCheck(Place place) : line_(place.line), made_in_loop_(input_loops.open != 0) { clear(); }
+
+  template <class Given>
   void use(const Given& key, bool inserted) {
     if (!input_loops.several_inputs || made_in_loop_) return;
     const std::uint32_t origin = input_loops.origin();
-    if (inserted && std::exchange(state_, State::filled) == State::searched_while_empty) --input_loops.unfilled_maps;
     if (origin == 0) return;
-    if (filler_ != 0 && filler_ != origin) {
-      if (has_foreign_key_ || !is_partition_key(key)) fail_join();
-    } else if (inserted) {
+    const bool joins = filler_ != 0 && filler_ != origin;
+    if (!joins && !inserted && filler_ != 0) return;
+    const bool foreign_key = (has_foreign_key_ && (joins || inserted)) || !is_partition_key(key);
+    if (joins && foreign_key) fail_join();
+    if (!joins && inserted) {
       filler_ = origin;
-      has_foreign_key_ = has_foreign_key_ || !is_partition_key(key);
-    } else if (state_ == State::empty && missed_its_input<Key>() && !is_partition_key(key)) {
-      // Unless this loop goes on to fill it, it is the side of a join that has no rows in this partition.
-      state_ = State::searched_while_empty;
-      ++input_loops.unfilled_maps;
+      has_foreign_key_ = foreign_key;
     }
+    const std::int64_t packed = MapUse{name_, static_cast<std::uint8_t>(origin), inserted, foreign_key}.packed();
+    if (name_ != 0 && std::exchange(last_use_, packed) != packed) map_uses->insert(packed);
   }
 
   void list(bool under_way) const { input_loops.listed = under_way ? filler_ : 0; }
 
+  // What it held is gone, so it counts as a new Map. Within a loop that depends on the rows, and it gets no name.
   void clear() {
     filler_ = 0;
     has_foreign_key_ = false;
+    const bool in_loop = input_loops.open != 0 || input_loops.listed != 0;
+    name_ = in_loop || input_loops.maps == kMostNamed ? 0 : line_ * (kMostNamed + 1) + ++input_loops.maps;
   }
 
  private:
-  enum class State : std::uint8_t { empty, searched_while_empty, filled };
+  static constexpr std::uint32_t kMostNamed = 255;
 
-  template <class Key>
-  bool missed_its_input() const {
-    return input_loops.empty_inputs != empty_inputs_before_ && input_loops.empty_type == column_type<Key>();
-  }
-
+  std::uint32_t line_;
+  std::uint32_t name_ = 0;  // The same in every partition: its line, and how many Maps came before it.
   std::uint32_t filler_ = 0;
-  std::uint32_t empty_inputs_before_ = input_loops.empty_inputs;
-  bool made_in_loop_ = input_loops.open != 0;  // Such as one for each account, within another Map.
+  std::int64_t last_use_ = 0;
+  bool made_in_loop_;  // Such as one for each account, within another Map.
   bool has_foreign_key_ = false;
-  State state_ = State::empty;
 };
 
 }  // namespace tallyhost::detail

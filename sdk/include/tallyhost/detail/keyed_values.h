@@ -1,12 +1,14 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <iterator>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "tallyhost/detail/key_index.h"
 #include "tallyhost/detail/sortable.h"
+#include "tallyhost/detail/stable_vector.h"
 #include "tallyhost/values.h"
 
 namespace tallyhost::detail {
@@ -14,17 +16,34 @@ namespace tallyhost::detail {
 template <class T>
 concept AnyText = std::is_same_v<T, Text> || std::is_same_v<T, std::optional<Text>>;
 
-// Equal only for equal parts of a key, and never zero for a string.
-inline std::uint64_t id_of(const Text& text) { return text.id(); }
-inline std::uint64_t id_of(const std::optional<Text>& text) { return text ? text->id() : UINT64_MAX; }
-std::uint64_t id_of(const Countable auto& number) { return static_cast<std::uint64_t>(to_int(number)); }
+// Equal only for values that give the same Part of a key, and never zero for a string.
+template <class Part, class Given>
+std::uint64_t id_of(const Given& value) {
+  if constexpr (std::is_same_v<Given, Text>) {
+    return value.id();
+  } else if constexpr (AnyText<Given>) {
+    return value ? value->id() : UINT64_MAX;
+  } else {
+    return static_cast<std::uint64_t>(to_ordered(widen<typename NotNull<Part>::type>(value)));
+  }
+}
 
-// The hash map under Map, Lookup and the tallies. It keeps the order of insertion.
+// The hash map under Map, Lookup and the tallies. It keeps the order of insertion. As in a std::map, references to its
+// keys, values and entries last until it is cleared or destroyed, and go with it when it is moved.
 template <class Key, class Value>
 class KeyedValues {
  public:
   using key_type = Key;
   using mapped_type = Value;
+  using value_type = std::pair<Key, const Value&>;
+
+  KeyedValues() = default;
+  KeyedValues(const KeyedValues& other) : index_(other.index_), values_(other.values_) {}
+  KeyedValues(KeyedValues&& other) noexcept { swap(other); }
+  KeyedValues& operator=(KeyedValues other) noexcept {
+    swap(other);
+    return *this;
+  }
 
   std::size_t size() const { return values_.size(); }
   bool empty() const { return values_.empty(); }
@@ -46,16 +65,31 @@ class KeyedValues {
 
   void clear() {
     index_.clear();
+    entries_.clear();
     values_.clear();
     recent_.clear();
   }
 
+  // Rows in the order in which they are to be listed. Null stands for the order of insertion.
+  using Order = std::shared_ptr<const std::vector<std::uint32_t>>;
+
   struct Iterator {
-    const KeyedValues* map;
-    std::size_t row;
-    std::pair<Key, const Value&> operator*() const { return {map->key_at(row), map->values_[row]}; }
-    void operator++() { ++row; }
-    bool operator==(const Iterator&) const = default;
+    using iterator_category = std::forward_iterator_tag;
+    using value_type = KeyedValues::value_type;
+    using difference_type = std::ptrdiff_t;
+
+    const KeyedValues* map = nullptr;
+    std::size_t place = 0;
+    Order order = nullptr;
+
+    const value_type& operator*() const { return map->entry(order ? (*order)[place] : place); }
+    const value_type* operator->() const { return &**this; }
+    Iterator& operator++() {
+      ++place;
+      return *this;
+    }
+    Iterator operator++(int) { return {map, place++, order}; }
+    bool operator==(const Iterator& other) const { return place == other.place; }
   };
   Iterator begin() const { return {this, 0}; }
   Iterator end() const { return {this, size()}; }
@@ -97,17 +131,20 @@ class KeyedValues {
   template <class Given>
   std::uint32_t row_of(const Given& key) {
     if constexpr (Tuple<Given> && Tuple<Key>) {
-      return std::apply([&](const auto&... parts) { return this->row_of_parts(key, parts...); }, key);
+      static_assert(std::tuple_size_v<Key> == std::tuple_size_v<Given>, "this key has another number of parts");
+      return [&]<std::size_t... I>(std::index_sequence<I...>) {
+        return this->template row_of_parts<std::tuple_element_t<I, Key>...>(key, std::get<I>(key)...);
+      }(std::make_index_sequence<kKeyParts<Key>>{});
     } else {
-      return row_of_parts(key, key);
+      return row_of_parts<Key>(key, key);
     }
   }
 
-  template <class Given, class... Parts>
+  template <class... KeyParts, class Given, class... Parts>
   std::uint32_t row_of_parts(const Given& key, const Parts&... parts) {
     if constexpr ((AnyText<Parts> || ...) && ((AnyText<Parts> || Countable<Parts>) && ...)) {
       if (recent_.empty()) recent_.resize(kRecentKeys);
-      const Ids ids{id_of(parts)...};
+      const Ids ids{id_of<KeyParts>(parts)...};
       std::uint64_t hash = 0;
       for (const std::uint64_t id : ids) hash = (hash + id) * QuickHash::kOdd;
       Recent& recent = recent_[hash >> (64 - std::countr_zero(kRecentKeys))];
@@ -121,10 +158,23 @@ class KeyedValues {
   }
 
   std::conditional_t<kIntegerKey, IntIndex<>, BytesIndex<>> index_;
-  // A vector of bool has no references to its elements.
-  std::conditional_t<std::is_same_v<Value, bool>, std::deque<bool>, std::vector<Value>> values_;
+  StableVector<Value> values_;
 
  private:
+  const value_type& entry(std::size_t row) const {
+    if (row >= size()) fail("an iterator over a tally or a Map is past its end");
+    entries_.reserve(size());
+    while (entries_.size() <= row) entries_.emplace_back(key_at(entries_.size()), values_[entries_.size()]);
+    return entries_[row];
+  }
+
+  void swap(KeyedValues& other) noexcept {
+    std::swap(index_, other.index_);
+    values_.swap(other.values_);
+    entries_.swap(other.entries_);
+    recent_.swap(other.recent_);
+  }
+
   using Ids = std::array<std::uint64_t, kKeyParts<Key>>;
   static constexpr std::size_t kRecentKeys = Tuple<Key> ? 1024 : 128;
   struct Recent {
@@ -132,6 +182,7 @@ class KeyedValues {
     std::uint32_t row = 0;
   };
   std::vector<Recent> recent_;
+  mutable StableVector<value_type> entries_;  // Those of the first rows, decoded when an iterator first needs them.
   mutable std::string scratch_;
 };
 

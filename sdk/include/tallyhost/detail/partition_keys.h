@@ -96,6 +96,10 @@ class PartitionKeys {
   static std::int64_t fingerprint(const Key& key) {
     if constexpr (Stringy<Key>) {
       return static_cast<std::int64_t>(QuickHash{}(borrow(key)));
+    } else if constexpr (std::is_convertible_v<Key, Time>) {
+      return to_int(exactly<Time>(key));
+    } else if constexpr (Countable<Key>) {
+      return static_cast<std::int64_t>(count_of(key));
     } else {
       return to_ordered(key);
     }

@@ -7,6 +7,7 @@
 // 00.
 
 #include <array>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -50,7 +51,8 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
       (put_sortable<std::tuple_element_t<I, T>>(out, std::get<I>(value), with_keys), ...);
     }(std::make_index_sequence<std::tuple_size_v<T>>{});
   } else {
-    each_field(value, [&]<class Member>(std::string_view /*name*/, const Member& member) {
+    const T& record = value;
+    each_field(record, [&]<class Member>(std::string_view /*name*/, const Member& member) {
       put_sortable<Member>(out, member, with_keys);
     });
   }
@@ -67,11 +69,14 @@ template <class T>
 void get_sortable(std::string_view& in, T& value) {
   if constexpr (Optional<T>) {
     value.reset();
-    if (take_byte(in) != 0) get_sortable(in, value.emplace());
+    if (take_byte(in) != 0) return get_sortable(in, value.emplace());
+    gave_no_value = true;
   } else if constexpr (Ordered<T>) {
     std::uint64_t bits = 0;
-    for (int i = 0; i < 8; ++i) bits = bits << 8 | static_cast<std::uint8_t>(take_byte(in));
-    value = from_ordered<T>(static_cast<std::int64_t>(bits) ^ INT64_MIN);
+    if (in.size() < sizeof bits) fail("a key or argument is cut short");
+    std::memcpy(&bits, in.data(), sizeof bits);
+    in.remove_prefix(sizeof bits);
+    value = from_ordered<T>(static_cast<std::int64_t>(__builtin_bswap64(bits)) ^ INT64_MIN);
   } else if constexpr (std::is_same_v<T, std::string>) {
     value.clear();
     for (char byte = take_byte(in); byte != 0 || take_byte(in) != 0; byte = take_byte(in)) value += byte;

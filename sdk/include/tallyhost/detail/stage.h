@@ -49,11 +49,17 @@ void write_member_tally(Writer& out, std::string_view name, Member& member) {
   }
 }
 
+// The name of the tally of MapUses, which follows the members in the partial of a stage with several inputs.
+inline constexpr std::string_view kMapUses = "(uses of maps)";
+
 template <class Partial>
 void write_partial(Partial& partial) {
   Output output;
-  Writer out(Partial::th_names().size(), output);
+  Writer out(Partial::th_names().size() + (map_uses != nullptr ? 1 : 0), output);
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
+  if (map_uses == nullptr) return;
+  out.tally({kMapUses}, 1, map_uses->size(), [](std::size_t row) { return map_uses->key(row); }, {});
+  out.column(abi::Merge::max, map_uses->size(), [](std::size_t /*row*/) { return abi::Wide{1}; });
 }
 
 template <class Partial>
@@ -75,16 +81,24 @@ constexpr std::size_t count_local_tops(std::type_identity<std::tuple<Members&...
   return (0 + ... + (requires { Members::kNeedsWholePartitions; } ? 1 : 0));
 }
 
+// Whether a Partial is at least so many tallies, and nothing else.
+template <std::size_t Count, class... Members>
+constexpr bool is_tallies(std::type_identity<std::tuple<Members&...>> /*members*/) {
+  return sizeof...(Members) >= Count && (abi::shape::Map<Members> && ...);
+}
+
 // Turns on the checks of partition keys for as long as it lives.
 class KeyChecks {
  public:
   KeyChecks(std::size_t inputs, std::size_t local_tops) : keys_(inputs == 1 && local_tops == 1), inputs_(inputs) {
     partition_keys = &keys_;
+    if (inputs > 1) map_uses = &map_uses_;
   }
   KeyChecks(const KeyChecks&) = delete;
   KeyChecks& operator=(const KeyChecks&) = delete;
   ~KeyChecks() {
     partition_keys = nullptr;
+    map_uses = nullptr;
     input_loops = {};
   }
 
@@ -92,12 +106,10 @@ class KeyChecks {
     keys_.start_partition();
     input_loops = {.several_inputs = inputs_ > 1};
   }
-  static void end_partition() {
-    if (input_loops.unfilled_maps > 0) fail_join();
-  }
 
  private:
   PartitionKeys keys_;
+  IntIndex<> map_uses_;
   std::size_t inputs_;
 };
 
@@ -111,6 +123,7 @@ struct Parameters;
 template <class First, class... Rest>
 struct Parameters<void (*)(First, Rest...)> {
   static constexpr bool kHasArgs = !AnyInput<std::remove_cvref_t<First>>;
+  using Arguments = std::remove_cvref_t<First>;
   static constexpr bool kReadsArgs = kHasArgs && !std::is_same_v<std::remove_cvref_t<First>, NoArgs>;
   static_assert(sizeof...(Rest) > (kHasArgs ? 1 : 0),
                 "partition() takes the Args if it needs them, one or more inputs such as Rows, and the Partial");
@@ -150,7 +163,12 @@ decltype(auto) partition_args(const typename Stage::Args& args) {
   if constexpr (!ParametersOf<Stage>::kReadsArgs) {
     return NoArgs{};
   } else if constexpr (requires { Stage::partition_args(args); }) {
-    return Stage::partition_args(args);
+    using Wanted = typename ParametersOf<Stage>::Arguments;
+    if constexpr (Ordered<Wanted>) {
+      return exactly<Wanted>(Stage::partition_args(args));
+    } else {
+      return Stage::partition_args(args);
+    }
   } else {
     check_reuse<(requires { requires Stage::additive; }) && holds_time<typename Stage::Args>()>();
     return args;
@@ -182,6 +200,10 @@ void read_partial(std::string_view bytes, Partial& partial) {
     }
     ++tally;
   });
+  if (tally == tallies->end() || tally->header.name != kMapUses) return;
+  std::vector<MapUse> uses;
+  for (std::size_t row = 0; row < tally->size(); ++row) uses.push_back(MapUse::of(tally->keys.narrow(row)));
+  check_map_uses(uses);
 }
 
 template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
@@ -209,11 +231,19 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     static_assert(!kAdditive || (sizeof...(Inputs) == 1 && ((Inputs::kKind == InputKind::rows) && ...)),
                   "an additive stage has one input, of Rows");
     constexpr bool kWhole = needs_whole_partitions(Members{});
-    return {std::string(type_name<Stage>()),
-            {Inputs::Reader::describe(Inputs::kKind == InputKind::groups)...},
-            kCombine || kAdditive,
-            kAdditive && !kWhole,
-            kAdditive};
+    // Inputs meet by the partition keys that each reads, or in reduce(), with a tally for each. Any other stage could
+    // join them by another key through a container that the SDK does not see.
+    constexpr bool kSafeByForm =
+        (Inputs::Reader::kHasPartitionColumn && ...) || is_tallies<sizeof...(Inputs)>(Members{});
+    abi::Stage stage{.name = std::string(type_name<Stage>()),
+                     .inputs = {Inputs::Reader::describe(Inputs::kKind)...},
+                     .combine = kCombine || kAdditive,
+                     .additive = kAdditive && !kWhole,
+                     .lists_rows = kAdditive,
+                     .budget = {},
+                     .needs_alike_tables = sizeof...(Inputs) > 1 && !kSafeByForm};
+    if constexpr (requires { Stage::budget; }) stage.budget = Stage::budget;
+    return stage;
   }
 
   static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
@@ -241,7 +271,6 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
             }
           },
           readers);
-      if (checks) KeyChecks::end_partition();
       end_partition(*partial);
     } while (host::next_partition() != 0);
     write_partial(*partial);
@@ -253,7 +282,12 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
 #ifdef TH_SHOW_PARTIALS
     if (state == abi::kShowPartial) return json(shown(*partial));
 #endif
-    return Stage::reduce(from_sortable<Args>(state), std::as_const(*partial));
+    const Args args = from_sortable<Args>(state);
+    gave_no_value = false;
+    reducer_args = std::as_bytes(std::span(&args, 1));
+    Decision decision = Stage::reduce(args, std::as_const(*partial));
+    reducer_args = {};
+    return decision;
   }
 
   static inline const Registered<StageEntry> kRegistered{{describe, partition, reduce}};
@@ -263,9 +297,7 @@ template <class Stage>
 StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
   put_sortable<PartitionArgs<Stage>>(call.args, partition_args<Stage>(args), false);
-  // Only a reducer that can start another round has a use for the keys.
-  using Outcome = decltype(Stage::reduce(args, std::declval<const typename Stage::Partial&>()));
-  put_sortable<typename Stage::Args>(call.state, args, !std::is_same_v<Outcome, Response>);
+  put_sortable<typename Stage::Args>(call.state, args);
   return call;
 }
 

@@ -1,0 +1,15 @@
+# Uses of the SDK that its page describes failed
+
+**Status** Fixed
+
+**Found by** the `sdk` and `usage` testers, at b4b186c
+
+**How it showed** A stage's `budget` was ignored, scratch tallies ran out of memory, a reducer could not read its `Keys`, `in()` of `int32` did not compile, and `test` refused a named time zone.
+
+**Cause** Each was used only in the way of the examples.
+
+**Fix** A stage's budget raises the call's caps. Only the tallies of a `Partial` open dense sums. Keys always reach the reducer. `in()` takes any list that converts exactly, and `test` finds zones as a node does.
+
+**Test** `sdk/test/doors_test.cc`, and the route `roomy` in `tests/test_service_checks.py`. The scratch tallies and the time zone have no test of their own.
+
+**Cost** Services must be built again. A call copies its keys once more, which was not measured.

@@ -1,0 +1,15 @@
+# A literal route was shadowed by an earlier `{name}`
+
+**Status** Fixed
+
+**Found by** the `sdk` tester, at b4b186c
+
+**How it showed** `/merchants/top` answered for a merchant called "top".
+
+**Cause** The first match won.
+
+**Fix** The route with a literal segment at the first difference wins, and a deploy refuses two routes that match the same requests.
+
+**Test** `test_a_literal_route_is_not_shadowed` in `tests/test_service_checks.py`.
+
+**Cost** None.

@@ -1,0 +1,87 @@
+#pragma once
+
+// What the checks of -fsanitize in flags.txt call: arithmetic that would lose a value in silence ends the call, with
+// its place in the source. The structures are those of the compiler's own runtime, which a guest does not have.
+
+#include <cmath>
+#include <cstdint>
+#include <string>
+
+#include "tallyhost/detail/exactly.h"
+
+#ifdef __wasm__
+
+namespace tallyhost::detail {
+
+struct CheckedPlace {
+  const char* file;
+  std::uint32_t line;
+  std::uint32_t column;
+};
+
+struct CheckedType {
+  std::uint16_t kind;
+  std::uint16_t shape;  // Twice the logarithm of its bits, plus one if it is signed.
+  std::uint32_t bits() const { return 1U << (shape >> 1); }
+};
+
+struct CheckedConversion {
+  CheckedPlace place;
+  const CheckedType* from;
+  const CheckedType* to;
+};
+
+[[noreturn, gnu::noinline]] inline void fail_at(const CheckedPlace* place, const char* what,
+                                                abi::Failure failure = abi::Failure::overflow) {
+  fail(std::string(place->file != nullptr ? place->file : "") + ':' + std::to_string(place->line) + ": " + what,
+       failure);
+}
+
+template <class Float>
+long checked_long(Float whole) {
+  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround() or llrint()", abi::Failure::overflow);
+  return static_cast<long>(whole);
+}
+
+}  // namespace tallyhost::detail
+
+// Weak, so that each source file of a service may define them.
+// NOLINTBEGIN(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
+#define TH_HANDLER(name) extern "C" __attribute__((weak)) void __ubsan_handle_##name
+#define TH_ON_OVERFLOW(name, what)                                                                         \
+  TH_HANDLER(name##_abort)(const tallyhost::detail::CheckedPlace* place, std::uintptr_t, std::uintptr_t) { \
+    tallyhost::detail::fail_at(place, what);                                                               \
+  }
+TH_ON_OVERFLOW(add_overflow, "a sum does not fit its type; a long has 32 bits here")
+TH_ON_OVERFLOW(sub_overflow, "a difference does not fit its type; a long has 32 bits here")
+TH_ON_OVERFLOW(mul_overflow, "a product does not fit its type; a long has 32 bits here")
+TH_ON_OVERFLOW(divrem_overflow, "a quotient does not fit its type")
+TH_ON_OVERFLOW(shift_out_of_bounds, "a shift is wider than its type; a long has 32 bits here")
+TH_HANDLER(negate_overflow_abort)(const tallyhost::detail::CheckedPlace* place, std::uintptr_t) {
+  tallyhost::detail::fail_at(place, "a negated number does not fit its type");
+}
+TH_HANDLER(float_cast_overflow_abort)(const tallyhost::detail::CheckedPlace* place, std::uintptr_t) {
+  tallyhost::detail::fail_at(place, "a floating-point number does not fit the integer that it is converted to");
+}
+TH_HANDLER(out_of_bounds_abort)(const tallyhost::detail::CheckedPlace* place, std::uintptr_t) {
+  tallyhost::detail::fail_at(place, "an index is outside its array", tallyhost::abi::Failure::trap);
+}
+// A value of up to 32 bits is given itself, and not by its address.
+TH_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what, std::uintptr_t from, std::uintptr_t) {
+  // Bytes go between char and int with either sign, as in `c = std::toupper(c)`, and lose nothing.
+  const auto value = static_cast<std::int32_t>(from);
+  if (what->to->bits() == 8 && what->from->bits() == 32 && value >= INT8_MIN && value <= UINT8_MAX) return;
+  tallyhost::detail::fail_at(&what->place,
+                             "a number does not fit the type that it is converted to; a long has 32 bits here");
+}
+#undef TH_ON_OVERFLOW
+#undef TH_HANDLER
+
+// The C library's would give the least long for a number that does not fit.
+extern "C" __attribute__((weak)) long lround(double value) { return tallyhost::detail::checked_long(round(value)); }
+extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::detail::checked_long(roundf(value)); }
+extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
+extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
+// NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
+
+#endif

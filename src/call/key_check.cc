@@ -1,0 +1,101 @@
+#include "call/key_check.h"
+
+#include <algorithm>
+
+#include "deploy/manifest_check.h"
+#include "rows/scan_spec.h"
+
+namespace th {
+namespace {
+
+template <class... Args>
+std::unexpected<Error> bad_keys(fmt::format_string<Args...> cause, Args&&... args) {
+  return fail(Code::failed, "bad_plan", cause, std::forward<Args>(args)...);
+}
+
+const Column& key_of(const Schema& schema) { return *schema.find(schema.partition_by); }
+
+// Those of `claims` that are about this table must be true of it.
+Result<> check_claims(std::span<const abi::KeyColumn> claims, const std::string& table, const Schema& schema) {
+  for (const abi::KeyColumn& claim : claims) {
+    if (claim.table != table) continue;
+    TH_TRY(check_partition_columns(schema, {.assumed_partition_columns = {claim.column.name}}));
+    TH_TRY(check_column(schema, claim.column));
+  }
+  return {};
+}
+
+// All that the service says anywhere about the table's partition column, whether or not this stage reads it.
+Result<> check_declarations(const abi::Manifest& manifest, const abi::Plan& plan, const std::string& table,
+                            const Schema& schema) {
+  TH_TRY(check_claims(manifest.partition_columns, table, schema));
+  TH_TRY(check_claims(plan.key_columns, table, schema));
+  for (const abi::TableUse& declared : manifest.tables) {
+    for (const abi::ColumnUse& use : declared.columns) {
+      if (declared.name == table && use.name == key_of(schema).name) TH_TRY(check_column(schema, use));
+    }
+  }
+  for (const abi::Stage& stage : manifest.stages) {
+    for (const abi::Input& input : stage.inputs) {
+      if (input.table == table) TH_TRY(check_partition_columns(schema, input));
+    }
+  }
+  return {};
+}
+
+// For a service that does not say which column its keys are of.
+Result<> check_unchanged(const Catalog& catalog, const Digest& artifact, const std::string& table, const Column& key) {
+  const auto tables = catalog.former_keys.find(artifact);
+  if (tables == catalog.former_keys.end() || !tables->second.contains(table)) return {};
+  const Column& former = tables->second.at(table);
+  if (former.name == key.name && deploy::key_type(former) == deploy::key_type(key)) return {};
+  return bad_keys(
+      "table {}: the service's keys are of '{}' as it was at the deploy, and the table has since been made with "
+      "another "
+      "partition column or type; declare the PartitionColumn, and build the service again",
+      table, former.name);
+}
+
+Result<> check_type(const abi::Plan& plan, const std::string& table, const Column& key) {
+  const bool strings = std::holds_alternative<std::vector<std::string>>(*plan.keys);
+  if (strings == (key.type == ColumnType::string) && (!plan.key_type || *plan.key_type == deploy::key_type(key))) {
+    return {};
+  }
+  return bad_keys("the plan's keys are not of the type of {}.{}", table, key.name);
+}
+
+}  // namespace
+
+Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const abi::Plan& plan,
+                    const Catalog& catalog) {
+  if (!plan.keys) return {};
+  const abi::Input* first = nullptr;
+  for (const abi::Input& input : manifest.stages[plan.stage].inputs) {
+    const Schema& schema = catalog.tables.at(input.table).schema;
+    const Column& key = key_of(schema);
+    TH_TRY(check_type(plan, input.table, key));
+    if (const Result<> same = check_declarations(manifest, plan, input.table, schema); !same) {
+      return bad_keys("table {}: {}", input.table, same.error().detail);
+    }
+    if (std::ranges::count(manifest.partition_columns, input.table, &abi::KeyColumn::table) == 0) {
+      TH_TRY(check_unchanged(catalog, artifact, input.table, key));
+    }
+    if (input.looked_up) continue;
+    if (!plan.key_columns.empty()) {
+      if (std::ranges::count(plan.key_columns, input.table, &abi::KeyColumn::table) != 0) continue;
+      return bad_keys("the plan's keys would also select by {}.{}, which keys() does not name", input.table, key.name);
+    }
+    if (first == nullptr) first = &input;
+    // A guest that gives no type cannot name columns either, so other names alone prove nothing against it.
+    const Column& other = key_of(catalog.tables.at(first->table).schema);
+    if (deploy::key_type(other) != deploy::key_type(key) || (plan.key_type && other.name != key.name)) {
+      return bad_keys(
+          "the plan's keys would select by both {}.{} and {}.{}. If those hold the same keys, name both columns after "
+          "the list in keys(); otherwise select with in() on one of them",
+          first->table, other.name, input.table, key.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace th

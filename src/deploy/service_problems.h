@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/diagnosis.h"
+#include "deploy/artifacts.h"
+
+namespace th::deploy {
+
+// Names each live service that this node cannot load, or that must be built again.
+std::vector<Problem> diagnose_services(const Catalog& catalog, const Artifacts& artifacts);
+
+}  // namespace th::deploy

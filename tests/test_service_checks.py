@@ -1,0 +1,220 @@
+"""What the build, the deploy and each call check about a service, beyond what the SDK's own types can."""
+
+import json
+import subprocess
+import tarfile
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import StartCluster
+from format_fixtures import FIXTURES
+from harness import ROOT, Cluster, Response, eventually, tallyhost
+from test_slips import build, deploy, refusal, table
+
+HEAD = "#include <tallyhost/service.h>\nusing namespace tallyhost;\n"
+PAY = table(["account", "shop"], account="int64", shop="int64", amount="int64")
+
+
+def route(name: str, answer: str, path: str | None = None) -> str:
+    return (
+        f"struct {name} {{ using Args = NoArgs;"
+        f" static Response handle(const Request&, const Args&) {{ return json({answer}); }} }};\n"
+        f'TH_ROUTE("POST /{path or name}", {name});\n'
+    )
+
+
+def put(cluster: Cluster, name: str, folder: Path, source: str) -> Response:
+    built = build(folder, source)
+    assert built.returncode == 0, built.stderr
+    return cluster.retrying("PUT", f"/v1/services/{name}", (folder / "service.wasm").read_bytes())
+
+
+def build_files(folder: Path, **files: str) -> subprocess.CompletedProcess[str]:
+    for name, source in files.items():
+        (folder / f"{name}.cc").write_text(HEAD + source)
+    return tallyhost("build", folder, check=False)
+
+
+@pytest.mark.parametrize(
+    ("definition", "use"),
+    [
+        ("struct limit { int most = N; };", "limit().most"),
+        ("inline int limit() { return N; }", "limit()"),
+        ("inline int limit = N;", "limit"),
+        ("template <class T> T limit() { return N; }", "limit<int>()"),
+    ],
+)
+def test_two_definitions_of_one_name_fail_the_build(tmp_path: Path, definition: str, use: str) -> None:
+    files = {name: definition.replace("N", most) + route(name, use) for name, most in (("a", "1"), ("b", "2"))}
+    built = build_files(tmp_path, **files)
+    assert built.returncode != 0
+    assert all(part in built.stderr for part in ("limit", "is defined at both", "a.cc:3", "b.cc:3")), built.stderr
+
+
+def test_files_may_share_a_header_and_have_private_names(tmp_path: Path) -> None:
+    (tmp_path / "shared.h").write_text("struct Shared { int n = 1; TH_FIELDS(n) }; inline Shared one() { return {}; }")
+    own = """#include "shared.h"
+        constexpr Column<"t.c", std::int64_t> c;
+        static int own() { return 1; }
+        namespace { struct Stats { int n = own(); TH_FIELDS(n) }; }
+    """
+    built = build_files(tmp_path, **{name: own + route(name, "std::tuple(one(), Stats())") for name in "ab"})
+    assert built.returncode == 0, built.stderr
+
+
+@pytest.fixture(scope="module")
+def checked(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
+    deploy(cluster, "checked", tmp_path_factory.mktemp("checked"))
+    return cluster
+
+
+@pytest.mark.parametrize("how", ["long", "accumulate", "product", "lround", "cast", "vector", "array", "optional"])
+def test_a_value_that_would_be_lost_ends_the_call(checked: Cluster, how: str) -> None:
+    assert checked.call("checked/checked", {"how": how, "n": 1}).ok() == 1
+    detail = checked.call("checked/checked", {"how": how, "n": 3_000_000_000}).json()["detail"]
+    assert any(cause in detail for cause in ("does not fit", "32 bits", "out of range")), detail
+
+
+def test_measures_compare_as_optionals_do(checked: Cluster) -> None:
+    assert checked.call("checked/optionals", {}).ok() == [True] * 14
+
+
+def test_bytes_may_change_their_sign(checked: Cluster) -> None:
+    assert checked.call("checked/checked", {"how": "café", "n": 0}).ok() == "CAFé"
+
+
+def test_a_literal_route_is_not_shadowed(checked: Cluster, tmp_path: Path) -> None:
+    assert [checked.call(f"checked/shops/{name}", {}).ok() for name in ("top", "zoo")] == ["t", "n"]
+    twins = put(checked, "twins", tmp_path, HEAD + route("A", "1", "{a}/x") + route("B", "2", "{b}/x"))
+    assert "match the same requests" in twins.json()["detail"]
+
+
+@pytest.fixture(scope="module")
+def pay(cluster: Cluster) -> Cluster:
+    cluster.create_table("pay", PAY)
+    cluster.create_table("owners", table(["id"], id="int64"))
+    cluster.insert("pay", [{"account": 1000 + n, "shop": n % 3, "amount": 100} for n in range(30)])
+    cluster.insert("owners", [{"id": n} for n in range(3)])
+    return cluster
+
+
+def standard_join(columns: str) -> str:
+    return f"""{HEAD}#include <map>
+        constexpr PartitionColumn<"pay.account", std::int64_t> account;
+        constexpr Column<"pay.shop", std::int64_t> shop;
+        constexpr PartitionColumn<"owners.id", std::int64_t> owner;
+        struct Join {{
+          using Args = NoArgs;
+          struct Partial {{ Count n; TH_FIELDS(n) }};
+          static Plan handle(const Request&, const Args&) {{ return scan(); }}
+          static void partition(Rows<owner> owners, Rows<{columns}> rows, Partial& out) {{
+            std::map<std::int64_t, bool> known;
+            for (auto [id] : owners) known[id] = true;
+            for (auto row : rows) if (known[std::get<0>(row)]) ++out.n;
+          }}
+          static Response reduce(const Args&, const Partial& all) {{ return json(all.n); }}
+        }};
+        TH_ROUTE("POST /join", Join);
+    """
+
+
+def test_a_stage_whose_inputs_cannot_meet_is_refused(pay: Cluster, tmp_path: Path) -> None:
+    refused = put(pay, "join", tmp_path, standard_join("shop"))
+    assert (refused.status, refused.json().get("reason")) == (400, "wrong_join")
+
+
+@pytest.mark.xfail(reason="the SDK cannot see the keys of a standard container", raises=AssertionError, strict=True)
+def test_a_wrong_join_that_reads_both_partition_columns_is_refused(pay: Cluster, tmp_path: Path) -> None:
+    if put(pay, "unseen", tmp_path, standard_join("shop, account")).status == 200:
+        answer = pay.call("unseen/join", {})
+        assert answer.status != 200 or answer.json() == 30
+
+
+def test_keys_are_applied_only_to_the_columns_that_they_are_of(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1)
+    cluster.create_table("pay", PAY)
+    cluster.create_table("owners", table(["id"], id="int64"))
+    cluster.insert("pay", [{"account": 1, "shop": 2, "amount": 10}, {"account": 2, "shop": 1, "amount": 7000}])
+    cluster.insert("owners", [{"id": 1}, {"id": 2}])
+    deploy(cluster, "keys", tmp_path)
+    assert cluster.call("keys/total", {"keys": [1]}).ok() == 10
+    assert cluster.call("keys/roomy", {}).ok() == 10
+    assert "not of the type of pay.account" in refusal(cluster.call("keys/total", {"how": "decimals"}))
+    assert "both pay.account and owners.id" in refusal(cluster.call("keys/both", {"keys": [1]}))
+    assert cluster.call("keys/both", {"keys": [1], "how": "named"}).ok() == 11
+
+
+@pytest.mark.parametrize("declared", [True, False])
+def test_keys_are_refused_once_the_table_is_partitioned_differently(
+    start_cluster: StartCluster, tmp_path: Path, declared: bool
+) -> None:
+    cluster = start_cluster(nodes=1)
+    cluster.create_table("pay", PAY)
+    source = f"""{HEAD}
+        constexpr {"PartitionColumn" if declared else "Column"}<"pay.account", std::int64_t> account;
+        constexpr Column<"pay.amount", std::int64_t> amount;
+        struct One {{
+          using Args = NoArgs;
+          struct Partial {{ TH_FIELDS() }};
+          static Plan handle(const Request&, const Args&) {{ return scan().keys(std::vector{{1}}); }}
+          static void partition(Rows<amount>, Partial&) {{}}
+          static Response reduce(const Args&, const Partial&) {{ return json(true); }}
+        }};
+        TH_ROUTE("POST /one", One);
+    """
+    put(cluster, "one", tmp_path, source).ok()
+
+    def call_after_making(schema: dict[str, Any]) -> Response:
+        cluster.retrying("DELETE", "/v1/tables/pay").ok()
+        cluster.create_table("pay", schema)
+        return cluster.call("one/one", {})
+
+    assert "'account'" in refusal(call_after_making({**PAY, "partition_by": "shop"}))
+    assert call_after_making(PAY).ok() is True
+
+
+def test_the_exact_percentile_takes_its_rank_from_its_own_rows(tmp_path: Path) -> None:
+    """The second round is run as if rows had arrived below a bracket that the first found for one row."""
+    example = ROOT / "examples" / "payments"
+    (tmp_path / "tables").symlink_to(example / "tables")
+    (tmp_path / "service.cc").write_text(
+        f"""#include "{example}/payments.cc"
+        struct Late {{
+          using Args = ExactPercentile::Args;
+          static Plan handle(const Request&, const Args& args) {{ return scan().run<ExactPercentile>(args); }}
+        }};
+        TH_ROUTE("POST /late", Late);"""
+    )
+
+    def ask(route: str, **body: object) -> Any:
+        return json.loads(tallyhost("test", tmp_path, route, json.dumps(body), check=False).stdout)
+
+    median = ask("percentile", p=50, exact=True)
+    assert ask("late", p=50, lowest=-1_000_000, highest=1_000_000) == median
+    assert ask("late", p=100, lowest=median["amount"], highest=median["amount"])["reason"] == "rows_changed"
+
+
+def test_services_of_an_earlier_release_are_compiled_again_and_named(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    with tarfile.open(FIXTURES / "release-0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    cluster = start_cluster(nodes=1)
+    cluster.stop(1)
+    cluster.wipe(1)
+    (tmp_path / "data").rename(cluster.data_dir(1))
+    token = json.loads((tmp_path / "data.json").read_text())[0][0]["token"]
+
+    def is_named() -> bool:
+        problems = cluster.retrying("GET", "/v1/cluster", token=token).ok()["problems"]
+        return any("Service risk was built with an earlier SDK" in problem["what"] for problem in problems)
+
+    cluster.start(1)
+    eventually(is_named)
+    compiles = cluster.log(1).count("compiled a service again")
+    assert compiles > 0
+    cluster.stop(1)
+    cluster.start(1)
+    eventually(is_named)
+    assert cluster.log(1).count("compiled a service again") == compiles
