@@ -73,10 +73,10 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
   for (const abi::Input& input : manifest.stages[plan.stage].inputs) {
     const Schema& schema = catalog.tables.at(input.table).schema;
     const Column& key = key_of(schema);
-    TH_TRY(check_type(plan, input.table, key));
     if (const Result<> same = check_declarations(manifest, plan, input.table, schema); !same) {
       return bad_keys("table {}: {}", input.table, same.error().detail);
     }
+    TH_TRY(check_type(plan, input.table, key));
     if (std::ranges::count(manifest.partition_columns, input.table, &abi::KeyColumn::table) == 0) {
       TH_TRY(check_unchanged(catalog, artifact, input.table, key));
     }
