@@ -64,8 +64,10 @@ def scripted() -> Iterator[Any]:
                 self.send_response(answer[0])
                 for name, value in answer[1].items():
                     self.send_header(name, value)
+                body = json.dumps(answer[2]).encode()
+                self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
-                self.wfile.write(json.dumps(answer[2]).encode())
+                self.wfile.write(body)
 
         def do_GET(self):
             self.do_POST()

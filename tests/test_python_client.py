@@ -10,11 +10,12 @@ from harness import RISK_SERVICE, ROOT
 from traffic import ALL_TIME, activity_row
 
 PROBLEM = {"Content-Type": "application/problem+json"}
+PUBLISHED = {"Tallyhost-Artifact": "a"}
 
 
 def test_retries_repeat_one_key_and_stop_at_a_published_result(scripted):
     own = (503, {"Tallyhost-Artifact": "a", **PROBLEM}, {"retryable": True})
-    scripted.script = [None, (504, PROBLEM, {"retryable": True}), (502, {}, ""), own, (200, {}, 1)]
+    scripted.script = [None, (504, PROBLEM, {"retryable": True}), (502, {}, ""), own, (200, PUBLISHED, 1)]
     client = tallyhost.Client(scripted.url, "token")
     assert client.call("s/r", {"a": 1}).status == 503
     assert scripted.seen[0][0] and scripted.seen == [scripted.seen[0]] * 4
@@ -27,7 +28,7 @@ def test_only_an_overload_is_waited_out(scripted, monkeypatch):
     monkeypatch.setattr(tallyhost.time, "sleep", pauses_s.append)
     headers = {"Retry-After": "3", **PROBLEM}
     scripted.script = [(503, headers, {"retryable": True, "reason": why}) for why in ("no_leader", "overloaded")]
-    scripted.script.append((200, {}, 1))
+    scripted.script.append((200, PUBLISHED, 1))
     assert tallyhost.Client(scripted.url, "token").call("s/r", {}).status == 200
     assert [int(pause_s) for pause_s in pauses_s] == [0, 3]
 

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
+import hashlib
 import http.client
 import ipaddress
 import json
@@ -11,7 +13,8 @@ import random
 import ssl
 import time
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+import warnings
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Literal, Self
@@ -24,6 +27,9 @@ Row = Mapping[str, Any]
 _WRITE_TIMEOUT_S = 35.0
 _DEPLOY_TIMEOUT_S = 180.0
 _GRACE_S = 1.0  # Beyond a call's deadline, after which its node counts as gone.
+_SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line is not taken for silence.
+_MOST_OPEN_KEYS = 4096
+_PASSING_STATUSES = (408, 429, 502, 503, 504)
 
 
 class TallyhostError(Exception):
@@ -37,13 +43,23 @@ class Refused(TallyhostError):
         super().__init__(f"{status} {reason or code}: {detail}")
         self.status, self.code, self.reason, self.detail = status, code, reason, detail
 
+    def __reduce__(self) -> tuple[type[Self], tuple[int, str, str, str], dict[str, Any]]:
+        return type(self), (self.status, self.code, self.reason, self.detail), self.__dict__
+
 
 class Unknown(TallyhostError):
-    """No final answer came in time. The request may have taken effect; repeating it under `key` is safe."""
+    """No final answer came in time. The request may have taken effect; repeating it under `key` is safe.
+
+    For a write, `rows` has the rows to repeat it with, since an iterator has been used up.
+    """
 
     def __init__(self, key: str | None, cause: str) -> None:
         super().__init__(f"no final answer; the last attempt ended with {cause}")
-        self.key = key
+        self.key, self.cause = key, cause
+        self.rows: list[Row] | None = None
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str | None, str], dict[str, Any]]:
+        return type(self), (self.key, self.cause), self.__dict__
 
 
 @dataclass(frozen=True)
@@ -77,16 +93,21 @@ class Written:
     stale: int = 0
 
 
-def _spell(value: object) -> str:
-    if isinstance(value, Decimal):
-        return format(value, "f")
-    if isinstance(value, datetime.date):
-        return value.isoformat()
-    raise TypeError(f"cannot send a {type(value).__name__}")
-
-
 def _encode(value: object) -> bytes:
-    return json.dumps(value, default=_spell, allow_nan=False, separators=(",", ":")).encode()
+    """A Decimal becomes a bare number with all its digits. The library writes none, so marks stand for its quotes."""
+    mark = uuid.uuid4().hex
+
+    def spell(value: object) -> str:
+        if isinstance(value, Decimal):
+            if not value.is_finite():
+                raise ValueError(f"cannot send {value}")
+            return f"{mark}{value:f}{mark}"
+        if isinstance(value, datetime.date):
+            return value.isoformat()
+        raise TypeError(f"cannot send a {type(value).__name__}")
+
+    text = json.dumps(value, default=spell, allow_nan=False, separators=(",", ":"))
+    return text.replace(f'"{mark}', "").replace(f'{mark}"', "").encode()
 
 
 def _table(name: str, rest: str = "", **query: object) -> str:
@@ -105,28 +126,60 @@ def _key_or_new(key: str | None) -> str:
     return uuid.uuid4().hex if key is None else key
 
 
-def _is_final(answer: Answer) -> bool:
-    """Raises for a refusal that is final. A service's own 503 is a published result, which a retry only replays."""
-    if answer.status < 300 or "tallyhost-artifact" in answer.headers:
+def _object_in(answer: Answer) -> dict[str, Any] | None:
+    with contextlib.suppress(ValueError):
+        if isinstance(found := answer.json(), dict):
+            return found
+    return None
+
+
+def _not_from_a_node(answer: Answer) -> Refused:
+    return Refused(answer.status, "", "not_a_node", "the answer is not a node's, but perhaps a proxy's; check the URL")
+
+
+def _is_final(answer: Answer, field: str | None) -> bool:
+    """Raises for a refusal that is final. A service's own 503 is a published result, which a retry only replays.
+
+    A node's success has this field. It is empty for that of a change, and None for a call's.
+    """
+    if "tallyhost-artifact" in answer.headers:
         return True
-    ours = answer.headers.get("content-type") == "application/problem+json"
-    problem = answer.json() if ours else {"retryable": answer.status in (502, 503, 504)}
-    if problem["retryable"]:
+    found = _object_in(answer)
+    if answer.status < 300:
+        if found is None or field is None or not (field in found if field else found.keys() <= {"unheard"}):
+            raise _not_from_a_node(answer)
+        return True
+    problem = found or {}
+    if problem.get("retryable", answer.status in _PASSING_STATUSES):
         return False
-    raise Refused(answer.status, *(str(problem.get(field, "")) for field in ("code", "reason", "detail")))
+    raise Refused(answer.status, *(str(problem.get(name, "")) for name in ("code", "reason", "detail")))
 
 
 def _asked_wait_s(answer: Answer) -> float:
     """After an overload, an early retry only adds to it. Other refusals are best repeated at once, at another node."""
-    overloaded = (
-        answer.headers.get("content-type") == "application/problem+json" and answer.json().get("reason") == "overloaded"
-    )
+    overloaded = answer.status == 429 or (_object_in(answer) or {}).get("reason") == "overloaded"
     wait_s = answer.headers.get("retry-after", "")
     return int(wait_s) if overloaded and wait_s.isdecimal() else 0
 
 
+def _exchange(
+    connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
+) -> Answer:
+    if body is not None and len(body) > _SENT_AT_ONCE_BYTES:
+        parts = (body[at : at + _SENT_AT_ONCE_BYTES] for at in range(0, len(body), _SENT_AT_ONCE_BYTES))
+        connection.request(method, path, parts, {**headers, "Content-Length": str(len(body))})
+    else:
+        connection.request(method, path, body, headers)
+    response = connection.getresponse()
+    # The library takes the end of the connection for the end of the head, and of a body without a length.
+    if response.status < 200 or (response.length is None and not response.chunked):
+        response.close()
+        raise http.client.IncompleteRead(b"")
+    return Answer(response.status, {name.lower(): value for name, value in response.getheaders()}, response.read())
+
+
 class Client:
-    """Stays with one node until it fails, then tries the next. Use one client for each thread.
+    """Stays with one node until it fails, then tries the next. Threads and forked processes may share one.
 
     Without arguments it takes TALLYHOST_URL (URLs separated by commas), TALLYHOST_TOKEN and TALLYHOST_CA.
     An http URL off loopback shows the token to the network, so it needs `no_tls` or TALLYHOST_NO_TLS=1.
@@ -147,6 +200,8 @@ class Client:
         self._token = (os.environ.get("TALLYHOST_TOKEN", "") if token is None else token).strip()
         if not self._token or not self._urls or any(url.scheme not in ("http", "https") for url in self._urls):
             raise ValueError("give http or https URLs and a token, or set TALLYHOST_URL and TALLYHOST_TOKEN")
+        if any(url.query or url.fragment or url.username for url in self._urls):
+            raise ValueError("a URL may have a host, a port and a path, and nothing else")
         self._ca = ca or os.environ.get("TALLYHOST_CA")
         no_tls = os.environ.get("TALLYHOST_NO_TLS") == "1" if no_tls is None else no_tls
         exposed = any(url.scheme == "http" and not _is_loopback(url.hostname or "") for url in self._urls)
@@ -154,7 +209,12 @@ class Client:
             raise ValueError("an http URL would get the token in plain text; use https, or no_tls and no authority")
         self._patience_s = patience_s
         self._node = random.randrange(len(self._urls))
-        self._connection: http.client.HTTPConnection | None = None
+        # With their process and node. A request takes one out, so no two ever read from the same.
+        self._idle: list[tuple[int, int, http.client.HTTPConnection]] = []
+        self._open_keys: dict[tuple[str, str], bytes] = {}  # For each Unknown's path and key, a hash of its body.
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**self.__dict__, "_idle": []}
 
     def call(
         self,
@@ -169,20 +229,20 @@ class Client:
         """Calls a route such as "risk/summary". A body other than bytes is sent as JSON."""
         headers = {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
         timeout_s = deadline_ms / 1000 + _GRACE_S
-        return self._request(method, f"/services/{route}", body, _key_or_new(key), headers, timeout_s)
+        return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
 
     def result(self, call_id: str) -> Answer:
-        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}")
+        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}", None)
 
     def receipt(self, call_id: str) -> Any:
-        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}/receipt").json()
+        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}/receipt", "partitions").json()
 
     def erase_result(self, call_id: str) -> None:
         """Leaves only its tombstone: its id and its key get 410 from now on."""
-        self._request("DELETE", f"/v1/calls/{quote(call_id, safe='')}")
+        self._request("DELETE", f"/v1/calls/{quote(call_id, safe='')}", "")
 
     def put_table(self, table: str, schema: Mapping[str, Any], *, key: str | None = None) -> None:
-        self._request("PUT", _table(table), schema, _key_or_new(key))
+        self._request("PUT", _table(table), "", schema, _key_or_new(key))
 
     def insert(
         self,
@@ -191,26 +251,26 @@ class Client:
         *,
         on_conflict: Literal["reject", "skip", "replace", "update"] = "reject",
         key: str | None = None,
+        **options: str,
     ) -> Written:
         """Returns once every row is durable. A datetime needs its time zone.
 
-        With "update", a row changes only the columns that it has, and None clears one.
+        With "update", a row changes only the columns that it has, and None clears one. The options are those that
+        refusals name, such as decimal_mark="comma".
         """
-        path = _table(table, "/rows", on_conflict=on_conflict, decimal_mark="point")
-        return Written(**self._request("POST", path, list(rows), _key_or_new(key)).json())
+        return Written(**self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key))
 
-    def delete_rows(self, table: str, primary_keys: Iterable[Row], *, key: str | None = None) -> int:
-        path = _table(table, "/deletions", decimal_mark="point")
-        return int(self._request("POST", path, list(primary_keys), _key_or_new(key)).json()["deleted"])
+    def delete_rows(self, table: str, primary_keys: Iterable[Row], *, key: str | None = None, **options: str) -> int:
+        return int(self._write(_table(table, "/deletions", **options), "deleted", primary_keys, key)["deleted"])
 
     def delete_key(self, table: str, partition_key: int | str, *, key: str | None = None) -> int:
         """Deletes every row that has this value of the partition column."""
         path = _table(table, "/rows", key=partition_key)
-        return int(self._request("DELETE", path, None, _key_or_new(key)).json()["deleted"])
+        return int(self._request("DELETE", path, "deleted", None, _key_or_new(key)).json()["deleted"])
 
     def rows(self, table: str, partition_key: int | str, *, limit: int = 100_000) -> list[Row]:
         """All rows of one partition key. It is an error if there are more than `limit`."""
-        found = self._request("GET", _table(table, "/rows", key=partition_key, limit=limit)).json()
+        found = self._request("GET", _table(table, "/rows", key=partition_key, limit=limit), "rows").json()
         if found["more"]:
             raise TallyhostError(f"{partition_key!r} has more than {len(found['rows'])} rows")
         return list(found["rows"])
@@ -218,12 +278,14 @@ class Client:
     def deploy(self, service: str, wasm: bytes, *, key: str | None = None) -> int:
         """Returns the number of the live version."""
         path, headers = f"/v1/services/{quote(service, safe='')}", {"Content-Type": "application/wasm"}
-        return int(self._request("PUT", path, wasm, _key_or_new(key), headers, _DEPLOY_TIMEOUT_S).json()["version"])
+        answer = self._request("PUT", path, "version", wasm, _key_or_new(key), headers, _DEPLOY_TIMEOUT_S)
+        return int(answer.json()["version"])
 
     def close(self) -> None:
-        if self._connection:
-            self._connection.close()
-        self._connection = None
+        """Closes the connections that no request is using."""
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle.pop()[2].close()
 
     def __enter__(self) -> Self:
         return self
@@ -231,10 +293,23 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _write(self, path: str, field: str, rows: Iterable[Row], key: str | None) -> Any:
+        listed = list(rows)
+        if key is not None and not listed and not isinstance(rows, Sized):
+            raise ValueError(
+                "the rows are an iterator that is empty or used up; repeat a write with its Unknown's rows"
+            )
+        try:
+            return self._request("POST", path, field, listed, _key_or_new(key)).json()
+        except Unknown as unknown:
+            unknown.rows = listed
+            raise
+
     def _request(
         self,
         method: str,
         path: str,
+        field: str | None,
         body: object = None,
         key: str | None = None,
         headers: Mapping[str, str] | None = None,
@@ -243,41 +318,78 @@ class Client:
         # Encoded once: a key stands for these exact bytes.
         content = body if body is None or isinstance(body, bytes) else _encode(body)
         sent = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **(headers or {})}
-        if key is not None:
-            sent["Idempotency-Key"] = key
+        if key is None:
+            return self._until_final(method, path, field, content, sent, timeout_s)
+        # If the first attempt never arrived, no node can tell that the repeat has lost its rows.
+        earlier = self._open_keys.get((path, key))
+        if earlier is not None and earlier != hashlib.sha256(content or b"").digest():
+            raise ValueError("this key had another body when its outcome was left open; repeat that body")
+        try:
+            answer = self._until_final(method, path, field, content, {**sent, "Idempotency-Key": key}, timeout_s)
+        except Unknown:
+            if len(self._open_keys) < _MOST_OPEN_KEYS:
+                self._open_keys[path, key] = hashlib.sha256(content or b"").digest()
+            raise
+        self._open_keys.pop((path, key), None)
+        return answer
+
+    def _until_final(
+        self, method: str, path: str, field: str | None, body: bytes | None, headers: dict[str, str], timeout_s: float
+    ) -> Answer:
         give_up = time.monotonic() + self._patience_s
         pause_s = 0.02
+        node = self._node
+        untrusted = attempts = 0
         while True:
             asked_s = 0.0
+            attempts += 1
             try:
-                answer = self._attempt(method, path, content, sent, timeout_s)
-                if _is_final(answer):
+                answer = self._attempt(node, method, path, body, headers, timeout_s)
+                if _is_final(answer, field):
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
                 asked_s = _asked_wait_s(answer)
-            except (ssl.SSLCertVerificationError, http.client.InvalidURL, ValueError):
-                self.close()
+            except ssl.SSLCertVerificationError as error:
+                untrusted += 1
+                if untrusted == attempts == len(self._urls):  # So nothing was sent.
+                    raise
+                cause = repr(error)
+                warnings.warn(f"passing over {self._urls[node].netloc}: {error}", stacklevel=1)
+            except http.client.InvalidURL:
                 raise
             except (OSError, http.client.HTTPException) as error:
                 cause = repr(error)
-            self.close()
-            self._node = (self._node + 1) % len(self._urls)
+            node = self._node = (node + 1) % len(self._urls)
             if time.monotonic() + asked_s + pause_s > give_up:
-                raise Unknown(key, cause)
+                raise Unknown(headers.get("Idempotency-Key"), cause)
             time.sleep(asked_s + pause_s * random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, 2)
 
-    def _attempt(self, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_s: float) -> Answer:
-        if self._connection is None:
-            url = self._urls[self._node]
-            if url.scheme == "https":
-                context = ssl.create_default_context(cafile=self._ca)
-                self._connection = http.client.HTTPSConnection(url.netloc, context=context)
-            else:
-                self._connection = http.client.HTTPConnection(url.netloc)
-        self._connection.timeout = timeout_s
-        if self._connection.sock:
-            self._connection.sock.settimeout(timeout_s)
-        self._connection.request(method, path, body, headers)
-        response = self._connection.getresponse()
-        return Answer(response.status, {name.lower(): value for name, value in response.getheaders()}, response.read())
+    def _connection_to(self, node: int) -> http.client.HTTPConnection:
+        with contextlib.suppress(IndexError):
+            while True:
+                process, its_node, connection = self._idle.pop()
+                if (process, its_node) == (os.getpid(), node):
+                    return connection
+                connection.close()  # After a fork, only this process's copy of it.
+        url = self._urls[node]
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, context=ssl.create_default_context(cafile=self._ca))
+        return http.client.HTTPConnection(url.netloc)
+
+    def _attempt(
+        self, node: int, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_s: float
+    ) -> Answer:
+        connection = self._connection_to(node)
+        connection.timeout = timeout_s
+        if connection.sock:
+            connection.sock.settimeout(timeout_s)
+        try:
+            answer = _exchange(connection, method, self._urls[node].path.rstrip("/") + path, body, headers)
+        except BaseException:  # Also an interrupt, after which its answer would go to the next request.
+            connection.close()
+            raise
+        if answer.status in _PASSING_STATUSES:
+            connection.close()  # A balancer then picks another node.
+        self._idle.append((os.getpid(), node, connection))
+        return answer
