@@ -1,5 +1,7 @@
 #include "os/http_connection.h"
 
+#include <poll.h>
+
 #include "os/response_writer.h"
 
 namespace th {
@@ -142,7 +144,17 @@ void HttpConnection::on_end(const Error& cause) {
 
 // ---- Answering
 
+// Whoever gave a request up may have sent others since, which it would undo. A client that only closes its side after
+// sending is still served, unless its request has lain unread.
+bool HttpConnection::abandoned() const {
+  const std::string& method = parser_->request().method;
+  pollfd probe{.fd = stream_->socket(), .events = POLLRDHUP};
+  return waited_ > 0us && method != "GET" && method != "HEAD" && (input_ended_ || poll(&probe, 1, 0) > 0);
+}
+
 void HttpConnection::dispatch() {
+  if (abandoned())
+    return refuse({Code::deadline, "waited", "the client hung up while the request lay unread, so nothing was done"});
   state_ = State::waiting;
   timer_.cancel();
   keep_alive_ = parser_->keep_alive();

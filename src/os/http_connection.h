@@ -49,6 +49,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   void count_wait();
   void screen();
   void screened(std::optional<HttpResponse> refusal);
+  bool abandoned() const;
   void dispatch();
   void refuse(const Error& error);
   void respond(HttpResponse response);
