@@ -129,9 +129,7 @@ def test_a_large_file_names_its_own_lines_and_can_be_loaded_again(cluster, table
     lines = many_lines()
     refusal = load(cluster, tmp_path / "big.csv", [*lines[:-1], "1,2,never,4,"], check=False)
     assert f"line {MANY + 1}, column ts" in refusal.stderr
-    stored = int(refusal.stderr.split()[2])
-    assert 0 < stored < MANY
-    assert f"{MANY - stored} inserted, {stored} already there" in load(cluster, tmp_path / "big.csv", lines).stdout
+    assert f"{MANY} inserted, 0 already there" in load(cluster, tmp_path / "big.csv", lines).stdout
 
 
 def test_the_last_row_wins_with_replace(cluster, table, tmp_path):
@@ -165,11 +163,15 @@ def test_a_load_outlives_a_node_and_shows_its_progress(start_cluster):
     terminal, stderr = pty.openpty()
     command = [TALLYHOST, "load", "t", "-", "--dir", cluster.dir]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True) as loading:
-        text = "\n".join(many_lines())
-        loading.stdin.write(text[: len(text) // 2])
+        loading.stdin.write("\n".join(many_lines()))
+        for node in (2, 3):  # So that no piece is stored before node 1 has gone.
+            cluster.pause(node)
+        loading.stdin.close()
         eventually(lambda: b"rows" in os.read(terminal, 4096))
         cluster.kill(1)
-        loading.communicate(text[len(text) // 2 :])
+        for node in (2, 3):
+            cluster.resume(node)
+        loading.wait()
     os.close(terminal)
     os.close(stderr)
     assert loading.returncode == 0

@@ -50,6 +50,10 @@ Result<> check_nothing_ignored(const Exchange& exchange, const Endpoint& endpoin
   if (endpoint.method == "DELETE" && !exchange.request.body.empty()) {
     return fail(Code::bad_request, "bad_body", "DELETE {} takes no body", endpoint.pattern);
   }
+  for (const char* condition : {"if-match", "if-none-match", "if-unmodified-since"}) {
+    if (endpoint.method != "GET" && endpoint.handler != call_service && exchange.request.header(condition))
+      return fail(Code::bad_request, "bad_header", "{} {} takes no {}", endpoint.method, endpoint.pattern, condition);
+  }
   return {};
 }
 
@@ -102,9 +106,10 @@ struct Api::Parts {
 };
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
-    : parts_(new Parts{{env, bus, replicas, cluster, calls, deployer, Ingest(env, cluster, options.find_zone),
-                        KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token},
-                       Access(options.formation_token)}) {
+    : parts_(new Parts{
+          {env, bus, replicas, cluster, calls, deployer, Ingest(env, bus, replicas, cluster, options.find_zone),
+           KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token},
+          Access(options.formation_token)}) {
   serve_fences(parts_->shared);
   serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {

@@ -1,6 +1,7 @@
 #include "api/json.h"
 
 #include "base/contains.h"
+#include "ingest/strict_json.h"
 
 namespace th {
 
@@ -11,15 +12,10 @@ HttpResponse json_response(const Json& body, unsigned status) {
 
 Result<Json> parse_object(std::string_view body, std::initializer_list<std::string_view> fields) {
   constexpr int kDeepest = 16;
-  bool too_deep = false;
-  Json object = Json::parse(
-      body.empty() ? "{}" : body,
-      [&](int depth, Json::parse_event_t, Json&) {
-        too_deep = too_deep || depth > kDeepest;
-        return !too_deep;
-      },
-      false);
-  if (too_deep || !object.is_object()) return fail(Code::bad_request, "bad_json", "the body must be a JSON object");
+  Result<Json> parsed = parse_strict_json(body.empty() ? "{}" : body, kDeepest);
+  if (!parsed) return fail(Code::bad_request, "bad_json", "the body {}", parsed.error().detail);
+  Json object = *std::move(parsed);
+  if (!object.is_object()) return fail(Code::bad_request, "bad_json", "the body must be a JSON object");
   for (const auto& field : object.items()) {
     if (!contains(fields, field.key()))
       return fail(Code::bad_request, "unknown_field", "unknown field {}", field.key());

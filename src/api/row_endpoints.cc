@@ -16,7 +16,13 @@ HttpResponse render_inserted(const WriteOutcome& outcome) {
   return json_response(body);
 }
 
-HttpResponse render_deleted(const WriteOutcome& outcome) { return json_response({{"deleted", outcome.deleted}}); }
+// See Write::total() for the last two.
+HttpResponse render_deleted(const WriteOutcome& outcome) {
+  Json body{{"deleted", outcome.deleted}};
+  if (outcome.skipped != 0) body["shared"] = outcome.skipped;
+  if (outcome.stale != 0) body["missing"] = outcome.stale;
+  return json_response(body);
+}
 
 HttpResponse render_rows(const KeyRows& rows) {
   return {200,

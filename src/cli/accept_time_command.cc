@@ -10,7 +10,7 @@ struct Arguments {
 
 Result<> accept_time(const Arguments& arguments) {
   const std::int64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  TH_TRY(send_request(arguments.client, {"POST", "/v1/cluster/time", {}, Json{{"time_us", now_us}}.dump()}));
+  TH_TRY(request_change(arguments.client, {"POST", "/v1/cluster/time", {}, Json{{"time_us", now_us}}.dump()}));
   fmt::print("Rows now expire by this machine's time, {}, as far as most nodes' clocks have reached it.\n",
              utc_time(now_us));
   return {};

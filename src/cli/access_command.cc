@@ -30,13 +30,13 @@ Result<> list_principals(const AccessOptions& options) {
 Result<> put_principal(const AccessOptions& options) {
   Json rights = options.rights;
   rights["admin"] = options.admin;
-  TH_TRY(send_request(options.client, {"PUT", options.path(), {}, rights.dump()}));
+  TH_TRY(request_change(options.client, {"PUT", options.path(), {}, rights.dump()}));
   fmt::print("{} now has exactly these rights.\n", options.name);
   return {};
 }
 
 Result<> remove_principal(const AccessOptions& options) {
-  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
+  TH_TRY(request_change(options.client, {"DELETE", options.path()}));
   fmt::print("Removed {} and its tokens.\n", options.name);
   return {};
 }
@@ -62,7 +62,7 @@ Result<> create_token(const AccessOptions& options) {
 Result<> revoke_token(const AccessOptions& options) {
   const bool is_token = options.token_id.size() == 2 * sizeof(Digest);
   const std::string id = is_token ? token_id(sha256(options.token_id)) : options.token_id;
-  TH_TRY(send_request(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(id)}));
+  TH_TRY(request_change(options.client, {"DELETE", options.path() + "/tokens/" + url_escape(id)}));
   fmt::print("Revoked {}.\n", id);
   return {};
 }

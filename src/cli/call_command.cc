@@ -109,7 +109,7 @@ Result<> call(const CallOptions& options) {
 Result<> receipt(const CallOptions& options) { return print_receipt(options.client, options.id); }
 
 Result<> erase(const CallOptions& options) {
-  TH_TRY(send_request(options.client, {"DELETE", "/v1/calls/" + url_escape(options.id)}));
+  TH_TRY(request_change(options.client, {"DELETE", "/v1/calls/" + url_escape(options.id)}));
   fmt::print("Erased the result of {}.\n", options.id);
   return {};
 }

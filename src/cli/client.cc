@@ -20,6 +20,8 @@ using Clock = std::chrono::steady_clock;
 // Nodes that refuse connections for this long are down, not restarting.
 constexpr Duration kUnreachablePatience = 3s;
 constexpr Duration kProbeTimeout = 2s;
+// Leaving a node that has the request throws work away, so it gets longer.
+constexpr Duration kLateProbeTimeout = 5s;
 
 void default_to_variable(std::string& value, const char* name) {
   const char* const found = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): never set here.
@@ -66,6 +68,8 @@ Code code_of(unsigned status) {
       return Code::too_large;
     case 415:
       return Code::unsupported_media_type;
+    case 408:
+    case 429:
     case 502:
     case 503:
       return Code::unavailable;
@@ -76,9 +80,28 @@ Code code_of(unsigned status) {
   }
 }
 
-Result<HttpResponse> successful(Result<HttpResponse> response) {
-  if (response && response->status >= 400) return std::unexpected(to_error(*response));
+std::unexpected<Error> not_from_a_node() {
+  return fail(Code::failed, "bad_answer",
+              "the answer is not a node's, but perhaps a proxy's login page; check the URL");
+}
+
+Result<HttpResponse> successful(const HttpRequest& request, Result<HttpResponse> response) {
+  if (!response) return response;
+  if (response->status >= 300) return std::unexpected(to_error(*response));
+  // Those of a backup and a restore have formats of their own, which their readers check.
+  const bool is_json = request.target.starts_with("/v1/") && !request.target.starts_with("/v1/backup") &&
+                       !request.target.starts_with("/v1/restores");
+  if (is_json && !(response->body.starts_with('{') && nlohmann::json::accept(response->body))) return not_from_a_node();
   return response;
+}
+
+bool is_down(const Error& error) { return error.reason == "unreachable" || error.reason == "tls"; }
+bool sent_nothing(const Error& error) { return is_down(error) || error.reason == "silent"; }
+
+// A service's own 503 is a published result.
+bool is_passing_refusal(const HttpResponse& response) {
+  return response.status >= 400 && !header_value(response.headers, "tallyhost-artifact") &&
+         to_error(response).retryable();
 }
 
 }  // namespace
@@ -94,7 +117,7 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
           "{} would get the token in plain text; use https://, or give --no-tls (TALLYHOST_NO_TLS=1) and no authority",
           url);
     }
-    client.nodes_.push_back({url, HttpClient(parsed, full.ca)});
+    client.nodes_.push_back({url, HttpClient(parsed, full.ca), HttpClient(parsed, full.ca)});
   }
   if (client.nodes_.empty()) {
     return fail(Code::bad_request, "usage", "name the cluster with --dir, --url or TALLYHOST_URL");
@@ -117,22 +140,28 @@ void Client::move_on() {
 }
 
 // The kernel takes connections for a process that is stopped, so a request would wait there for its whole timeout.
-bool Client::frozen() {
-  if (std::exchange(current_probed_, true)) return false;
-  const auto answer = nodes_[current_].http.send({.method = "GET", .target = "/healthz"}, kProbeTimeout);
-  return !answer && answer.error().reason == "timeout";
+bool Client::frozen(Duration timeout) {
+  const auto answer = nodes_[current_].probe.send({.method = "GET", .target = "/healthz"}, timeout);
+  return !answer && (answer.error().reason == "timeout" || answer.error().reason == "silent");
 }
 
 Result<HttpResponse> Client::deliver(const HttpRequest& request, Duration timeout) {
+  std::optional<Error> passing;  // It counts for more than that another node is down.
   for (std::size_t tried = 1;; ++tried) {
     const bool last = tried == nodes_.size();
-    if (!last && frozen()) {
+    Node& node = nodes_[current_];
+    if (!last && !std::exchange(current_probed_, true) && frozen(kProbeTimeout)) {
+      passing = fail(Code::unavailable, "silent", "{} did not answer in time", node.url).error();
       move_on();
       continue;
     }
-    auto response = nodes_[current_].http.send(request, timeout);
-    if (!response || response->status == 503) move_on();
-    if (response || response.error().reason != "unreachable" || last) return response;
+    auto response = node.http.send(request, timeout, [this] { return nodes_.size() > 1 && frozen(kLateProbeTimeout); });
+    if (!response || is_passing_refusal(*response)) move_on();
+    if (response || !sent_nothing(response.error())) return response;
+    if (!is_down(response.error())) passing = response.error();
+    if (last) return passing ? std::unexpected(*passing) : response;
+    if (response.error().reason == "tls" && !std::exchange(node.warned, true))
+      fmt::print(stderr, "Passing over a node, as {}.\n", response.error().detail);
   }
 }
 
@@ -142,26 +171,43 @@ Result<HttpResponse> Client::exchange(HttpRequest request, Duration timeout) {
 }
 
 Result<HttpResponse> Client::send(HttpRequest request, Duration timeout) {
-  return successful(exchange(std::move(request), timeout));
+  authorize(request);
+  return successful(request, deliver(request, timeout));
 }
 
 Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patience, Duration silence) {
   authorize(request);
-  if (request.method != "GET" && !request.header("idempotency-key"))
-    request.headers.emplace_back("idempotency-key", make_secret());
+  const bool acts = request.method != "GET";
+  if (acts && !request.header("idempotency-key")) request.headers.emplace_back("idempotency-key", make_secret());
   const auto give_up = Clock::now() + patience;
   auto reached = Clock::now();
   bool told = false;
+  bool unanswered = false;
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {
-    auto delivered = deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now())));
-    if (delivered || delivered.error().reason != "unreachable") reached = Clock::now();
-    auto response = successful(std::move(delivered));
-    if (response || !response.error().retryable()) return response;
-    if (Clock::now() + 2 * pause > give_up || Clock::now() - reached > kUnreachablePatience) return response;
-    if (response.error().reason == "not_everywhere" && !std::exchange(told, true))
-      fmt::print(stderr, "Retrying, as {}.\n", response.error().detail);
+    auto response =
+        successful(request, deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now()))));
+    if (response || !(response.error().retryable() || is_down(response.error()))) return response;
+    Error& error = response.error();
+    if (!is_down(error) || outlast_restarts_) reached = Clock::now();
+    if (error.reason == "timeout") silence = std::min(2 * silence, patience);
+    unanswered = unanswered || error.reason == "timeout" || error.reason == "broken";
+    if (Clock::now() + 2 * pause > give_up || Clock::now() - reached > kUnreachablePatience) {
+      if (acts && unanswered) error.detail += "; the request may yet apply, so wait 30 s before you send another";
+      return response;
+    }
+    if (error.reason == "not_everywhere" && !std::exchange(told, true))
+      fmt::print(stderr, "Retrying, as {}.\n", error.detail);
     std::this_thread::sleep_for(pause);
   }
+}
+
+Result<> Client::change(HttpRequest request, Duration patience) {
+  return check_change(TH_TRY(send_retrying(std::move(request), patience)));
+}
+
+Result<> check_change(const HttpResponse& success) {
+  const auto answer = nlohmann::json::parse(success.body);
+  return answer.size() == answer.count("unheard") ? Result<>() : not_from_a_node();
 }
 
 Error to_error(const HttpResponse& response) {
@@ -176,6 +222,8 @@ Error to_error(const HttpResponse& response) {
   if (const auto retryable = problem.find("retryable"); retryable != problem.end() && *retryable != error.retryable()) {
     error.code = *retryable == true ? Code::unavailable : Code::failed;
   }
+  if (const auto location = header_value(response.headers, "location"); location && error.detail.empty())
+    error.detail = fmt::format("the server redirects to {}, which a node never does; check the URL", *location);
   if (error.detail.empty()) error.detail = fmt::format("the server answered with status {}", response.status);
   std::ranges::replace_if(error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
   return error;

@@ -27,12 +27,20 @@ class Client {
 
   // Sends the request at most once, to the first node that shows signs of life. Any status is a success.
   Result<HttpResponse> exchange(HttpRequest request, Duration timeout = 60s);
-  // The same, but a status of 400 or above becomes an Error.
+  // The same, but all except a node's own success becomes an Error.
   Result<HttpResponse> send(HttpRequest request, Duration timeout = 60s);
   // Sends again after retryable errors, or when a node has been silent for `silence`, until `patience` has passed. The
-  // default outlasts a write's deadline. All but a GET gets an Idempotency-Key if it has none, so that it acts once.
+  // default outlasts a write's deadline, and each silence doubles it. All but a GET gets an Idempotency-Key if it has
+  // none, so that it acts once.
   Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s, Duration silence = 35s);
 
+  // For a change whose answer holds nothing but which nodes have not heard of it.
+  Result<> change(HttpRequest request, Duration patience = 60s);
+
+  // From now on, nodes that refuse connections are taken to be restarting, for as long as a request's patience lasts.
+  void outlast_restarts() { outlast_restarts_ = true; }
+  void move_on();
+  std::size_t node_count() const { return nodes_.size(); }
   // The URL of the node in use.
   const std::string& url() const { return nodes_[current_].url; }
 
@@ -40,19 +48,24 @@ class Client {
   struct Node {
     std::string url;
     HttpClient http;
+    HttpClient probe;
+    bool warned = false;
   };
 
   Client() = default;
   void authorize(HttpRequest& request) const;
   Result<HttpResponse> deliver(const HttpRequest& request, Duration timeout);
-  bool frozen();
-  void move_on();
+  bool frozen(Duration timeout);
 
   std::vector<Node> nodes_;
   std::size_t current_ = 0;
   bool current_probed_ = false;
+  bool outlast_restarts_ = false;
   std::string token_;
 };
+
+// Refuses a success that says more than a node says of a change.
+Result<> check_change(const HttpResponse& success);
 
 // The error that a problem+json response, or any other failed one, describes.
 Error to_error(const HttpResponse& response);

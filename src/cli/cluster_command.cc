@@ -103,6 +103,12 @@ Result<> start_node(const std::string& dir, NodeId id) {
   std::ignore = TH_TRY(cluster.find(id));
   const bool started = !TH_TRY(cluster.start({id})).empty();
   const ClusterFile::Node node = TH_TRY(cluster.find(id));
+  // It listens once it has opened its folder. One that takes longer than this is left to go on.
+  HttpClient http(TH_TRY(parse_url(node.url)), cluster.file().ca);
+  for (const auto deadline = Clock::now() + kReadyPatience; started && is_running(node) && Clock::now() < deadline;
+       std::this_thread::sleep_for(kPollGap)) {
+    if (http.send({"GET", "/healthz"}, kRequestPatience)) break;
+  }
   TH_TRY(cluster.check_running(node));
   fmt::print("node {} {} as pid {}\n", id, started ? "runs" : "was already running", node.pid);
   return {};

@@ -6,7 +6,11 @@ namespace th {
 
 void on_run(CLI::App& command, std::function<Result<>()> run) {
   command.callback([run = std::move(run)] {
-    if (const Result<> outcome = run(); !outcome) throw std::runtime_error(outcome.error().detail);
+    const Result<> outcome = run();
+    if (outcome) return;
+    const Error& error = outcome.error();
+    if (error.code == Code::bad_request && error.reason == "usage") throw WrongUsage(error.detail);
+    throw std::runtime_error(error.detail);
   });
 }
 
@@ -21,9 +25,9 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
   auto* const token =
       command.add_option("--token", options.token, "A bearer token; other users can see arguments [TALLYHOST_TOKEN]");
   auto* const token_file = command.add_option("--token-file", options.token_file, "A file that holds the token");
-  for (CLI::Option* const option : {dir, url->excludes(dir), token, token_file->excludes(token)})
+  auto* const ca = command.add_option("--ca", options.ca, "The authority of the nodes' certificates [TALLYHOST_CA]");
+  for (CLI::Option* const option : {dir, url->excludes(dir), token, token_file->excludes(token), ca})
     option->group(group)->check(not_empty());
-  command.add_option("--ca", options.ca, "The authority of the nodes' certificates [TALLYHOST_CA]")->group(group);
   command.add_flag("--no-tls", options.no_tls, "Allow http:// off loopback [TALLYHOST_NO_TLS=1]")->group(group);
 }
 

@@ -8,7 +8,12 @@
 
 namespace th {
 
-// Gives a subcommand its work. An error is printed as one line, and the program exits with status 1.
+struct WrongUsage : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Gives a subcommand its work. An error is printed as one line, and the program exits with status 1, or with 2 for a
+// Code::bad_request with the reason "usage".
 void on_run(CLI::App& command, std::function<Result<>()> run);
 
 // For an option whose default would act on something else, as when a script gives a variable that is not set.

@@ -21,7 +21,7 @@ Result<> declare_lost(const Arguments& arguments) {
                 arguments.node);
   }
   const HttpRequest request{.method = "POST", .target = fmt::format("/v1/nodes/{}/lost", arguments.node)};
-  std::ignore = TH_TRY(client.send_retrying(request, kPatience));
+  TH_TRY(client.change(request, kPatience));
   fmt::print("nothing waits for the lost disk of node {} any more\n", arguments.node);
   return {};
 }

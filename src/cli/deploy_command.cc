@@ -7,7 +7,9 @@
 namespace th {
 namespace {
 
-constexpr Duration kPatience = 5min;  // A node says nothing while it compiles.
+constexpr Duration kPatience = 8min;
+// A node says nothing while it compiles. Behind a balancer, nothing else shows that it has frozen.
+constexpr Duration kSilence = 150s;
 
 struct DeployOptions {
   ClientOptions client;
@@ -21,9 +23,10 @@ Result<> deploy(const DeployOptions& options) {
   Client client = TH_TRY(Client::open(options.client));
   const HttpResponse response = TH_TRY(client.send_retrying(
       {"PUT", "/v1/services/" + url_escape(name), {{"content-type", "application/wasm"}}, std::move(wasm)}, kPatience,
-      kPatience));
+      kSilence));
   const auto version = nlohmann::json::parse(response.body);
-  fmt::print("Version {} of {} is live at {}/services/{}/\n", version.value("version", 0), name, client.url(), name);
+  fmt::print("Version {} of {} is live at {}/services/{}/\n", version.at("version").get<unsigned>(), name, client.url(),
+             name);
   return {};
 }
 

@@ -36,11 +36,31 @@ Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids) {
   }
 }
 
+// The cluster judges one node at a time, and the drains before a refused one could not be undone.
+Result<> check_all(const ClusterView& view, const std::vector<std::uint32_t>& ids) {
+  for (const std::uint32_t id : ids) {
+    if (std::ranges::find(view.nodes, NodeId(id), &ClusterView::Node::id) == view.nodes.end())
+      return fail(Code::not_found, "unknown_node", "there is no node {}, so none was drained", id);
+  }
+  std::size_t left = 0;
+  bool takes_data_node = false;
+  for (const ClusterView::Node& node : view.nodes) {
+    if (node.role != "data" || node.state == "draining" || node.state == "removed") continue;
+    const bool named = contains(ids, node.id.value);
+    takes_data_node = takes_data_node || named;
+    left += !named && node.state == "active" ? 1 : 0;
+  }
+  if (!takes_data_node || left >= view.replicas) return {};
+  return fail(Code::conflict, "too_few_nodes",
+              "that would leave {} active data nodes for {} replicas, so none was drained; add a node first", left,
+              view.replicas);
+}
+
 Result<> drain(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
+  if (arguments.nodes.size() > 1) TH_TRY(check_all(TH_TRY(view_cluster(client, kPatience)), arguments.nodes));
   for (const std::uint32_t id : arguments.nodes) {
-    std::ignore =
-        TH_TRY(client.send_retrying({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
+    TH_TRY(client.change({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
     fmt::print("node {} is draining\n", id);
   }
   if (arguments.no_wait) return {};

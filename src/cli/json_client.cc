@@ -12,6 +12,10 @@ Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest requ
   return client.send_retrying(std::move(request), kPatience);
 }
 
+Result<> request_change(const ClientOptions& options, HttpRequest request) {
+  return TH_TRY(Client::open(options)).change(std::move(request), kPatience);
+}
+
 Result<Json> request_json(const ClientOptions& options, HttpRequest request) {
   Json body = Json::parse(TH_TRY(send_request(options, std::move(request))).body, nullptr, /*allow_exceptions=*/false);
   if (!body.is_object()) return fail(Code::failed, "bad_answer", "the answer is not a JSON object");

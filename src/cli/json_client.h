@@ -10,7 +10,8 @@ namespace th {
 
 using Json = nlohmann::ordered_json;
 
-// Both retry, under one key.
+// All retry, under one key.
+Result<> request_change(const ClientOptions& options, HttpRequest request);
 Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request);
 Result<Json> request_json(const ClientOptions& options, HttpRequest request);
 

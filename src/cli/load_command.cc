@@ -1,17 +1,13 @@
-#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/load/checked_file.h"
 #include "cli/load/progress.h"
-#include "cli/load/source.h"
-#include "cli/load/surveyor.h"
-#include "ingest/cutter.h"
 #include "ingest/propose_schema.h"
 #include "ingest/schema_json.h"
 #include "os/posix_files.h"
-#include "os/secret.h"
 #include "os/time_zones.h"
 
 namespace th {
@@ -25,70 +21,38 @@ struct LoadOptions {
   ClientOptions client;
   std::string table;
   std::vector<std::string> files;
-  std::map<std::string, std::string> read;
+  load::Reading reading;
   std::string on_conflict = "reject";
-  std::string format;
   unsigned jobs = 8;
   bool propose = false;
-
-  std::size_t piece_bytes() const { return on_conflict == "update" ? kUpdatePieceBytes : kPieceBytes; }
 };
 
-struct OpenFile {
-  load::Input input;
-  Bytes start;
-  Format format = Format::csv;
-};
-
-Result<OpenFile> open_file(const LoadOptions& options, const std::string& path, const Schema* table) {
-  OpenFile file{.input = TH_TRY(load::open_input(path, table))};
-  file.start = TH_TRY(file.input.source->read(options.piece_bytes()));
-  if (file.input.parquet) {
-    file.format = Format::json;
-    if (file.start.empty()) file.start = "[]";
-  } else if (options.format.empty()) {
-    file.format = load::guess_format(path, file.start);
-  } else if (options.format == "json") {
-    file.format = Format::json;
-  }
-  return file;
-}
-
-std::string flag_of(const std::string& option) { return "--" + absl::StrReplaceAll(option, {{"_", "-"}}); }
-
-// Names the file, and spells the options that the cluster's advice names as flags.
-std::unexpected<Error> explain(load::Failure failure) {
-  std::string& detail = failure.error.detail;
-  if (const std::size_t set = detail.rfind("et "); set != std::string::npos) {
-    std::string advice = absl::StrReplaceAll(detail.substr(set), {{" on_conflict=", " --on-conflict="}});
-    for (const ReadOptionName& option : read_option_names()) {
-      absl::StrReplaceAll({{fmt::format(" {}=", option.name), fmt::format(" {}=", flag_of(option.name))}}, &advice);
-    }
-    detail.replace(set, std::string::npos, absl::StrReplaceAll(advice, {{"--null= ", "--null '' "}}));
-  }
-  if (failure.parquet && detail.starts_with("line ")) detail.replace(0, 4, "row");
-  return fail(failure.error.code, failure.error.reason, "{}: {}", failure.file == "-" ? "standard input" : failure.file,
-              detail);
-}
-
-Result<> show_file(const LoadOptions& options, const std::string& path, SchemaProposer& proposer) {
-  OpenFile file = TH_TRY(open_file(options, path, nullptr));
-  return proposer.add_file(file.format, file.input.declared, [&file]() -> Result<Bytes> {
-    return file.start.empty() ? file.input.source->read(kPieceBytes) : std::exchange(file.start, {});
-  });
+Result<> show_file(const load::Reading& reading, const std::string& path, SchemaProposer& proposer) {
+  load::Input input = TH_TRY(load::open_input(path, nullptr, reading.file.nan_is_null()));
+  const ReadOptions options = TH_TRY(parse_read_options(TH_TRY(reading.file.query_for(path, input)), find_system_zone));
+  Bytes start = TH_TRY(input.source->read(kPieceBytes));
+  if (input.parquet && start.empty()) start = "[]";
+  TH_TRY(proposer.add_file(reading.format_of(path, input, start), input.declared, [&]() -> Result<Bytes> {
+    return start.empty() ? input.source->read(kPieceBytes) : std::exchange(start, {});
+  }));
+  return reading.file.allow_from_folders(TH_TRY(proposer.add_folders(options.folders)));
 }
 
 Result<> propose(const LoadOptions& options, const ReadOptions& read) {
-  // No table is needed, so the first argument may be a file too.
+  // No table is needed, so the first argument is a file too, unless it can only be a table's name.
   std::vector<std::string> paths = options.files;
-  if (std::error_code ignored; paths.empty() || std::filesystem::is_regular_file(options.table, ignored))
+  if (paths.empty() || options.table == "-" || options.table.find_first_of("./") != std::string::npos ||
+      (access(options.table.c_str(), F_OK) == 0 && !std::filesystem::is_directory(options.table)))
     paths.insert(paths.begin(), options.table);
+  load::Reading reading = options.reading;
+  reading.file.live_files = true;  // A schema that holds removed rows too does no harm.
   SchemaProposer proposer(read);
   for (const std::string& path : paths) {
-    if (const Result<> shown = show_file(options, path, proposer); !shown) return explain({path, false, shown.error()});
+    if (const Result<> shown = show_file(reading, path, proposer); !shown)
+      return load::explain(path, false, shown.error());
   }
   const Result<Schema> schema = proposer.finish();
-  if (!schema) return explain({paths.front(), false, schema.error()});
+  if (!schema) return load::explain(paths.front(), false, schema.error());
   fmt::print("{}\n", nlohmann::ordered_json::parse(schema_to_json(*schema)).dump(2));
   if (numbering_columns(*schema)) {
     fmt::print(stderr, "No id is unique, so the key has {} and {}, which a load fills in to keep every row.\n",
@@ -98,58 +62,64 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-HttpRequest request_for(const LoadOptions& options, const OpenFile& file, Piece piece, load::Surveyor::Options read) {
-  HttpRequest request{"POST",
-                      fmt::format("/v1/tables/{}/rows?on_conflict={}&skipped_lines={}", url_escape(options.table),
-                                  options.on_conflict, piece.skipped_lines),
-                      {{"content-type", file.format == Format::csv ? "text/csv" : "application/json"}},
-                      std::move(piece.body)};
-  read.insert(options.read.begin(), options.read.end());
-  if (!read.empty()) request.target += '&' + as_query(read);
-  // Otherwise a late copy of a resent piece could undo a later piece, or a later delete.
-  request.headers.emplace_back("idempotency-key", make_secret());
-  return request;
-}
-
 // If the uploader has failed, its error is the one to report.
-Result<> send_file(const LoadOptions& options, const Schema& schema, const ReadOptions& read, const std::string& path,
-                   OpenFile& file, load::Uploader& uploader) {
-  double sent = 0;
-  load::Surveyor surveyor(
-      schema, file.format, read, file.input.numbers_in_text,
-      [&](Piece piece, load::Surveyor::Options more) -> Result<> {
-        const double before = std::exchange(sent, file.input.source->progress().value_or(0));
-        if (uploader.add({path, file.input.parquet, request_for(options, file, std::move(piece), std::move(more)),
-                          (sent - before) / static_cast<double>(options.files.size())}))
-          return {};
-        return fail(Code::failed, "stopped", "an earlier piece was not stored");
-      });
-  Cutter cutter(schema, file.format, read);
-  Bytes bytes = std::move(file.start);
-  for (; bytes.size() == options.piece_bytes(); bytes = TH_TRY(file.input.source->read(options.piece_bytes()))) {
-    if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(surveyor.add(*std::move(piece)));
-  }
-  TH_TRY(surveyor.add(cutter.finish(bytes)));
-  return surveyor.finish();
+//
+// In a table that numbers its rows, a file may start like another. So its pieces go one at a time, and the nodes check
+// each, until one has only new rows.
+Result<> send_file(const LoadOptions& options, const load::CheckedFile& file, bool numbered, load::Uploader& uploader) {
+  const double share = 1 / static_cast<double>(file.pieces() * options.files.size());
+  bool checking = numbered;
+  return file.send([&](Bytes body, load::Query query) -> Result<> {
+    const auto stopped = [] { return fail(Code::failed, "stopped", "an earlier piece was not stored"); };
+    const auto old_rows = [&uploader] {
+      auto counts = uploader.totals().counts;
+      return counts["duplicates"] + counts["replaced"] + counts["skipped"] + counts["stale"];
+    };
+    if (checking && !uploader.settle()) return stopped();
+    const std::uint64_t old_rows_before = old_rows();
+    query["on_conflict"] = options.on_conflict;
+    if (checking) query["check_source"] = "true";
+    HttpRequest request{"POST",
+                        fmt::format("/v1/tables/{}/rows?{}", url_escape(options.table), as_query(query)),
+                        {{"content-type", file.format() == Format::csv ? "text/csv" : "application/json"}},
+                        std::move(body)};
+    if (!uploader.add({file.path(), file.parquet(), std::move(request), share}) || (checking && !uploader.settle()))
+      return stopped();
+    checking = checking && old_rows() > old_rows_before;
+    return {};
+  });
 }
 
-std::optional<load::Failure> send_files(const LoadOptions& options, const Schema& schema, const ReadOptions& read,
-                                        load::Uploader& uploader) {
-  const load::ProgressBar bar(uploader);
-  for (const std::string& path : options.files) {
-    Result<OpenFile> file = open_file(options, path, &schema);
-    const Result<> sent =
-        file ? send_file(options, schema, read, path, *file, uploader) : std::unexpected(file.error());
-    if (!sent) return uploader.finish().value_or(load::Failure{path, file && file->input.parquet, sent.error()});
+// The node's advice is for one body. This keeps only what is right for the whole load.
+std::unexpected<Error> explain(const LoadOptions& options, load::Failure failure) {
+  std::string& detail = failure.error.detail;
+  if (const std::size_t advice = detail.rfind("Set on_conflict="); failure.overtaken && advice != std::string::npos) {
+    detail.replace(advice, std::string::npos,
+                   "Later rows were sent meanwhile, so if the input repeats a key, the stored row may not be its "
+                   "first. Set on_conflict=replace to keep the last, or skip conflicts in a load into a new table");
   }
-  return uploader.finish();
+  if (failure.error.reason == "same_start" && options.files.size() > 1)
+    detail += ". Give that option for this file alone. The files before it are loaded, and those after it are not";
+  return load::explain(failure.file, failure.parquet, std::move(failure.error));
+}
+
+Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedFile>& files, bool numbered,
+                    load::Uploader& uploader) {
+  const load::ProgressBar bar(uploader);
+  Result<> sent;
+  for (const load::CheckedFile& file : files) {
+    if (sent) sent = send_file(options, file, numbered, uploader);
+  }
+  std::optional<load::Failure> failure = uploader.finish();
+  return failure ? explain(options, *std::move(failure)) : sent;
 }
 
 Result<> run_load(const LoadOptions& options) {
-  ReadOptions read = TH_TRY(parse_read_options(options.read, find_system_zone));
+  const ReadOptions read = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
-  read.partial_rows = options.on_conflict == "update";
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
+  if (options.files.size() > 1 && read.source)
+    return fail(Code::bad_request, "usage", "--source names one file, so load each by itself");
   for (const std::string& path : options.files) {
     if (path != "-" && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
   }
@@ -161,17 +131,26 @@ Result<> run_load(const LoadOptions& options) {
       TH_TRY(parse_schema(TH_TRY(clients[0].send_retrying({"GET", "/v1/tables/" + url_escape(options.table)})).body));
 
   const auto start = std::chrono::steady_clock::now();
+  load::Reading reading = options.reading;
+  reading.partial_rows = options.on_conflict == "update";
+  reading.piece_bytes = reading.partial_rows ? kUpdatePieceBytes : kPieceBytes;
+  std::vector<load::CheckedFile> files;
+  for (const std::string& path : options.files) {
+    const load::CheckedFile& file = files.emplace_back(TH_TRY(load::CheckedFile::check(schema, reading, path)));
+    if (file.title_lines() > 0)
+      fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", path, file.title_lines());
+  }
   load::Uploader uploader(std::move(clients));
-  const std::optional<load::Failure> failure = send_files(options, schema, read, uploader);
+  const Result<> sent = send_files(options, files, numbering_columns(schema) && !reading.partial_rows, uploader);
   const load::Totals totals = uploader.totals();
-  if (!failure) {
+  if (sent) {
     fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
                std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
-    return {};
+  } else if (!totals.counts.empty()) {
+    fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again, if they are read the same way.\n",
+               describe(totals));
   }
-  if (!totals.counts.empty())
-    fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again.\n", describe(totals));
-  return explain(*failure);
+  return sent;
 }
 
 }  // namespace
@@ -180,7 +159,7 @@ void add_read_options(CLI::App& command, std::map<std::string, std::string>& opt
   for (const ReadOptionName& option : read_option_names()) {
     command
         .add_option_function<std::string>(
-            flag_of(option.name), [&options, &option](const std::string& value) { options[option.name] = value; },
+            load::flag_of(option.name), [&options, &option](const std::string& value) { options[option.name] = value; },
             option.help)
         ->type_name(option.values)
         ->group("Reading");
@@ -195,12 +174,15 @@ void add_load_command(CLI::App& app) {
   command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
   command.add_option("--on-conflict", options->on_conflict, "For a primary key that is stored with other values")
       ->check(CLI::IsMember({"reject", "skip", "replace", "update"}));
-  command.add_option("--format", options->format, "If the name and the first bytes mislead")
+  command.add_option("--format", options->reading.format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
   command.add_option("--jobs", options->jobs, "Requests at a time; one with skip, replace or update")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  add_read_options(command, options->read);
+  options->reading.file.add_flags(command);
+  command.add_option("--last-line", options->reading.last_line, "For a last line of CSV that has no line end")
+      ->check(CLI::IsMember({"whole", "skip"}))
+      ->group("Reading");
   add_client_options(command, options->client);
   on_run(command, [options] { return run_load(*options); });
 }

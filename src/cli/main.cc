@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "base/planted.h"
+#include "cli/arguments.h"
 #include "cli/commands.h"
 
 namespace {
@@ -35,7 +36,7 @@ int run(int argc, char** argv) {
   th::add_node_command(app);
 
   try {
-    app.parse(argc, argv);
+    th::parse_arguments(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
@@ -57,6 +58,6 @@ int main(int argc, char** argv) {
   } catch (const std::exception& error) {
     std::fflush(stdout);
     std::fprintf(stderr, "tallyhost: %s\n", error.what());
-    return 1;
+    return dynamic_cast<const th::WrongUsage*>(&error) != nullptr ? 2 : 1;
   }
 }

@@ -34,8 +34,7 @@ void add_setting(CLI::App& command, const Setting& setting, NodeArguments& argum
   std::ranges::replace(flag, '_', '-');
   const auto note = [&](const std::string& value) { arguments.settings.emplace_back(setting.name, value); };
   if (setting.kind == Setting::Kind::on_off) {
-    command.add_flag_callback(
-        flag, [note] { note("true"); }, std::string(setting.help));
+    command.add_flag_callback(flag, [note] { note("true"); }, std::string(setting.help));
   } else {
     command.add_option_function<std::string>(flag, note, std::string(setting.help));
   }

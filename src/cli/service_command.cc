@@ -60,7 +60,7 @@ Result<> roll_back(const ServiceOptions& options) {
 }
 
 Result<> remove(const ServiceOptions& options) {
-  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
+  TH_TRY(request_change(options.client, {"DELETE", options.path()}));
   fmt::print("Removed {}.\n", options.name);
   return {};
 }

@@ -53,9 +53,29 @@ struct Arguments {
   bool json = false;
 };
 
+// A node that is cut off from the others sees no leaders, and would blame them.
+Result<ClusterView> widest_view(Client& client) {
+  constexpr std::size_t kMostAsked = 5;
+  ClusterView best = TH_TRY(view_cluster(client, kPatience));
+  const std::string first = client.url();
+  std::string from = first;
+  for (std::size_t asked = 1; asked < std::min(client.node_count(), kMostAsked) && best.leaderless > 0; ++asked) {
+    const auto reached = static_cast<std::size_t>(std::ranges::count(best.nodes, true, &ClusterView::Node::reachable));
+    if (2 * reached > best.nodes.size()) break;
+    client.move_on();
+    Result<ClusterView> other = view_cluster(client, kPatience);
+    if (!other || client.url() == first) break;
+    if (other->leaderless >= best.leaderless) continue;
+    best = *std::move(other);
+    from = client.url();
+  }
+  if (from != first) fmt::print(stderr, "{} reaches few nodes, so this is the view of {}.\n", first, from);
+  return best;
+}
+
 Result<> status(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
-  const ClusterView view = TH_TRY(view_cluster(client, kPatience));
+  const ClusterView view = TH_TRY(widest_view(client));
   if (arguments.json) {
     fmt::print("{}\n", view.json);
   } else {

@@ -1,8 +1,11 @@
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
-#include "cli/load/source.h"
+#include "cli/load/file_options.h"
 #include "cli/printing.h"
+#include "cli/settling.h"
+#include "ingest/read_rows.h"
 #include "ingest/schema_json.h"
+#include "os/time_zones.h"
 
 namespace th {
 namespace {
@@ -14,15 +17,14 @@ struct TableOptions {
   std::string name;
   std::string file;
   std::optional<std::string> key;
-  std::map<std::string, std::string> read;
+  load::FileOptions reading;
   unsigned limit = 0;  // Zero unless it was given.
   bool yes = false;
 
   std::string path() const { return "/v1/tables/" + url_escape(name); }
 };
 
-Result<Bytes> read_input(const std::string& path, const Schema* table = nullptr) {
-  const auto input = load::open_input(path, table);
+Result<Bytes> read_input(const std::string& path, const Result<load::Input>& input) {
   auto bytes = input ? input->source->read(kMostFileBytes + 1) : std::unexpected(input.error());
   if (!bytes) return fail(bytes.error().code, bytes.error().reason, "{}: {}", path, bytes.error().detail);
   if (bytes->size() > kMostFileBytes)
@@ -49,9 +51,9 @@ Result<> show(const TableOptions& options) {
 }
 
 Result<> put(const TableOptions& options) {
-  TH_TRY(
-      send_request(options.client,
-                   {"PUT", options.path(), {{"content-type", "application/json"}}, TH_TRY(read_input(options.file))}));
+  Bytes schema = TH_TRY(read_input(options.file, load::open_input(options.file, nullptr)));
+  TH_TRY(request_change(options.client,
+                        {"PUT", options.path(), {{"content-type", "application/json"}}, std::move(schema)}));
   fmt::print("Table {} is ready.\n", options.name);
   return {};
 }
@@ -59,7 +61,7 @@ Result<> put(const TableOptions& options) {
 Result<> drop(const TableOptions& options) {
   if (!options.yes)
     return fail(Code::bad_request, "usage", "this erases every row of {}; add --yes to do it", options.name);
-  TH_TRY(send_request(options.client, {"DELETE", options.path()}));
+  TH_TRY(request_change(options.client, {"DELETE", options.path()}));
   fmt::print("Dropped {}.\n", options.name);
   return {};
 }
@@ -74,6 +76,7 @@ Result<> purge(const TableOptions& options) {
     if (!response && response.error().retryable() && std::exchange(told, response.error().detail) != told)
       fmt::print(stderr, "Retrying, as {}.\n", told);
     answer = Json::parse(TH_TRY(response).body);
+    TH_TRY(check_change(*response));
     return {};
   }));
   fmt::print("No node's files hold a row of {} that was deleted before now.\n", options.name);
@@ -89,35 +92,70 @@ Result<> rows(const TableOptions& options) {
   const std::string target =
       fmt::format("{}/rows?key={}&limit={}", options.path(), url_escape(options.key.value_or("")), limit);
   const Bytes body = TH_TRY(send_request(options.client, {"GET", target})).body;
+  unsigned printed = 0;
   for (std::size_t start = body.find("\n{"); start != Bytes::npos; start = body.find("\n{", start + 1)) {
     std::string_view row = std::string_view(body).substr(start + 1, body.find('\n', start + 1) - start - 1);
     row.remove_suffix(row.ends_with(',') ? 1 : 2);
     fmt::print("{}\n", row);
+    ++printed;
   }
   if (Json::parse(body).at("more") != true) return {};
   // Output that was cut short unasked must not pass for all of the key's rows.
+  if (printed < limit)
+    return fail(Code::too_large, "more_rows", "the key has more rows than the {} that fit one answer", printed);
   if (options.limit == 0)
     return fail(Code::too_large, "more_rows", "the key has more than {} rows; give --limit", limit);
   fmt::print(stderr, "There are more rows; raise --limit.\n");
   return {};
 }
 
+Result<HttpRequest> deletion_of_rows(const TableOptions& options) {
+  const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
+  const Result<load::Input> input = load::open_input(options.file, &schema, options.reading.nan_is_null());
+  Bytes body = TH_TRY(read_input(options.file, input));
+  const Format format = input->parquet ? Format::json : load::guess_format(options.file, body);
+  const auto query = [&]() -> Result<load::Query> {
+    load::Query given = TH_TRY(options.reading.query_for(options.file, *input));
+    if (!given.contains("folders")) return given;
+    ReadOptions read = TH_TRY(parse_read_options(given, find_system_zone));
+    read.partial_rows = !numbering_columns(schema);
+    TH_TRY(options.reading.allow_from_folders(TH_TRY(survey_rows(schema, format, read, body)).from_folders));
+    return given;
+  }();
+  if (!query) return load::explain(options.file, input->parquet, query.error());
+  return HttpRequest{"POST",
+                     options.path() + "/deletions?" + as_query(*query),
+                     {{"content-type", format == Format::csv ? "text/csv" : "application/json"}},
+                     std::move(body)};
+}
+
 Result<> erase(const TableOptions& options) {
   if (options.key.has_value() == !options.file.empty())
     return fail(Code::bad_request, "usage", "give either --key or --rows");
-  if (options.key && !options.read.empty())
+  if (options.key && options.reading.any())
     return fail(Code::bad_request, "usage", "the options for reading need --rows");
-  HttpRequest request{"DELETE", options.path() + "/rows?key=" + url_escape(options.key.value_or(""))};
-  if (!options.key) {
-    const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
-    request = {"POST", options.path() + "/deletions?" + as_query(options.read), {}};
-    request.body = TH_TRY(read_input(options.file, &schema));
-    request.headers.emplace_back("content-type", load::guess_format(options.file, request.body) == Format::csv
-                                                     ? "text/csv"
-                                                     : "application/json");
+  HttpRequest request = options.key ? HttpRequest{"DELETE", options.path() + "/rows?key=" + url_escape(*options.key)}
+                                    : TH_TRY(deletion_of_rows(options));
+  const Settling settling;
+  const Json answer = TH_TRY(request_json(options.client, std::move(request)));
+  const auto deleted = answer.at("deleted").get<std::uint64_t>();
+  const auto shared = answer.value("shared", std::uint64_t{0});
+  fmt::print("{}: {} deleted{}\n", options.name, deleted,
+             shared > 0 ? fmt::format(", {} kept for another file that starts with them", shared) : "");
+  std::fflush(stdout);
+  if (deleted == 0 && shared > 0) {
+    return fail(Code::conflict, "same_start",
+                "the stored rows go on otherwise than this file; give --rows the file as it was last loaded, with its "
+                "--source if it had one");
   }
-  fmt::print("{}: {} deleted\n", options.name,
-             TH_TRY(request_json(options.client, std::move(request))).at("deleted").dump());
+  // In such a table a row that is read otherwise has another key, and would stay unnoticed.
+  if (const auto missing = answer.value("missing", std::uint64_t{0}); missing > 0) {
+    return fail(
+        Code::not_found, "rows_missing",
+        "{} rows of the file are not stored as they were read. If they were loaded, give the same options, such "
+        "as --timezone and --source, or give the rows as `tallyhost table rows` prints them",
+        missing);
+  }
   return {};
 }
 
@@ -144,7 +182,7 @@ void add_table_command(CLI::App& app) {
   CLI::App& remove = named("delete", "Delete rows", erase);
   remove.add_option("--key", options->key, "Every row with this value of the partition column");
   remove.add_option("--rows", options->file, "A file of primary keys; - is standard input");
-  add_read_options(remove, options->read);
+  options->reading.add_flags(remove);
 }
 
 }  // namespace th

@@ -19,6 +19,8 @@ namespace {
 // The instants that a date with a year of four digits can spell.
 constexpr std::int64_t kYear0Us = -62'167'219'200'000'000;
 constexpr std::int64_t kYear10000Us = 253'402'300'800'000'000;
+// A number such as 20260324 stays below this in any unit.
+constexpr std::int64_t kNear1970Us = 100'000'000'000'000;
 
 std::int64_t power_of_ten(int exponent) {
   std::int64_t power = 1;
@@ -61,7 +63,11 @@ bool is_count(std::string_view text) {
 }
 
 Result<Value> read_time(std::string_view text, const ReadOptions& options) {
-  if (!is_count(text)) return TH_TRY(parse_timestamp(text, options));
+  if (!is_count(text)) {
+    const std::int64_t time_us = TH_TRY(parse_timestamp(text, options));
+    if (time_us < kYear0Us || time_us >= kYear10000Us) return bad_value("is not in the years 0 to 9999 in UTC");
+    return time_us;
+  }
   if (!options.epoch_exponent) {
     // Such as 46027, a spreadsheet's count of days, or 20260324. Advising `epoch` would have them misread.
     constexpr std::size_t kLongestDayNumber = 8;
@@ -78,10 +84,24 @@ Result<Value> read_time(std::string_view text, const ReadOptions& options) {
         "is out of range, as it is not in the years 0 to 9999; if it counts a finer unit, set epoch=ms, epoch=us or "
         "epoch=ns");
   }
+  if (*time_us != 0 && std::abs(*time_us) < kNear1970Us && !options.keep_near_1970) {
+    return ambiguous(
+        "would be within three years of 1970, as a day's number or a count of a coarser unit is; write all times in "
+        "one unit, or if it is meant, set near_1970=keep");
+  }
   if (!options.truncate_nanoseconds && !to_scaled(numeral, *options.epoch_exponent)) {
     return bad_value("is finer than a microsecond; set nanoseconds=truncate to drop the rest");
   }
   return *time_us;
+}
+
+// A fraction is rounded to the nearest double, as everywhere. A whole number may be an id, whose digits all count.
+Result<Value> read_double(const Numeral& numeral) {
+  constexpr double kLastExactInteger = 0x1p53;
+  const double value = TH_TRY(to_double(numeral));
+  if (std::abs(value) >= kLastExactInteger && !numeral.scientific && !survives_double(numeral))
+    return bad_value("has more digits than a float64 holds");
+  return value;
 }
 
 std::unexpected<Error> point_in_doubt() {
@@ -132,7 +152,7 @@ Result<Value> CellReader::convert_number(const Column& column, std::string_view 
   if (numeral.doubtful && !takes_doubtful_numbers(column)) return point_in_doubt();
   if (numeral.doubtful && marks_.first_doubt)
     marks_.first_doubt = at_place(line, column.name, about(text, point_in_doubt().error()));
-  if (column.type == ColumnType::float64) return TH_TRY(to_double(numeral));
+  if (column.type == ColumnType::float64) return read_double(numeral);
   return in_range(column, TH_TRY(to_scaled(numeral, column.scale)));
 }
 

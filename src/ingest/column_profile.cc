@@ -23,23 +23,14 @@ Column decimal_with(int scale) {
   return {.type = ColumnType::decimal, .precision = kDecimalDigits, .scale = static_cast<std::uint8_t>(scale)};
 }
 
-// Whether the nearest double, printed with as many digits, gives the same digits.
-bool survives_double(const Numeral& numeral) {
-  std::string_view digits = numeral.digits;
-  digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
-  digits = digits.substr(0, digits.find_last_not_of('0') + 1);
-  const bool short_enough = digits.size() <= std::numeric_limits<double>::digits10;
-  if (short_enough && !numeral.scientific && numeral.digits.size() <= kDecimalDigits) return true;
-  const Result<double> value = to_double(numeral);
-  if (!value || digits.empty()) return value.has_value();
-  std::string printed = fmt::format("{:.{}e}", std::abs(*value), digits.size() - 1);
-  std::erase(printed, '.');
-  return printed.starts_with(digits);
-}
-
 // Which reading is meant makes no difference to the type, so this tries them all. The load will ask.
 bool could_be_time(std::string_view text, const ReadOptions& given) {
   if (text.find_first_not_of("0123456789") == std::string_view::npos) return false;
+  // Such as 2026-03-01 09:00-11:30 is as likely a span of hours.
+  constexpr std::size_t kSpanBytes = std::string_view(" 09:00-11:30").size();
+  if (const std::string_view end = text.substr(text.size() - std::min(text.size(), kSpanBytes));
+      end.size() == kSpanBytes && end[0] == ' ' && end[3] == ':' && end[6] == '-' && end[9] == ':')
+    return false;
   ReadOptions options{
       .timezone = absl::UTCTimeZone(), .truncate_nanoseconds = true, .century_start = given.century_start};
   // Such as 10.11.12 or 20-11-05 is as likely a version or a code.
@@ -59,12 +50,23 @@ void ColumnProfile::add(std::string_view text, Written written, const ReadOption
   any_ = true;
   only_json_strings_ = only_json_strings_ && written == Written::json_string;
   text = trimmed(text);
-  numbers_ = numbers_ && add_number(text, written == Written::json_literal ? '.' : options.decimal_mark);
+  numbers_ = numbers_ && add_number(text, written, written == Written::json_literal ? '.' : options.decimal_mark);
   times_ = times_ && could_be_time(text, options);
   words_of_truth_ = words_of_truth_ && add_boolean(text);
 }
 
-bool ColumnProfile::add_number(std::string_view text, char decimal_mark) {
+// As 4000.1 and 4000.10, which are then two codes.
+bool ColumnProfile::is_second_spelling(const Numeral& numeral) {
+  constexpr std::size_t kMostSpellings = 4096;
+  const std::size_t size = numeral.digits.find_last_not_of('0') + 1;
+  const int exponent = numeral.exponent + static_cast<int>(numeral.digits.size() - size);
+  if (exponent >= 0 || spellings_.size() == kMostSpellings) return false;
+  const std::string value =
+      fmt::format("{}{}e{}", numeral.negative ? "-" : "", numeral.digits.substr(0, size), exponent);
+  return spellings_.try_emplace(value, numeral.exponent).first->second != numeral.exponent;
+}
+
+bool ColumnProfile::add_number(std::string_view text, Written written, char decimal_mark) {
   std::string_view digits = text;
   const bool negative = take_negative_sign(digits);
   if (text.starts_with('+')) ornate_ = true;
@@ -89,8 +91,10 @@ bool ColumnProfile::add_number(std::string_view text, char decimal_mark) {
   doubles_ = doubles_ && survives_double(*numeral);
   if (numeral->scientific) {
     scientific_ = true;
-    return digits.find_first_of(".,+-") != std::string_view::npos || decimal_mark == '.';  // 12E3 may be a code.
+    // 12E3 may be a code.
+    return digits.find_first_of(".,+-") != std::string_view::npos || written == Written::json_literal;
   }
+  if (written == Written::csv_field && is_second_spelling(*numeral)) return false;
   const bool fraction = numeral->exponent < 0;
   if (fraction && !two_readings) {
     (text[text.find_last_of(".,")] == '.' ? point_fraction_ : comma_fraction_) = true;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <map>
+
+#include "ingest/numbers.h"
 #include "ingest/read_options.h"
 #include "rows/schema.h"
 
 namespace th {
 
-// Finds, in constant memory, a type that holds every value of a column unchanged. Whatever may be a code that only
+// Finds, in bounded memory, a type that holds every value of a column unchanged. Whatever may be a code that only
 // looks like a number, such as 007, +4420 or 192.168.100.200, makes the column a string.
 class ColumnProfile {
  public:
@@ -16,11 +19,14 @@ class ColumnProfile {
 
   // Sets only the type, with the digits of a decimal.
   Column guess() const;
+  // Whether the column is of numbers, of which some have this decimal mark.
+  bool has_mark(char mark) const { return (mark == '.' ? point_fraction_ : comma_fraction_) && number_type(); }
   // The same where the file declares a type, as a schema spells it or as "uint64". It is kept if a table can hold it.
   Column keep(std::string_view declared) const;
 
  private:
-  bool add_number(std::string_view text, char decimal_mark);
+  bool add_number(std::string_view text, Written written, char decimal_mark);
+  bool is_second_spelling(const Numeral& numeral);
   bool add_boolean(std::string_view text);
   std::optional<Column> number_type() const;
   bool booleans() const;
@@ -44,6 +50,7 @@ class ColumnProfile {
   bool point_groups_ = false;
   int whole_digits_ = 0;
   int decimals_ = 0;
+  std::map<std::string, int> spellings_;  // Of the first fractions: how many decimals each was written with.
 };
 
 }  // namespace th

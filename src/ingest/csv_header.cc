@@ -21,7 +21,12 @@ struct Candidate {
   Result<> encoding;
 
   bool complete() const { return matches > 0 && missing.empty(); }
-  std::pair<bool, std::size_t> rank() const { return {complete(), matches}; }
+  // Of two readings of one line that match equally, the one with more fields has found the delimiter.
+  bool beats(const Candidate& other) const {
+    if (complete() != other.complete()) return complete();
+    if (matches != other.matches) return matches > other.matches;
+    return matches > 0 && line == other.line && header.columns.size() > other.header.columns.size();
+  }
 };
 
 Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOptions& options, CsvRecords& records) {
@@ -43,8 +48,9 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     if (!named[at] && is_needed(schema, schema.columns[at], options)) found.missing.push_back(schema.columns[at].name);
   }
   const auto rest = records.fields().subspan(1);
-  found.header.padded =
-      !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) { return field.text.starts_with(' '); });
+  found.header.padded = !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) {
+    return field.spaced || field.text.starts_with(' ');
+  });
   found.header.next_line = records.next_line();
   return found;
 }
@@ -82,19 +88,19 @@ Result<CsvHeader> find_header(const Schema& schema, const ReadOptions& options, 
       if (!records.next() || records.offset() == kMaxHeaderBytes) continue;
       Candidate found = try_line(schema, names, options, records);
       if (encoding) encoding = found.encoding;
-      if (found.rank() <= best.rank()) continue;
+      if (!found.beats(best)) continue;
       best = std::move(found);
       best.header.delimiter = delimiter;
       best.header.start = start;
       best.header.end = start + records.offset();
     }
-    if (!best.complete()) continue;
-    TH_TRY(best.encoding);
-    TH_TRY(best.fault);
-    return best.header;
+    // A single name may be a title above the real header.
+    if (best.complete() && best.header.columns.size() > 1) break;
   }
   TH_TRY(best.matches > 0 ? best.encoding : encoding);
-  return no_header(schema, best);
+  if (!best.complete()) return no_header(schema, best);
+  TH_TRY(best.fault);
+  return best.header;
 }
 
 }  // namespace th

@@ -29,13 +29,8 @@ Result<bool> CsvRecords::next() {
   TH_TRY(read_fields());
   const std::string_view record = text_.substr(start, at_ - start);
   if (record.size() > kMaxRowBytes) return at_place(line_, "", row_too_long());
-  if (next_line_ > line_ && swallows_rows(record)) {
-    return at_place(
-        line_, "",
-        ambiguous("a quote opens here and closes on line {}, but the lines look like rows of their own; set "
-                  "quotes=text if they are, or quotes=enclose if they are one value",
-                  next_line_));
-  }
+  spans_lines_ = next_line_ > line_;
+  if (spans_lines_ && swallows_rows(record)) return swallowed_rows(line_, next_line_);
   if (at_ < text_.size()) {
     at_ += text_.substr(at_).starts_with("\r\n") ? 2 : 1;
     ++next_line_;
@@ -59,7 +54,7 @@ Result<> CsvRecords::read_fields() {
 }
 
 // Many writers of tabs and bars know no quoting, so in their files a quote can be an inch mark or open a quotation.
-// Those of commas and semicolons do quote, as values often hold these.
+// Most writers of commas and semicolons do quote, so there the reader of rows judges by the types of the columns.
 bool CsvRecords::swallows_rows(std::string_view record) const {
   if (quotes_ != Quotes::unknown || delimiter_ == ',' || delimiter_ == ';') return false;
   const auto spans_fields = [this](const CsvField& field) {
@@ -124,6 +119,7 @@ Result<> CsvRecords::read_quoted(std::size_t quote) {
                          "a quote opens and never closes; set quotes=text if quotes enclose nothing in this file"));
   }
   std::string_view text = text_.substr(quote + 1, close - quote - 1);
+  const bool spaced = quote > at_;
   at_ = after_spaces(close + 1);
   if (at_ < text_.size() && !ends_field(text_[at_])) {
     return at_place(next_line_, column(),
@@ -133,8 +129,15 @@ Result<> CsvRecords::read_quoted(std::size_t quote) {
   }
   next_line_ += count_line_ends(text);
   if (escaped) text = unescaped_.emplace_back(absl::StrReplaceAll({text.data(), text.size()}, {{"\"\"", "\""}}));
-  fields_.push_back({text, true});
+  fields_.push_back({text, true, spaced});
   return {};
+}
+
+std::unexpected<Error> swallowed_rows(std::uint64_t first_line, std::uint64_t last_line) {
+  return at_place(first_line, "",
+                  ambiguous("a quote opens here and closes on line {}, but the lines look like rows of their own; set "
+                            "quotes=text if they are, or quotes=enclose if they are one value",
+                            last_line));
 }
 
 std::uint64_t count_line_ends(std::string_view text) {

@@ -13,6 +13,7 @@ namespace th {
 struct CsvField {
   std::string_view text;
   bool quoted = false;
+  bool spaced = false;  // A space stands before its opening quote.
 };
 
 // Splits delimited text into records, by RFC 4180 but for these: LF and CR also end lines, spaces may surround a quoted
@@ -30,6 +31,7 @@ class CsvRecords {
   bool blank() const;  // No field has text or quotes.
   bool empty() const;  // No field has text.
   std::uint64_t line() const { return line_; }
+  bool spans_lines() const { return spans_lines_; }
 
   // Where the next record starts.
   std::size_t offset() const { return at_; }
@@ -53,12 +55,15 @@ class CsvRecords {
   std::size_t marked_end_ = 0;
   std::uint64_t line_ = 0;
   std::uint64_t next_line_;
+  bool spans_lines_ = false;
   std::vector<CsvField> fields_;
   std::deque<std::string> unescaped_;
 };
 
 // As databases export a null.
 inline bool usually_means_null(std::string_view text) { return text == "NULL" || text == "null" || text == "\\N"; }
+
+std::unexpected<Error> swallowed_rows(std::uint64_t first_line, std::uint64_t last_line);
 
 // CRLF counts once.
 std::uint64_t count_line_ends(std::string_view text);

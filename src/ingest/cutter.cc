@@ -4,6 +4,7 @@
 #include "ingest/csv_header.h"
 #include "ingest/csv_records.h"
 #include "ingest/encoding.h"
+#include "ingest/folder_columns.h"
 #include "ingest/json_records.h"
 #include "ingest/read_rows.h"
 
@@ -18,7 +19,8 @@ constexpr std::size_t kMaxUncutBytes = 3 * kMaxRowBytes;
 Result<> Cutter::read_start() {
   pending_ = Bytes(TH_TRY(text_of(pending_)));
   if (format_ == Format::csv) {
-    const CsvHeader header = TH_TRY(find_header(schema_, options_, pending_));
+    const FolderColumns folders = TH_TRY(FolderColumns::open(schema_, options_));
+    const CsvHeader header = TH_TRY(find_header(folders.relax(as_in_files(schema_)), options_, pending_));
     delimiter_ = header.delimiter;
     opening_bytes_ = header.end;
   } else if (const std::size_t first = pending_.find_first_not_of(" \t\r\n"); pending_[first] == '[') {

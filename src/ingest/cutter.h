@@ -17,8 +17,8 @@ struct Piece {
 class Cutter {
  public:
   // The options outlive the cutter.
-  Cutter(const Schema& schema, Format format, const ReadOptions& options)
-      : schema_(as_in_files(schema)), format_(format), options_(options) {}
+  Cutter(Schema schema, Format format, const ReadOptions& options)
+      : schema_(std::move(schema)), format_(format), options_(options) {}
 
   // Takes the next bytes, which at first must reach past the header. Gives nothing while no row is complete.
   Result<std::optional<Piece>> add(std::string_view bytes);

@@ -41,10 +41,11 @@ struct Ingest::Job {
   Error conflict;
 };
 
-Ingest::Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone)
+Ingest::Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone)
     : env_(env),
       cluster_(cluster),
       find_zone_(find_zone),
+      sources_(env, bus, replicas, cluster),
       written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted, replaced or updated")),
       noted_(cluster.catalog()) {
   cluster.on_catalog([this] { note_tables(); });
@@ -118,22 +119,35 @@ void Ingest::parse(const JobPtr& job) {
   };
   work_on(job, split, [this, job] {
     if (!job->proposals) return doubt_catalog(job, job->proposals.error());
-    std::size_t stored_bytes = 0;
+    std::size_t stored_bytes = job->write.lineage().size_bytes();
     for (const Proposal& one : *job->proposals) stored_bytes += one.command.size();
     if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
-    job->write.request().idempotency_key ? claim(job) : commit(job);
+    job->write.lineage().empty() ? claim(job) : check_source(job);
   });
 }
 
+void Ingest::check_source(const JobPtr& job) {
+  const WriteRequest& request = job->write.request();
+  sources_.find_shared(job->catalog->tables.at(request.table).id, job->catalog->partitions, job->write.lineage(),
+                       request.kind != WriteKind::insert, job->deadline, [this, job](Result<std::uint64_t> shared) {
+                         if (!shared) return doubt_catalog(job, shared.error());
+                         if (*shared == 0) return claim(job);
+                         const Result<> allowed = job->write.share_rows(*shared);
+                         allowed ? parse(job) : finish(job, std::unexpected(allowed.error()));
+                       });
+}
+
 void Ingest::claim(const JobPtr& job) {
+  if (!job->write.request().idempotency_key) return commit(job);
   cluster_.proposer().submit({job->write.claim()}, job->deadline, [this, job](auto outcomes) {
     const Result<WriteOutcome> claimed = decode_outcome(outcomes.front());
+    if (!claimed && claimed.error().code == Code::key_reused && job->write.try_old_fingerprint()) return parse(job);
     claimed ? commit(job) : doubt_catalog(job, claimed.error());
   });
 }
 
 void Ingest::commit(const JobPtr& job) {
-  if (job->proposals->empty()) return finish(job, WriteOutcome{});
+  if (job->proposals->empty()) return finish(job, job->write.total({}));
   cluster_.proposer().submit(*std::move(job->proposals), job->deadline, [this, job](const auto& outcomes) {
     const Result<WriteOutcome> total = job->write.total(outcomes);
     if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());

@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "cluster/cluster.h"
+#include "ingest/source_check.h"
 #include "ingest/write.h"
 
 namespace th {
@@ -14,7 +15,7 @@ namespace th {
 // This node's catalog may be behind, so whatever an old schema could explain is tried once more on a fresh one.
 class Ingest {
  public:
-  Ingest(Env& env, Cluster& cluster, ZoneFinder* find_zone);
+  Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone);
 
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
@@ -31,6 +32,7 @@ class Ingest {
   Result<> hold(Job& job, std::size_t size_bytes);
   void look_up(const JobPtr& job);
   void parse(const JobPtr& job);
+  void check_source(const JobPtr& job);
   void claim(const JobPtr& job);
   void commit(const JobPtr& job);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
@@ -44,6 +46,7 @@ class Ingest {
   Env& env_;
   Cluster& cluster_;
   ZoneFinder* find_zone_;
+  SourceCheck sources_;
   prometheus::Counter& written_rows_;
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;

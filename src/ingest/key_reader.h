@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/cluster.h"
+#include "ingest/leader_reads.h"
 #include "ingest/write.h"
 
 namespace th {
@@ -13,6 +14,8 @@ struct KeyRows {
   LogIndex index;
   std::string json;   // An array of objects, in the table's order.
   bool more = false;  // The limit left rows out.
+
+  bool served() const { return !json.empty(); }
 };
 
 struct ReadKey {
@@ -21,6 +24,8 @@ struct ReadKey {
   TableId table;
   PartitionKey key;
   std::uint32_t limit = 0;
+
+  PartitionId partition() const { return key.partition; }
 };
 
 // Reads the rows of one partition key, for debugging. The partition's leader reads them behind a fence, so they hold
@@ -32,13 +37,9 @@ class KeyReader {
   void read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done);
 
  private:
-  void ask(ReadKey request, Instant deadline, Done<KeyRows> done);
-  void serve(ReadKey request, Done<KeyRows> done);
-
   Env& env_;
-  Replicas& replicas_;
   Cluster& cluster_;
-  unsigned serving_ = 0;
+  LeaderReads<ReadKey> reads_;
 };
 
 }  // namespace th

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxNumeralBytes = 1100;  // The longest double, written out in full.
 constexpr int kMaxExponent = 9999;
+constexpr std::size_t kInt64Digits = std::numeric_limits<std::int64_t>::digits10;
 // Spreadsheets save numbers longer than this as 1.23457E+15, which loses the rest.
 constexpr std::size_t kSpreadsheetDigits = 11;
 
@@ -25,6 +26,7 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
 bool take_exponent(std::string_view& text, Numeral& numeral) {
   const std::size_t at = text.find_first_of("eE");
   if (at == std::string_view::npos) return true;
+  numeral.rounded = text.substr(at).starts_with("E+") && at >= std::string_view("1.23").size();
   std::string_view digits = text.substr(at + 1);
   text = text.substr(0, at);
   const bool negative = take_prefix(digits, "-");
@@ -116,7 +118,7 @@ Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_dow
   }
   if (kept + static_cast<std::size_t>(std::max(shift, 0)) > 19) return bad_value("is out of range");
   if (numeral.scientific && numeral.exponent > 0 &&
-      kept + static_cast<std::size_t>(numeral.exponent) > kSpreadsheetDigits) {
+      (numeral.rounded || kept + static_cast<std::size_t>(numeral.exponent) > kSpreadsheetDigits)) {
     return bad_value("may have lost digits, as in a spreadsheet; write it in full");
   }
   __int128 value = 0;
@@ -134,6 +136,19 @@ Result<double> to_double(const Numeral& numeral) {
   if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc())
     return bad_value("is out of range");
   return numeral.negative ? -value : value;
+}
+
+bool survives_double(const Numeral& numeral) {
+  std::string_view digits = numeral.digits;
+  digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
+  digits = digits.substr(0, digits.find_last_not_of('0') + 1);
+  const bool short_enough = digits.size() <= std::numeric_limits<double>::digits10;
+  if (short_enough && !numeral.scientific && numeral.digits.size() <= kInt64Digits) return true;
+  const Result<double> value = to_double(numeral);
+  if (!value || digits.empty()) return value.has_value();
+  std::string printed = fmt::format("{:.{}e}", std::abs(*value), digits.size() - 1);
+  std::erase(printed, '.');
+  return printed.starts_with(digits);
 }
 
 }  // namespace th

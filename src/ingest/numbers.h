@@ -12,6 +12,7 @@ struct Numeral {
   std::string digits;
   int exponent = 0;
   bool scientific = false;
+  bool rounded = false;   // Like 1.23457E+10, as spreadsheets shorten a number.
   char decimal_mark = 0;  // The mark that the spelling shows to be the decimal one, if any.
   bool doubtful = false;  // Like 1.234: read with a decimal point, which might instead separate thousands.
 };
@@ -26,5 +27,7 @@ Result<Numeral> parse_numeral(std::string_view text, char decimal_mark);
 // The numeral times 10^scale. Refuses to drop digits unless told to round down.
 Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_down = false);
 Result<double> to_double(const Numeral& numeral);
+// Whether the nearest double, printed with as many digits, gives the same digits.
+bool survives_double(const Numeral& numeral);
 
 }  // namespace th

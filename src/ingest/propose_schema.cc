@@ -11,6 +11,7 @@
 #include "ingest/json_records.h"
 #include "ingest/numbers.h"
 #include "ingest/row_numbers.h"
+#include "tallyhost/abi/chunk.h"
 
 namespace th {
 namespace {
@@ -21,10 +22,11 @@ using Written = ColumnProfile::Written;
 constexpr std::size_t kMostRowsPerValue = 100;
 
 // The header is the first line that is as wide as most lines, under the delimiter that makes the most fields agree.
-std::pair<char, std::size_t> guess_layout(std::string_view text, const ReadOptions& options) {
+Result<std::pair<char, std::size_t>> guess_layout(std::string_view text, const ReadOptions& options) {
   const char given = options.delimiter;
   std::pair<char, std::size_t> best{given != 0 ? given : ',', 1};
   std::size_t best_score = 0;
+  bool mostly_undivided = false;
   for (const char delimiter : given != 0 ? std::string_view(&given, 1) : kDelimiters) {
     std::map<std::size_t, std::size_t> lines_by_width;
     for (CsvRecords records(text, delimiter, options.quotes == Quotes::text ? Quotes::text : Quotes::enclose);
@@ -34,6 +36,13 @@ std::pair<char, std::size_t> guess_layout(std::string_view text, const ReadOptio
       if (score > best_score) best = {delimiter, width};
       best_score = std::max(best_score, score);
     }
+    if (best.first == delimiter) mostly_undivided = lines_by_width[1] > lines_by_width[best.second];
+  }
+  if (mostly_undivided && given == 0) {
+    return at_place(1, "",
+                    ambiguous("most lines have no {}, so the file could have one column, or several below a title; "
+                              "set delimiter=comma, semicolon, tab or pipe: for one column, one that it lacks",
+                              quoted_text({&best.first, 1})));
   }
   return best;
 }
@@ -64,7 +73,10 @@ Result<> SchemaProposer::add_file(Format format, const DeclaredTypes& declared, 
   File file{declared};
   const Bytes start = TH_TRY(read_more());
   Bytes pending(TH_TRY(text_of(start)));
-  if (format == Format::csv) std::tie(file.delimiter, file.width) = guess_layout(pending, options_);
+  if (format == Format::csv) std::tie(file.delimiter, file.width) = TH_TRY(guess_layout(pending, options_));
+  ++files_;
+  rows_before_file_ = rows_;
+  semicolons_ = semicolons_ || file.delimiter == ';';
   for (bool last = false; !last;) {
     const Bytes more = TH_TRY(read_more());
     last = more.empty();
@@ -73,6 +85,21 @@ Result<> SchemaProposer::add_file(Format format, const DeclaredTypes& declared, 
     pending += more;
   }
   return {};
+}
+
+Result<std::string> SchemaProposer::add_folders(const FolderValues& folders) {
+  const DeclaredTypes undeclared;
+  std::string added;
+  for (const auto& [written, text] : folders) {
+    const std::string name = column_name(written);
+    const auto in_file = [&](const Seen& seen) { return seen.last_file == files_ && column_name(seen.name) == name; };
+    if (std::ranges::any_of(columns_, in_file)) continue;
+    Seen& column = columns_[TH_TRY(column_named(File{undeclared}, name))];
+    for (std::uint64_t row = rows_before_file_; row < rows_ && text; ++row)
+      add_value(column, *text, Written::csv_field);
+    added = name;
+  }
+  return added;
 }
 
 Result<std::size_t> SchemaProposer::take_csv(File& file, std::string_view text, bool last) {
@@ -155,9 +182,11 @@ Result<> SchemaProposer::take_object(const File& file, std::span<const JsonField
   ++rows_;
   for (std::size_t at = 0; at < fields.size(); ++at) {
     const JsonField& field = fields[at];
-    const bool usual = at < columns_.size() && columns_[at].name == field.name;
+    const bool usual = at < columns_.size() && columns_[at].name == field.name && columns_[at].last_file == files_;
     Seen& column = columns_[usual ? at : TH_TRY(column_named(file, field.name))];
     column.nested = column.nested || field.kind == nested;
+    column.bare_json = column.bare_json || (field.kind != null && field.kind != string && file.declared.empty() &&
+                                            field.text != options_.null_text);
     if (field.kind != null && field.kind != nested && (field.text.empty() || field.text != options_.null_text))
       add_value(column, field.text, field.kind == string ? Written::json_string : Written::json_literal);
   }
@@ -166,19 +195,38 @@ Result<> SchemaProposer::take_object(const File& file, std::span<const JsonField
 
 Result<std::size_t> SchemaProposer::column_named(const File& file, std::string_view name) {
   const auto at = static_cast<std::size_t>(std::ranges::find(columns_, name, &Seen::name) - columns_.begin());
-  if (at < columns_.size()) return at;
+  if (at < columns_.size() && columns_[at].last_file == files_) return at;
   if (at == kMaxColumns) return at_place(file.line, "", bad_value("a table may have up to {} columns", kMaxColumns));
   // Any other column that happens not to repeat, such as an amount or a note, would repeat in the next file.
-  Seen& column = columns_.emplace_back(Seen{std::string(name), KeyProfile(at == 0 || is_id(name))});
-  if (const auto declared = file.declared.find(column.name); declared != file.declared.end())
-    column.declared = declared->second;
+  if (at == columns_.size()) columns_.push_back(Seen{std::string(name), KeyProfile(at == 0 || is_id(name))});
+  Seen& column = columns_[at];
+  column.last_file = files_;
+  const auto declared = file.declared.find(column.name);
+  column.declared.insert(declared != file.declared.end() ? declared->second : "");
   return at;
 }
 
 void SchemaProposer::add_value(Seen& column, std::string_view text, Written written) {
   ++column.values;
+  column.too_long = column.too_long || text.size() > abi::kMaxStringBytes;
   column.profile.add(text, written, options_);
   column.key.add(trimmed(text), key_room_);
+}
+
+// A declared type holds only if every file declares it. `usual_mark` is zero unless the columns differ in their marks.
+Result<Column> SchemaProposer::type_of(const Seen& seen, char usual_mark) {
+  Column column = seen.profile.guess();
+  if (seen.declared.size() == 1 && !seen.declared.contains("")) {
+    column = seen.profile.keep(*seen.declared.begin());
+  } else if (seen.declared.contains("string") ||
+             (usual_mark != 0 && !seen.bare_json && seen.profile.has_mark(usual_mark == '.' ? ',' : '.'))) {
+    column = {.type = ColumnType::string};
+  }
+  if (column.type == ColumnType::string && seen.too_long)
+    return bad_value("column {} has a text of over {} bytes, which no table holds", seen.name, abi::kMaxStringBytes);
+  if (column.type == ColumnType::string && seen.bare_json)
+    return bad_value("only a string holds all values of column {}, but some are not in quotes; quote them", seen.name);
+  return column;
 }
 
 // The partition column is an id that repeats and has many values. The primary key adds a column that never repeats, or
@@ -213,10 +261,12 @@ Result<Schema> SchemaProposer::finish() {
   if (rows_ == 0) return fail(Code::bad_request, "no_rows", "there are no rows to guess from");
   std::erase_if(columns_, [](const Seen& seen) { return seen.nested; });
   if (columns_.empty()) return fail(Code::bad_request, "no_columns", "no column has values that a table can hold");
+  // One writer has one decimal mark. With the other, 12,47 is a list and 4000.1 an account.
+  const char expected = semicolons_ ? ',' : '.';
+  const bool marked = std::ranges::any_of(columns_, [&](const Seen& seen) { return seen.profile.has_mark(expected); });
   Schema schema;
   for (const Seen& seen : columns_) {
-    Column& column =
-        schema.columns.emplace_back(seen.declared ? seen.profile.keep(*seen.declared) : seen.profile.guess());
+    Column& column = schema.columns.emplace_back(TH_TRY(type_of(seen, marked ? expected : '\0')));
     column.id = ColumnId(static_cast<std::uint32_t>(schema.columns.size()));
     column.name = seen.name;
     column.nullable = seen.values < rows_;

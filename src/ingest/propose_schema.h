@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ingest/column_profile.h"
 #include "ingest/csv_records.h"
@@ -23,6 +24,8 @@ class SchemaProposer {
   // Gives the next bytes of a file, and nothing at its end. The first must reach past the header.
   using ReadMore = Fn<Result<Bytes>()>;
   Result<> add_file(Format format, const DeclaredTypes& declared, ReadMore read_more);
+  // Gives the rows of the last file the values of the columns that it lacks. Returns the name of one such, or nothing.
+  Result<std::string> add_folders(const FolderValues& folders);
 
   Result<Schema> finish();
 
@@ -31,9 +34,12 @@ class SchemaProposer {
     std::string name;
     KeyProfile key;
     ColumnProfile profile;
-    std::optional<std::string> declared;
+    std::set<std::string> declared;  // By each file that has the column. It is empty for one that declares nothing.
+    std::size_t last_file = 0;       // That has the column, from 1.
     std::uint64_t values = 0;
     bool nested = false;
+    bool bare_json = false;  // Some value is a number or boolean of a JSON file, which is never read as text.
+    bool too_long = false;
   };
 
   // The state of one file.
@@ -54,11 +60,15 @@ class SchemaProposer {
   Result<> take_object(const File& file, std::span<const JsonField> fields);
   Result<std::size_t> column_named(const File& file, std::string_view name);
   void add_value(Seen& column, std::string_view text, ColumnProfile::Written written);
+  static Result<Column> type_of(const Seen& seen, char usual_mark);
   void choose_keys(Schema& schema);
 
   ReadOptions options_;
   std::vector<Seen> columns_;
   std::uint64_t rows_ = 0;
+  std::uint64_t rows_before_file_ = 0;
+  std::size_t files_ = 0;
+  bool semicolons_ = false;
   std::size_t key_room_ = 512_MiB / sizeof(std::uint64_t);  // Past this, rows are numbered instead.
 };
 

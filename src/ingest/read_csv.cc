@@ -1,11 +1,32 @@
+#include <algorithm>
+
 #include "ingest/bad_input.h"
 #include "ingest/cells.h"
 #include "ingest/csv_header.h"
 #include "ingest/csv_records.h"
+#include "ingest/csv_shapes.h"
 #include "ingest/read_rows.h"
 
 namespace th {
 namespace {
+
+// As PostgreSQL and MySQL write text.
+Result<std::string> without_escapes(std::string_view text) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view kLetters = "\\ntrbfv0";
+  constexpr std::string_view kMeanings = "\\\n\t\r\b\f\v\0"sv;
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != '\\') {
+      plain += text[at];
+      continue;
+    }
+    const std::size_t letter = ++at < text.size() ? kLetters.find(text[at]) : std::string_view::npos;
+    if (letter == std::string_view::npos) return bad_value("{} has a backslash that is no escape", quoted_text(text));
+    plain += kMeanings[letter];
+  }
+  return plain;
+}
 
 class CsvRows {
  public:
@@ -15,6 +36,7 @@ class CsvRows {
   Result<std::span<const Value>> read(const CsvRecords& records) {
     const std::span<const CsvField> fields = records.fields();
     if (fields.size() != header_.columns.size()) return wrong_width(records);
+    if (!unescaped_.empty()) unescaped_.clear();
     for (std::size_t at = 0; at < fields.size(); ++at) {
       if (const std::optional<std::size_t> index = header_.columns[at]) {
         // Most cells are of this kind, and are spared the layers that can explain an error.
@@ -23,7 +45,7 @@ class CsvRows {
           row_[*index].emplace<std::int64_t>(*plain);
           continue;
         }
-        Result<Value> value = read_field(schema_.columns[*index], fields[at], records.line());
+        Result<Value> value = read_field(schema_.columns[*index], fields[at], records);
         if (!value) return at_place(records.line(), column_name(at), std::unexpected(std::move(value).error()));
         row_[*index] = *value;
       } else if (!options_.ignore_unknown_columns && !trimmed(fields[at].text).empty()) {
@@ -36,18 +58,24 @@ class CsvRows {
   }
 
   // Files with semicolons mostly come from where the decimal mark is a comma.
-  DecimalMarks marks() const {
-    DecimalMarks marks = cells_.marks();
-    marks.expect_commas = header_.delimiter == ';';
-    return marks;
+  Spelling spelling() const {
+    Spelling spelling = spelling_;
+    spelling.marks = cells_.marks();
+    spelling.marks.expect_commas = header_.delimiter == ';';
+    return spelling;
   }
 
  private:
-  Result<Value> read_field(const Column& column, const CsvField& field, std::uint64_t line) {
+  Result<Value> read_field(const Column& column, const CsvField& field, const CsvRecords& records) {
     const bool is_text = column.type == ColumnType::string;
     const bool exact = is_text && (field.quoted || !(options_.trim_spaces || header_.padded));
     const std::string_view text = exact ? field.text : trimmed(field.text);
     if (field.quoted && text.empty() && column.nullable && options_.null_text == R"("")") return Value();
+    if (field.quoted && text.empty() && column.nullable && is_text && !options_.null_text && quotes_all(records)) {
+      return ambiguous(R"("" could be the empty text or no value, as this row quotes every field; set null="" for no )"
+                       "value, or null= to keep it as text");
+    }
+    if (text == "\\N" && !field.quoted) spelling_.saw_escaped_null = true;
     if (!(is_text && field.quoted)) {
       if (text.empty() || text == options_.null_text || (!is_text && usually_means_null(text))) {
         if (column.nullable) return Value();
@@ -56,7 +84,36 @@ class CsvRows {
         return ambiguous("'{0}' could be text or no value; set null={0}, or null= to keep it as text", text);
       }
     }
+    if (is_text && !field.quoted && header_.delimiter == '\t' && text.contains('\\'))
+      return read_backslashes(column, text, records.line());
+    return cells_.read(column, text, records.line());
+  }
+
+  Result<Value> read_backslashes(const Column& column, std::string_view text, std::uint64_t line) {
+    if (options_.backslashes == Backslashes::escape)
+      return cells_.read(column, unescaped_.emplace_back(TH_TRY(without_escapes(text))), line);
+    if (options_.backslashes == Backslashes::unknown && spelling_.first_backslash && text != "\\N") {
+      spelling_.first_backslash =
+          at_place(line, column.name,
+                   ambiguous("{} could have escapes, as the file has \\N for no value; set backslashes=escape or "
+                             "backslashes=text",
+                             quoted_text(text)));
+    }
     return cells_.read(column, text, line);
+  }
+
+  // A writer that quotes only where it must, and so means the empty text by "", leaves plain numbers bare.
+  bool quotes_all(const CsvRecords& records) const {
+    const std::span<const CsvField> fields = records.fields();
+    if (!std::ranges::all_of(fields, &CsvField::quoted)) return false;
+    for (std::size_t at = 0; at < fields.size(); ++at) {
+      const std::optional<std::size_t> index = header_.columns[at];
+      const std::string_view text = fields[at].text;
+      if (index && schema_.columns[*index].type != ColumnType::string && !text.empty() &&
+          !text.contains(header_.delimiter))
+        return true;
+    }
+    return false;
   }
 
   std::string column_name(std::size_t field) const {
@@ -78,40 +135,36 @@ class CsvRows {
   const CsvHeader& header_;
   CellReader cells_;
   std::vector<Value> row_;
+  std::deque<std::string> unescaped_;  // Of the last row.
+  Spelling spelling_;
 };
-
-// What stands above the header is left out, so none of it may be a row.
-Result<> check_title(CsvRows rows, std::string_view title, char delimiter, Quotes quotes) {
-  std::uint64_t line = 1;
-  for (std::size_t start = 0; start < title.size(); start = next_line_start(title, start)) {
-    CsvRecords records(title.substr(start), delimiter, quotes, line++);
-    if (records.next() && !records.empty() && rows.read(records)) {
-      return at_place(records.line(), "", bad_value("a row stands above the header; move the header to the top"));
-    }
-  }
-  return {};
-}
 
 }  // namespace
 
-Result<DecimalMarks> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   const CsvHeader header = TH_TRY(find_header(schema, options, text));
+  const CsvShapes shapes(schema, options, header);
+  const std::uint64_t title_lines = TH_TRY(shapes.check_title(text.substr(0, header.start)));
   CsvRows rows(schema, options, header);
-  if (header.start > 0) TH_TRY(check_title(rows, text.substr(0, header.start), header.delimiter, options.quotes));
-  CsvRecords records(text.substr(header.end), header.delimiter, options.quotes,
-                     header.next_line + options.skipped_lines);
+  text.remove_prefix(header.end);
+  CsvRecords records(text, header.delimiter, options.quotes, header.next_line + options.skipped_lines);
   std::vector<std::uint8_t> given(schema.columns.size());
   for (const std::optional<std::size_t> column : header.columns) {
     if (column) given[*column] = 1;
   }
-  while (TH_TRY(records.next())) {
+  for (std::size_t start = 0; TH_TRY(records.next()); start = records.offset()) {
     if (records.blank()) continue;
+    if (records.spans_lines()) TH_TRY(shapes.check_lines(text.substr(start, records.offset() - start), records.line()));
+    if (shapes.is_header(records))
+      return at_place(records.line(), "", bad_value("this is another header; load each part by itself"));
     Result<std::span<const Value>> row = rows.read(records);
     // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
     if (!row && records.empty() && records.fields().size() > 1) continue;
     sink({TH_TRY(std::move(row)), given, records.line()});
   }
-  return rows.marks();
+  Spelling spelling = rows.spelling();
+  spelling.title_lines = title_lines;
+  return spelling;
 }
 
 }  // namespace th

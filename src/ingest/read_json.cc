@@ -81,11 +81,11 @@ class JsonRows {
 
 }  // namespace
 
-Result<DecimalMarks> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
+Result<Spelling> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   JsonRecords records(text, 1 + options.skipped_lines);
   JsonRows rows(schema, options);
   while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())));
-  return rows.marks();
+  return Spelling{rows.marks()};
 }
 
 }  // namespace th

@@ -2,18 +2,20 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/contains.h"
+#include "base/hash.h"
 #include "ingest/bad_input.h"
 #include "ingest/timestamps.h"
 
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 11> kNames{{
+constexpr std::array<ReadOptionName, 16> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
     {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
@@ -25,6 +27,11 @@ constexpr std::array<ReadOptionName, 11> kNames{{
     {"null", "TEXT", "Unquoted text that stands for no value, such as NA"},
     {"spaces", "keep|trim", "Around unquoted text"},
     {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
+    {"backslashes", "text|escape", "Whether \\n and \\\\ between tabs are escapes, as in a database's text format"},
+    {"near_1970", "reject|keep", "For counts within three years of 1970, which mostly have another unit"},
+    {"totals", "reject|keep", "For a row that looks like the total of those above it"},
+    {"source", "NAME", "In a table without a key, sets these rows apart from a file that starts alike"},
+    {"numbered_through", "COLUMN", "In a table without a key, its last column when these rows were first loaded"},
 }};
 
 template <class Target, class Choice>
@@ -39,6 +46,28 @@ std::optional<absl::TimeZone> parse_zone(std::string name, ZoneFinder* find_zone
   std::ranges::replace(name, ' ', '+');  // As it was typed into a query.
   if (const auto offset_s = parse_offset(name)) return absl::FixedTimeZone(*offset_s);
   return find_zone != nullptr ? find_zone(name) : std::nullopt;
+}
+
+std::string without_percent_escapes(std::string_view text) {
+  std::string plain;
+  for (; !text.empty(); text.remove_prefix(1)) {
+    std::array<std::uint8_t, 1> byte{};
+    const bool escaped = text[0] == '%' && from_hex(text.substr(1, 2), byte);
+    plain += escaped ? static_cast<char>(byte[0]) : text[0];
+    if (escaped) text.remove_prefix(2);
+  }
+  return plain;
+}
+
+// What `load` tells a node of the file that a piece is from.
+bool set_of_piece(ReadOptions& options, const std::string& name, const std::string& value) {
+  if (name == "skipped_lines") return options.piece = absl::SimpleAtoi(value, &options.skipped_lines);
+  if (name == "skipped_rows") return absl::SimpleAtoi(value, &options.skipped_rows);
+  if (name == "skipped_digest") return absl::SimpleAtoi(value, &options.skipped_digest);
+  if (name == "check_source") return absl::SimpleAtob(value, &options.check_source);
+  if (name == "sum_of_times") return absl::SimpleAtoi(value, &options.sum_of_times.emplace());
+  if (name == "folders") options.folders = folder_values(value);
+  return name == "folders" && !options.folders.empty() && options.folders.size() <= kMaxColumns;
 }
 
 bool set(ReadOptions& options, const std::string& name, const std::string& value, ZoneFinder* find_zone) {
@@ -66,8 +95,14 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
   }
   if (name == "quotes")
     return choose<Quotes, Quotes>(options.quotes, value, {{"enclose", Quotes::enclose}, {"text", Quotes::text}});
-  if (name == "skipped_rows") return absl::SimpleAtoi(value, &options.skipped_rows);
-  if (name == "skipped_digest") return absl::SimpleAtoi(value, &options.skipped_digest);
+  if (name == "backslashes") {
+    return choose<Backslashes, Backslashes>(options.backslashes, value,
+                                            {{"text", Backslashes::text}, {"escape", Backslashes::escape}});
+  }
+  if (name == "near_1970" || name == "totals") {
+    return choose<bool, bool>(name == "totals" ? options.keep_totals : options.keep_near_1970, value,
+                              {{"reject", false}, {"keep", true}});
+  }
   if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
@@ -77,10 +112,39 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
   if (name == "unknown_columns")
     return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
   if (name == "null") options.null_text = value;
-  return name == "null" || (name == "skipped_lines" && absl::SimpleAtoi(value, &options.skipped_lines));
+  if (name == "source") options.source = value;
+  if (name == "numbered_through") options.numbered_through = value;
+  return name == "null" || name == "source" || name == "numbered_through" || set_of_piece(options, name, value);
+}
+
+// `parameters` are those of a Content-Type, in lower case.
+Result<> check_charset(const std::string& parameters, std::string_view body) {
+  for (std::string parameter : std::vector<std::string>(absl::StrSplit(parameters, ';'))) {
+    std::erase_if(parameter, [](char c) { return std::string_view(" \t\"").contains(c); });
+    if (!parameter.starts_with("charset=") || parameter == "charset=utf-8" || parameter == "charset=utf8") continue;
+    // Some charsets spell other letters in ASCII, after an escape.
+    const auto differs = [](unsigned char byte) { return byte >= 0x80 || byte == 0x1b; };
+    if (parameter == "charset=utf-7" || std::ranges::any_of(body, differs)) {
+      return fail(Code::unsupported_media_type, "charset", "Content-Type has {}; send the rows as UTF-8",
+                  quoted_text(parameter));
+    }
+  }
+  return {};
 }
 
 }  // namespace
+
+FolderValues folder_values(std::string_view path) {
+  FolderValues values;
+  for (std::size_t end = 0; (end = path.find('/')) != std::string_view::npos; path.remove_prefix(end + 1)) {
+    const std::size_t sign = path.substr(0, end).find('=');
+    if (sign == 0 || sign == std::string_view::npos) continue;
+    const std::string value = without_percent_escapes(path.substr(sign + 1, end - sign - 1));
+    values[without_percent_escapes(path.substr(0, sign))] =
+        value == "__HIVE_DEFAULT_PARTITION__" ? std::nullopt : std::optional(value);
+  }
+  return values;
+}
 
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {
   return options.partial_rows ? contains(schema.primary_key, column.id) : !column.nullable;
@@ -100,7 +164,8 @@ Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>&
   return parsed;
 }
 
-Result<Format> format_of(std::string_view content_type) {
+Result<Format> format_of(std::string_view content_type, std::string_view body) {
+  TH_TRY(check_charset(absl::AsciiStrToLower(std::string(content_type)), body));
   std::string type(trimmed(content_type.substr(0, content_type.find(';'))));
   absl::AsciiStrToLower(&type);
   if (type == "text/csv" || type == "application/csv" || type == "text/tab-separated-values") return Format::csv;

@@ -16,6 +16,13 @@ enum class Format : std::uint8_t { csv, json };
 enum class DateOrder : std::uint8_t { unknown, day_first, month_first, year_first };
 // Whether a quote at the start of a field encloses it. If unknown it does, unless it seems to swallow rows.
 enum class Quotes : std::uint8_t { unknown, enclose, text };
+// What a backslash between tabs is. If unknown it is text, unless the file also has \N for no value.
+enum class Backslashes : std::uint8_t { unknown, text, escape };
+
+// Values for the columns that a file lacks, by name, as folders such as country=DE/ give them. Nothing is null.
+using FolderValues = std::map<std::string, std::optional<std::string>>;
+// Of the folders in a path. Its last part is the file's name, and does not count.
+FolderValues folder_values(std::string_view path);
 
 // Settles what a file cannot say for itself. With the defaults, whatever could mean two things is refused.
 struct ReadOptions {
@@ -30,10 +37,24 @@ struct ReadOptions {
   std::optional<std::string> null_text;
   bool trim_spaces = false;
   bool ignore_unknown_columns = false;
-  bool partial_rows = false;        // Those of an update, which may leave out any column but the primary key.
+  bool partial_rows = false;  // Those of an update, which may leave out any column but the primary key.
+  Backslashes backslashes = Backslashes::unknown;
+  bool keep_near_1970 = false;
+  bool keep_totals = false;
+  FolderValues folders;
+
+  // For a table that numbers its rows.
+  std::optional<std::string> source;        // Sets these rows apart from equal ones. Empty leaves that to the content.
+  std::optional<std::uint64_t> write_hash;  // Of a keyed write. It stands for the source, and for the values too.
+  std::string numbered_through;             // The last column that counts in a digest. Empty means all.
+
+  // For a piece of a file, which its sender has read whole.
+  bool piece = false;
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::uint64_t skipped_rows = 0;   // The RowRun of those lines, for a table that numbers its rows.
   std::uint64_t skipped_digest = 0;
+  bool check_source = false;                  // The rows before it may have been stored already, or there are none.
+  std::optional<std::uint64_t> sum_of_times;  // As the sender read them, by its own rules for the zone.
 };
 
 // Whether every row must have the column.
@@ -53,6 +74,7 @@ using ZoneFinder = std::optional<absl::TimeZone>(const std::string& name);
 Result<ReadOptions> parse_read_options(const std::map<std::string, std::string>& options,
                                        ZoneFinder* find_zone = nullptr);
 
-Result<Format> format_of(std::string_view content_type);
+// Refuses a body that is said to be in another charset than UTF-8, unless it reads the same in both.
+Result<Format> format_of(std::string_view content_type, std::string_view body);
 
 }  // namespace th

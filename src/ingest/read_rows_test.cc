@@ -120,7 +120,8 @@ TEST(ReadRows, OptionsSettleWhatIsRefused) {
 
 TEST(ReadRows, QuotesAroundNothing) {
   const std::string body = "account_id,rate,note\n\"\",\"\",\"\"\n\"1\",\"2\",\"\"\n";
-  EXPECT_THAT(read(Format::csv, body), ElementsAre("3: 1 2.0 \"\""));
+  EXPECT_THAT(read(Format::csv, body), ElementsAre(HasSubstr("could be the empty text or no value")));
+  EXPECT_THAT(read(Format::csv, body, {{"null", ""}}), ElementsAre("3: 1 2.0 \"\""));
   EXPECT_THAT(read(Format::csv, body, {{"null", "\"\""}}), ElementsAre("3: 1 2.0 null"));
 }
 

@@ -1,6 +1,7 @@
 #include "ingest/row_numbers.h"
 
 #include <bit>
+#include <cstring>
 
 #include "base/contains.h"
 #include "base/hash.h"
@@ -26,16 +27,38 @@ std::optional<std::size_t> key_named(const Schema& schema, std::string_view name
   return static_cast<std::size_t>(column - schema.columns.data());
 }
 
+// Nulls add nothing, so a column that the table gains later changes no key. Nor does the empty text.
+std::uint64_t hash_on(std::uint64_t hash, const Column& column, const Value& value) {
+  return value == Value() || value == Value(std::string_view()) ? hash : hash_value(value, hash + column.id.value);
+}
+
 }  // namespace
+
+bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored) {
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  if (!numbering) return false;
+  const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(stored[numbering->digest]));
+  std::uint64_t hash = 1;
+  for (std::size_t at = 0; at < stored.size(); ++at) {
+    if (at != numbering->row && at != numbering->digest) hash = hash_on(hash, schema.columns[at], stored[at]);
+    if (before.digest * kMultiplier + hash == digest) return true;
+  }
+  return false;
+}
+
+std::uint64_t strong_hash(std::string_view bytes) {
+  std::uint64_t hash = 0;
+  std::memcpy(&hash, sha256(bytes).data(), sizeof hash);
+  return hash;
+}
+
+std::uint64_t keyed_digest(std::uint64_t write_hash, std::uint64_t row) {
+  return hash_value(static_cast<std::int64_t>(row), write_hash);
+}
 
 void RowRun::append(const Schema& schema, std::span<const Value> row) {
   std::uint64_t hash = 1;
-  // Nulls add nothing, so a column that the table gains later changes no key. Nor does the empty text, which is
-  // read as a null where a deletion lets every column but the key be left out.
-  for (std::size_t at = 0; at < row.size(); ++at) {
-    if (row[at] != Value() && row[at] != Value(std::string_view()))
-      hash = hash_value(row[at], hash + schema.columns[at].id.value);
-  }
+  for (std::size_t at = 0; at < row.size(); ++at) hash = hash_on(hash, schema.columns[at], row[at]);
   append(RowRun{1, hash});
 }
 

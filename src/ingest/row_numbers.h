@@ -7,7 +7,8 @@
 
 // A table for files without a unique key has two more int64 columns in its primary key, which the reader fills: the
 // row's number in its file, and a digest of the values of all rows up to it. So a file that is loaded again, or has
-// grown at its end, repeats its keys, and another file has other keys from its first different row on.
+// grown at its end, repeats its keys, and another file has other keys from its first different row on. What keeps two
+// files from sharing the rows before that is in lineage.h.
 namespace th {
 
 inline constexpr std::string_view kRowColumn = "_row";
@@ -18,10 +19,20 @@ struct RowRun {
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;
 
+  // Leading columns of a row give the digest that it had before the table gained the others.
   void append(const Schema& schema, std::span<const Value> row);
   // The same as appending each row of `next`, so pieces of a file can be read in any order.
   void append(const RowRun& next);
 };
+
+// Whether a stored row was numbered as the next one after `before`, under all or the first of its columns. A row whose
+// values have been changed since follows nothing.
+bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored);
+
+// A hash that nobody can steer.
+std::uint64_t strong_hash(std::string_view bytes);
+// The digest of a row of a keyed write. It does not rest on values, so a repeat gets it under any later schema.
+std::uint64_t keyed_digest(std::uint64_t write_hash, std::uint64_t row);
 
 // Positions in a schema.
 struct NumberingColumns {

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "ingest/strict_json.h"
+
 namespace th {
 namespace {
 
@@ -79,12 +81,9 @@ Result<ColumnId> column_named(const Schema& schema, const Json& name, std::strin
 
 Result<Json> parse_json(std::string_view text) {
   if (text.size() > kMaxSchemaBytes) return bad_schema("a schema may have up to {} bytes", kMaxSchemaBytes);
-  try {
-    return Json::parse(text, [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxDepth; });
-  } catch (const Json::exception& error) {
-    const std::string_view message = error.what();
-    return bad_schema("the schema is not JSON:{}", message.substr(message.find(']') + 1, 200));
-  }
+  Result<Json> json = parse_strict_json(text, kMaxDepth);
+  if (!json) return bad_schema("the schema {}", json.error().detail);
+  return json;
 }
 
 }  // namespace

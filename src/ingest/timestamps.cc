@@ -184,8 +184,11 @@ std::optional<int> parse_offset(std::string_view text) {
   const bool colon = cursor.take(":") != 0;
   const Digits minutes = cursor.digits(2);
   if (sign == 0 || hours.count == 0 || minutes.count == 1 || (colon && minutes.count == 0)) return std::nullopt;
-  if (hours.value > 23 || minutes.value > 59 || !(cursor.rest.empty() || cursor.rest == " UTC")) return std::nullopt;
-  return (sign == '-' ? -60 : 60) * (hours.value * 60 + minutes.value);
+  if (minutes.value > 59 || !(cursor.rest.empty() || cursor.rest == " UTC")) return std::nullopt;
+  // No place is further from UTC, and 09:00-17:00 is a span of hours.
+  const int offset_minutes = hours.value * 60 + minutes.value;
+  if (offset_minutes > (sign == '-' ? 12 : 14) * 60) return std::nullopt;
+  return (sign == '-' ? -60 : 60) * offset_minutes;
 }
 
 Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& options) {

@@ -51,6 +51,15 @@ std::string name_row(const Schema& schema, const ReadRow& row) {
   return fmt::format("line {} ({})", row.line, fmt::join(parts, ", "));
 }
 
+// With null in the columns outside the primary key. It lies in `values`.
+ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
+  values.clear();
+  for (const Column& column : schema.columns)
+    values.push_back(contains(schema.primary_key, column.id) ? row.values[values.size()] : Value());
+  row.values = values;
+  return row;
+}
+
 // The columns that keep a row of an update from being inserted.
 std::string name_lacking(const Schema& schema, const ReadRow& row) {
   std::vector<std::string_view> names;
@@ -79,7 +88,7 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* fin
     if (rule != "update") write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
     write.options_ = TH_TRY(parse_read_options(options, find_zone));
     write.options_.partial_rows = rule == "update";
-    write.format_ = TH_TRY(format_of(request.content_type));
+    write.format_ = TH_TRY(format_of(request.content_type, request.body));
   }
   write.request_ = std::move(request);
   return write;
@@ -90,28 +99,57 @@ void Write::derive_id() {
   const Digest key = sha256(fmt::format("{} {} {}", request_.principal, table_->id, *request_.idempotency_key));
   std::memcpy(id_.id.data(), key.data(), id_.id.size());
   id_.keyed = true;
-  id_.fingerprint = checksum(request_.body, checksum(encode(request_.options), std::to_underlying(request_.kind)));
+  const Bytes options = encode(request_.options);
+  id_.fingerprint = old_fingerprint_ ? checksum(request_.body, checksum(options, std::to_underlying(request_.kind)))
+                                     : strong_hash(fmt::format("{} {} {}", std::to_underlying(request_.kind),
+                                                               to_hex(sha256(request_.body)), options));
 }
 
 Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
+  if (table_id_ != table.id) last_shared_row_ = 0;
+  table_id_ = table.id;
   table_ = &table;
   partitions_ = partitions;
   targets_.clear();
   derive_id();
+  // Each keyed write is a source of its own, unless it names one or is a piece of a file.
+  if (request_.kind == WriteKind::insert && request_.idempotency_key && !options_.source && !options_.piece &&
+      numbering_columns(table.schema)) {
+    // A key of an earlier release stands for rows that were numbered by their content.
+    options_.write_hash =
+        strong_hash(fmt::format("{} {} {}", request_.principal, id_.fingerprint, *request_.idempotency_key));
+    if (old_fingerprint_) options_.write_hash.reset();
+  }
   return request_.kind == WriteKind::delete_key ? split_key() : split_rows(limits);
 }
 
 Result<> Write::read(RowSink sink) const {
-  if (request_.kind == WriteKind::insert) return read_rows(table_->schema, format_, options_, request_.body, sink);
+  const Schema& schema = table_->schema;
+  if (request_.kind == WriteKind::insert) return read_rows(schema, format_, options_, request_.body, sink);
+  // Rows that bring no numbers get those that their load gave them only if they are read as it read them.
+  bool needs_numbers = false;
+  if (numbering_columns(schema))
+    TH_TRY(read_keys([&](const ReadRow& row) { needs_numbers = needs_numbers || row.numbered_after; }));
+  return needs_numbers ? read_rows(schema, format_, options_, request_.body, sink) : read_keys(std::move(sink));
+}
+
+Result<> Write::read_keys(RowSink sink) const {
   Schema keys_only = table_->schema;
   for (Column& column : keys_only.columns) column.nullable = !contains(keys_only.primary_key, column.id);
-  std::vector<Value> key;
-  RowSink keep_key = [&](const ReadRow& row) {
-    key.clear();
-    for (const Column& column : keys_only.columns) key.push_back(column.nullable ? Value() : row.values[key.size()]);
-    sink({key, row.given, row.line});
-  };
-  return read_rows(keys_only, format_, options_, request_.body, keep_key);
+  ReadOptions options = options_;
+  // Only the keys count here, which have a value either way.
+  if (!options.null_text) options.null_text = "";
+  options.keep_totals = true;
+  return read_rows(keys_only, format_, options, request_.body, sink);
+}
+
+Result<> Write::share_rows(std::uint64_t last_row) {
+  last_shared_row_ = last_row;
+  if (request_.kind != WriteKind::insert) return {};
+  return fail(Code::conflict, "same_start",
+              "its first {} rows are those that a stored file starts with, and then it differs. If it is another file, "
+              "set source=NAME, with a name of its own; if it corrects that one, first delete that one's rows",
+              last_row);
 }
 
 std::optional<std::size_t> Write::needed_version() const {
@@ -133,13 +171,25 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   std::uint64_t total_bytes = 0;
   std::uint64_t total_rows = 0;
   Result<> fits;
-  TH_TRY(read([&](const ReadRow& row) {
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  std::vector<std::uint8_t> given_columns;
+  std::vector<Value> key_values;
+  lineage_ = {};
+  shared_rows_ = 0;
+  TH_TRY(read([&](ReadRow row) {
     if (!fits) return;
     if (version && row.values[*version] == Value()) {
       fits = at_place(row.line, schema.columns[*version].name,
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
       return;
     }
+    if (row.numbered_after && row.numbered_after->rows < last_shared_row_) {
+      ++shared_rows_;
+      return;
+    }
+    if (row.numbered_after && last_shared_row_ == 0 && !old_fingerprint_ && (!options_.piece || options_.check_source))
+      lineage_.add(schema, row, partitions_, table_->version > 1 && options_.numbered_through.empty());
+    if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
     const PartitionId partition = partition_of_key(row.values[key], partitions_);
     std::uint32_t& number = batch_numbers[partition.value];
     if (number == 0) {
@@ -152,7 +202,11 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     const auto size_bytes = [&] { return batch.size_bytes() + (is_update() ? given[number - 1].bitmaps.size() : 0); };
     const std::size_t bytes_before = size_bytes();
     batch.append(row.values);
-    if (is_update()) given[number - 1].append(row.given);
+    if (is_update()) {
+      given_columns.assign(row.given.begin(), row.given.end());
+      if (numbering) given_columns[numbering->digest] = 0;  // So a wrong digest inserts no row.
+      given[number - 1].append(given_columns);
+    }
     ++total_rows;
     total_bytes += size_bytes() - bytes_before;
     if (size_bytes() > limits.body_bytes) {
@@ -162,6 +216,8 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     }
   }));
   TH_TRY(fits);
+  lineage_.finish();
+  rows_ = total_rows;
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
   for (std::size_t at = 0; at < batches.size(); ++at) {
@@ -225,6 +281,10 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
     total.conflicts += outcome->conflicts;
     if (outcome->conflicts > 0) conflicts_[targets_[at]] = std::move(outcome->conflicting_rows);
   }
+  if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema)) {
+    total.skipped = static_cast<std::uint32_t>(shared_rows_);
+    total.stale = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted));
+  }
   if (!first_error) return total;
   std::ranges::sort(failed);
   return fail(first_error->code, first_error->reason,
@@ -249,6 +309,14 @@ Error Write::explain(const WriteOutcome& total) const {
     named.push_back(name_row(schema, row));
   });
   if (!again) return again.error();
+  if (is_update() && numbering_columns(schema)) {
+    return {Code::conflict, "row_missing",
+            fmt::format("no stored row has the numbers of {}{}, and an update adds none to this table; give {} exactly "
+                        "as it is printed. Not stored: all {} sent to the same partitions. In other partitions, "
+                        "updated: {}",
+                        fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "", kDigestColumn,
+                        unstored, total.updated)};
+  }
   if (is_update()) {
     return {
         Code::conflict, "row_missing",
@@ -276,6 +344,12 @@ Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome) {
 
 Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view text, std::uint32_t partitions) {
   const Column& column = *schema.find(schema.partition_by);
+  // A file may spell a number as 101,102,103, but here that is more likely three keys.
+  if ((column.type == ColumnType::int64 || column.type == ColumnType::int32) && !plain_integer(column, trimmed(text))) {
+    return fail(Code::bad_request, "bad_key",
+                "the key is one value of {}, and {} is not a number in plain digits that fits it", column.name,
+                quoted_text(text));
+  }
   const ReadOptions options;
   const Result<Value> key = CellReader(options).read(column, text);
   if (!key)

@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "catalog/catalog.h"
 #include "cluster/proposer.h"
+#include "ingest/lineage.h"
 #include "ingest/read_rows.h"
 #include "partition/commands.h"
 
@@ -41,11 +42,19 @@ class Write {
   // Reads the body: one command for each partition that it touches. The table outlives the later calls. A row can be
   // 16 times larger than its text, so rows that outgrow the limits are Code::too_large, and are not kept meanwhile.
   Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions, const Limits& limits = {});
+  // Of the rows that split() numbered by their content. Unless it is empty, they must be checked against other files'.
+  Lineage& lineage() { return lineage_; }
+  // The rows up to this number are also another file's. A deletion leaves them out from the next split() on, and an
+  // insert is refused.
+  Result<> share_rows(std::uint64_t last_row);
   // A keyed write commits this first, in a partition that depends on the key alone. So another request with the same
   // key is refused whole, whichever partitions it touches.
   Proposal claim() const;
+  // Keys that earlier releases stored have a weaker fingerprint, which the next split() then uses. True only once.
+  bool try_old_fingerprint() { return !std::exchange(old_fingerprint_, true); }
 
-  // Adds up the outcomes of split()'s commands.
+  // Adds up the outcomes of split()'s commands. For a deletion of numbered rows, `skipped` counts those that were left
+  // to another file, and `stale` those that were not found.
   Result<WriteOutcome> total(const std::vector<Result<Bytes>>& outcomes);
   // For a total with conflicts. Reads the body again, to name the rows.
   Error explain(const WriteOutcome& total) const;
@@ -54,6 +63,7 @@ class Write {
   Write() = default;
   void derive_id();
   Result<> read(RowSink sink) const;
+  Result<> read_keys(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
@@ -62,12 +72,18 @@ class Write {
 
   WriteRequest request_;
   WriteId id_;
+  bool old_fingerprint_ = false;
   Format format_ = Format::csv;
   ReadOptions options_;
   OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.
 
   const TableInfo* table_ = nullptr;
+  TableId table_id_;  // It outlasts the table of an earlier split().
   std::uint32_t partitions_ = 0;
+  Lineage lineage_;
+  std::uint64_t last_shared_row_ = 0;
+  std::uint64_t shared_rows_ = 0;
+  std::uint64_t rows_ = 0;  // In split()'s commands.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/result.h"
@@ -18,9 +19,12 @@ class HttpClient {
   HttpClient& operator=(HttpClient&&) noexcept;
   ~HttpClient();
 
-  // Any status is a success, and header names come back in lower case. Failures are Code::unavailable with the reason
-  // "unreachable" (nothing was sent), "broken" or "timeout", or Code::failed for a certificate that is not trusted.
-  Result<HttpResponse> send(const HttpRequest& request, Duration timeout);
+  // Any status is a success, and header names come back in lower case. It waits until no byte has moved for `timeout`,
+  // or until `has_gone`, which is asked every few seconds of such silence, says so.
+  //
+  // Failures are Code::unavailable with the reason "broken" or "timeout", or if nothing was sent, "unreachable" or
+  // "silent". A certificate that is not trusted is Code::failed, with the reason "tls".
+  Result<HttpResponse> send(const HttpRequest& request, Duration timeout, const std::function<bool()>& has_gone = {});
 
  private:
   class Connection;

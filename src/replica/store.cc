@@ -23,9 +23,8 @@ std::unexpected<Error> ousted_disk() {
 
 Result<> Store::open() {
   Replay replay;
-  wal_ = TH_TRY(Wal::open(env_, [&](WalPosition at, std::string_view record) {
-    replay.take(raft::Place{at.segment, at.offset}, record);
-  }));
+  wal_ = TH_TRY(Wal::open(
+      env_, [&](WalPosition at, std::string_view record) { replay.take(raft::Place{at.segment, at.offset}, record); }));
   TH_TRY(replay.finish());
   if (const std::set<NodeId> owners = replay.owners(); !owners.empty() && !owners.contains(env_.self)) {
     return folder_of_another(*owners.begin(), env_.self);

@@ -92,7 +92,9 @@ class Planner {
 
   bool insert(std::uint32_t index, std::span<const Value> row) {
     for (std::uint32_t position = 0; position < row.size(); ++position) {
-      if (row[position] != Value() || shape_.schema.columns[position].nullable) continue;
+      // A column of the key that does not count as given finds a row, but makes none.
+      if ((row[position] != Value() && given_.has(index, position)) || shape_.schema.columns[position].nullable)
+        continue;
       missing_.push_back(index);
       return false;
     }

@@ -2,10 +2,12 @@
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
-// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column.
+// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column. A last
+// argument, nan-is-null or nan-is-nan, says what becomes of a float that is not a number.
 
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
 #include <arrow/util/utf8.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
@@ -35,6 +37,7 @@ struct Column {
   std::string name;
   Target target;
   Meaning meaning = Meaning::plain;
+  Writer writer = Writer::other;
   std::shared_ptr<parquet::arrow::ColumnReader> nanoseconds;  // For INT96.
 };
 
@@ -63,7 +66,8 @@ arrow::Result<std::string> as_lines(const std::vector<Column>& columns, const Ba
     field.label += ':';
     if (column.target.kind == Target::Kind::unread) continue;
     ARROW_ASSIGN_OR_RAISE(field.values, unwrapped(batch.values->column(read++)));
-    const auto speller = make_speller(field.values, column.target, column.meaning, batch.nanoseconds[at]);
+    const auto speller =
+        make_speller(field.values, column.target, column.meaning, column.writer, batch.nanoseconds[at]);
     if (!speller.ok()) return arrow::Status::Invalid("column ", column.name, ": ", speller.status().message());
     field.speller = *speller;
   }
@@ -174,6 +178,17 @@ Meaning meaning_of(const parquet::LogicalType& type) {
                                                                                            : Meaning::plain;
 }
 
+// Spark 2 counts days before 1582 in the Julian calendar, and later versions say when they do.
+Writer writer_of(const parquet::FileMetaData& file, bool int96) {
+  const auto& marks = file.key_value_metadata();
+  if (!marks || !marks->Contains("org.apache.spark.version")) return Writer::other;
+  const int major = std::atoi(marks->Get("org.apache.spark.version")->c_str());  // NOLINT(cert-err34-c): zero is old.
+  const bool old = major < 3 || marks->Contains("org.apache.spark.legacyDateTime") ||
+                   (int96 && (marks->Contains("org.apache.spark.legacyINT96") ||
+                              marks->Get("org.apache.spark.version")->starts_with("3.0.")));
+  return old ? Writer::old_spark : Writer::spark;
+}
+
 arrow::Status run(std::span<char*> targets) {
   ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(STDIN_FILENO));
   // Spark's old INT96 timestamps fit no 64 bits: nanoseconds wrap around outside the years 1677 to 2262, and
@@ -182,7 +197,7 @@ arrow::Status run(std::span<char*> targets) {
   if (targets.empty()) return describe(*reader);
   std::unique_ptr<FileReader> finer;
   const parquet::arrow::SchemaManifest& manifest = reader->manifest();
-  if (targets.size() != manifest.schema_fields.size()) return arrow::Status::IOError("its columns have changed");
+  if (targets.size() != manifest.schema_fields.size() + 1) return arrow::Status::IOError("its columns have changed");
   std::vector<Column> columns;
   std::vector<int> leaves;
   for (const parquet::arrow::SchemaField& field : manifest.schema_fields) {
@@ -191,7 +206,10 @@ arrow::Status run(std::span<char*> targets) {
     if (column.target.kind == Target::Kind::unread) continue;
     const parquet::ColumnDescriptor& stored = *manifest.descr->Column(leaves.emplace_back(field.column_index));
     column.meaning = meaning_of(*stored.logical_type());
-    if (stored.physical_type() != parquet::Type::INT96) continue;
+    column.target.nan_is_null = std::string_view(targets.back()) == "nan-is-null";
+    const bool int96 = stored.physical_type() == parquet::Type::INT96;
+    column.writer = writer_of(*reader->parquet_reader()->metadata(), int96);
+    if (!int96) continue;
     if (!finer) {
       ARROW_ASSIGN_OR_RAISE(finer, open_reader(file, arrow::TimeUnit::NANO));
     }

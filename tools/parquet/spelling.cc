@@ -18,8 +18,11 @@ namespace {
 using Kind = Target::Kind;
 using arrow::Type;
 
+constexpr double kLeastPlain = 1e-4;
+constexpr double kLeastScientific = 1e21;
 constexpr std::string_view kHex = "0123456789abcdef";
 constexpr const char* kNotText = "the value is binary, which no column can hold";
+constexpr const char* kTooCoarse = "the float has too few digits to tell which decimal it stands for";
 
 bool needs_escape(unsigned char byte) { return byte < ' ' || byte == '"' || byte == '\\'; }
 
@@ -58,22 +61,27 @@ const char* append_exact(std::string& out, std::string_view digits, Target targe
   return append_number(out, digits, target);
 }
 
+// Whether several numbers with this many decimals round to the float, and it is no round one such as 3e7 or 2^33.
+template <class Float>
+bool is_too_coarse(Float value, int scale) {
+  const Float gap = std::nextafter(std::abs(value), std::numeric_limits<Float>::infinity()) - std::abs(value);
+  int exponent = 0;
+  if (gap <= std::pow(10.0, -scale) || std::abs(std::frexp(value, &exponent)) == 0.5) return false;
+  const std::string shortest = spell(std::abs(value), std::chars_format::scientific);
+  return shortest.find('e') > std::numeric_limits<Float>::digits10 + 1;
+}
+
 // The float's exact value if `scale` decimals hold it. Otherwise it stands for a decimal, as the float nearest to 0.1
 // does, but only if no other decimal of the column is as likely.
 template <class Float>
 const char* append_scaled(std::string& out, Float value, int scale) {
+  if (is_too_coarse(value, scale)) return kTooCoarse;
   // A multiple of 2^-n has at most n decimals.
   if (const double shifted = std::ldexp(static_cast<double>(value), scale); shifted == std::trunc(shifted)) {
     out += spell(value, std::chars_format::fixed, value == std::trunc(value) ? 0 : scale);
     return nullptr;
   }
-  const std::string shortest = spell(value, std::chars_format::fixed);
-  const auto digits = std::ranges::count_if(std::string_view(shortest).substr(shortest.find_first_not_of("-0.")),
-                                            [](char c) { return c != '.'; });
-  const Float gap = std::nextafter(std::abs(value), std::numeric_limits<Float>::infinity()) - std::abs(value);
-  if (digits > std::numeric_limits<Float>::digits10 && gap >= std::pow(10.0, -scale))
-    return "the float has more decimals than the column, and too few digits to tell which decimal it stands for";
-  out += shortest;
+  out += spell(value, std::chars_format::fixed);
   return nullptr;
 }
 
@@ -81,11 +89,21 @@ template <class Array>
 Speller spell_floats(std::shared_ptr<Array> values, Target target) {
   return [values = std::move(values), target](std::string& out, std::int64_t row) -> const char* {
     const auto value = values->Value(row);
-    if (std::isnan(value)) return append_number(out, "nan", {Kind::text});
-    if (std::isinf(value) || target.kind == Kind::text) return append_number(out, spell(value), {Kind::text});
+    if (std::isnan(value)) return append_number(out, target.nan_is_null ? "null" : R"("nan")", {});
+    if (std::isinf(value)) return append_number(out, spell(value), {Kind::text});
+    // Ids become floats beside a missing one, so 100000 must not be spelled 1e+05.
+    const bool plain = std::abs(value) >= kLeastPlain && std::abs(value) < kLeastScientific;
+    if (target.kind == Kind::text) {
+      if (plain && is_too_coarse(value, 0)) return kTooCoarse;
+      return append_number(out, plain ? spell(value, std::chars_format::fixed) : spell(value), target);
+    }
     if (target.kind == Kind::scaled) return append_scaled(out, value, target.scale);
     const auto wide = static_cast<double>(value);
-    return append_number(out, target.kind == Kind::other ? spell(wide, std::chars_format::fixed) : spell(wide), target);
+    return append_number(out,
+                         target.kind == Kind::other || (plain && std::abs(wide) < 0x1p53)
+                             ? spell(wide, std::chars_format::fixed)
+                             : spell(wide),
+                         target);
   };
 }
 
@@ -132,6 +150,10 @@ arrow::Result<Speller> spell_bytes(const arrow::Array& values, Target target, Me
   ARROW_ASSIGN_OR_RAISE(const auto bytes, cast<arrow::BinaryArray>(values, arrow::binary()));
   return [bytes, declared_text, target, meaning](std::string& out, std::int64_t row) -> const char* {
     const std::string_view text = bytes->GetView(row);
+    // As in a field of CSV.
+    if (target.kind != Kind::text && target.kind != Kind::unknown &&
+        (text.find_first_not_of(" \t") == std::string_view::npos || text == "NULL" || text == "null" || text == "\\N"))
+      return append_number(out, "null", target);
     const auto is_control = [](unsigned char byte) {
       return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
     };
@@ -148,16 +170,25 @@ arrow::Result<Speller> spell_bytes(const arrow::Array& values, Target target, Me
 }
 
 // Dates and times, in the one order of ISO 8601.
-arrow::Result<Speller> spell_times(std::shared_ptr<arrow::Array> values,
+arrow::Result<Speller> spell_times(std::shared_ptr<arrow::Array> values, Writer writer,
                                    const std::shared_ptr<arrow::Array>& nanoseconds) {
   // An instant is stored in UTC, whatever zone it is labelled with, and Arrow spells zoned times very slowly.
   const auto* time = dynamic_cast<const arrow::TimestampType*>(values->type().get());
-  const bool instant = time != nullptr && !time->timezone().empty();
+  const bool instant = time != nullptr && (!time->timezone().empty() || (nanoseconds && writer != Writer::other));
+  // Before 1900, that calendar also has other offsets for the zones.
+  const bool has_day = time != nullptr || arrow::is_date(values->type_id());
+  const std::string_view first_day = writer != Writer::old_spark || !has_day ? ""
+                                     : time != nullptr                       ? "1900-01-01"
+                                                                             : "1582-10-15";
   if (instant) {
     ARROW_ASSIGN_OR_RAISE(values, values->View(arrow::timestamp(time->unit())));
   }
   ARROW_ASSIGN_OR_RAISE(const auto texts, cast<arrow::StringArray>(*values, arrow::utf8()));
-  return [texts, values, nanoseconds, instant](std::string& out, std::int64_t row) {
+  return [texts, values, nanoseconds, instant, first_day](std::string& out, std::int64_t row) -> const char* {
+    if (texts->GetView(row).starts_with('<')) return "the date is out of range";
+    if (texts->GetView(row) < first_day)
+      return "Spark wrote it in its old calendar, in which so early a day is another; write the file again with "
+             "Spark's datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED";
     (out += '"') += texts->GetView(row);
     if (nanoseconds) {
       const auto count = [row](const arrow::Array& times) { return times.data()->GetValues<std::uint64_t>(1)[row]; };
@@ -191,7 +222,7 @@ arrow::Result<std::shared_ptr<arrow::Array>> unwrapped(std::shared_ptr<arrow::Ar
 }
 
 arrow::Result<Speller> make_speller(const std::shared_ptr<arrow::Array>& values, Target target, Meaning meaning,
-                                    const std::shared_ptr<arrow::Array>& nanoseconds) {
+                                    Writer writer, const std::shared_ptr<arrow::Array>& nanoseconds) {
   const Type::type type = values->type_id();
   if (type == Type::NA) return Speller();
   if (meaning == Meaning::uuid) return spell_uuids(values);
@@ -214,7 +245,7 @@ arrow::Result<Speller> make_speller(const std::shared_ptr<arrow::Array>& values,
       return append_number(out, flags->Value(row) ? "true" : "false", target);
     };
   }
-  return arrow::is_temporal(type) ? spell_times(values, nanoseconds) : spell_bytes(*values, target, meaning);
+  return arrow::is_temporal(type) ? spell_times(values, writer, nanoseconds) : spell_bytes(*values, target, meaning);
 }
 
 std::string declared_type(const arrow::DataType& type) {

@@ -21,10 +21,13 @@ struct Target {
   };
   Kind kind = Kind::unread;
   int scale = 0;
+  bool nan_is_null = false;
 };
 
 // What Parquet says of a column and Arrow's type does not.
 enum class Meaning : std::uint8_t { plain, uuid, opaque };
+// Spark's INT96 timestamps are instants, and its old calendar gives early days other numbers.
+enum class Writer : std::uint8_t { other, spark, old_spark };
 
 // Appends the value of a row, which is not null, as JSON. Returns why it cannot be stored, or null.
 using Speller = std::function<const char*(std::string& out, std::int64_t row)>;
@@ -35,7 +38,7 @@ arrow::Result<std::shared_ptr<arrow::Array>> unwrapped(std::shared_ptr<arrow::Ar
 // Numbers become JSON numbers with all their digits, so that no option or guess about text applies to them.
 // `nanoseconds` is null, or has the same timestamps in nanoseconds, wrapped around at 64 bits.
 arrow::Result<Speller> make_speller(const std::shared_ptr<arrow::Array>& values, Target target, Meaning meaning,
-                                    const std::shared_ptr<arrow::Array>& nanoseconds);
+                                    Writer writer, const std::shared_ptr<arrow::Array>& nanoseconds);
 
 // As a table's schema spells the type, or "uint64", or "nested".
 std::string declared_type(const arrow::DataType& type);

@@ -10,7 +10,6 @@
 
 #include "cli/load/source.h"
 #include "ingest/bad_input.h"
-#include "ingest/cells.h"
 #include "ingest/column_names.h"
 #include "ingest/json_fields.h"
 #include "os/child_process.h"
@@ -92,14 +91,14 @@ std::string target_of(const Column& column) {
 
 }  // namespace
 
-Result<Input> convert_parquet(int descriptor, const Schema* table) {
+Result<Input> convert_parquet(int descriptor, const Schema* table, bool nan_is_null) {
   const Bytes description = TH_TRY(TH_TRY(Converter::start(descriptor, {}, 0))->read(kMaxRowBytes));
   const std::size_t line_end = description.find('\n');
   double rows = 0;
   if (line_end == Bytes::npos || !absl::SimpleAtod(description.substr(0, line_end), &rows))
     return unreadable("its converter does not describe it");
 
-  Input input{.parquet = true, .numbers_in_text = false};
+  Input input{.parquet = true};
   const auto names = table != nullptr ? std::optional<ColumnNames>(*table) : std::nullopt;
   std::vector<std::string> targets;
   JsonFields parser;
@@ -107,9 +106,9 @@ Result<Input> convert_parquet(int descriptor, const Schema* table) {
     input.declared.emplace(field.name, field.text);
     const std::optional<std::size_t> at = names ? names->find(field.name) : std::nullopt;
     targets.push_back(at ? target_of(table->columns[*at]) : names ? "unread" : "unknown");
-    if (at && field.text == "string" && takes_doubtful_numbers(table->columns[*at])) input.numbers_in_text = true;
   }
   if (targets.empty()) return unreadable("it has no columns");
+  targets.emplace_back(nan_is_null ? "nan-is-null" : "nan-is-nan");
   input.source = TH_TRY(Converter::start(descriptor, std::move(targets), rows));
   return input;
 }

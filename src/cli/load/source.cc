@@ -18,6 +18,8 @@ class FileSource final : public Source {
   explicit FileSource(Descriptor file) : file_(std::move(file)) {
     if (struct stat status{}; fstat(file_.get(), &status) == 0 && S_ISREG(status.st_mode)) size_bytes_ = status.st_size;
   }
+  FileSource(Descriptor file, std::int64_t size_bytes)
+      : file_(std::move(file)), size_bytes_(size_bytes), only_start_(true) {}
 
   // The first bytes, which will be read again.
   Result<std::string_view> peek(std::size_t size) { return peeked_ = TH_TRY(read(size)); }
@@ -29,7 +31,10 @@ class FileSource final : public Source {
       peeked_.erase(0, size);
       return size;
     }
-    const ssize_t size = TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size()));
+    if (only_start_)
+      buffer = buffer.first(std::min(buffer.size(), static_cast<std::size_t>(size_bytes_ - read_bytes_)));
+    const ssize_t size = TEMP_FAILURE_RETRY(only_start_ ? pread(file_.get(), buffer.data(), buffer.size(), read_bytes_)
+                                                        : ::read(file_.get(), buffer.data(), buffer.size()));
     if (size < 0) return system_failure("read", "it", errno);
     read_bytes_ += size;
     return static_cast<std::size_t>(size);
@@ -45,7 +50,21 @@ class FileSource final : public Source {
   Bytes peeked_;
   std::int64_t size_bytes_ = 0;
   std::int64_t read_bytes_ = 0;
+  bool only_start_ = false;
 };
+
+Result<Input> unwrap(std::unique_ptr<FileSource> file, const std::string& path, const Schema* table, bool nan_is_null) {
+  const std::string_view start = TH_TRY(file->peek(5));
+  if (start.starts_with("\x1f\x8b")) return Input{gunzip(std::move(file)), true};
+  // pzstd starts with a skippable frame.
+  if (start.starts_with("\x28\xb5\x2f\xfd") || start.starts_with("\x50\x2a\x4d\x18"))
+    return Input{unzstd(std::move(file)), true};
+  if (start.starts_with("PARE") && path.ends_with(".parquet"))
+    return fail(Code::bad_request, "encrypted", "this Parquet file is encrypted; write it again without encryption");
+  if (start != "PAR1\x15") return Input{std::move(file)};
+  if (!file->seekable()) return fail(Code::bad_request, "usage", "Parquet cannot be read from a pipe; name the file");
+  return convert_parquet(file->descriptor(), table, nan_is_null);
+}
 
 }  // namespace
 
@@ -62,21 +81,19 @@ Result<Bytes> Source::read(std::size_t size) {
   return bytes;
 }
 
-Result<Input> open_input(const std::string& path, const Schema* table) {
-  Descriptor descriptor(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
-                                    : open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!descriptor) return system_failure("open", "it", errno);
-  auto file = std::make_unique<FileSource>(std::move(descriptor));
-  const std::string_view start = TH_TRY(file->peek(5));
-  if (start.starts_with("\x1f\x8b")) return Input{gunzip(std::move(file))};
-  // pzstd starts with a skippable frame.
-  if (start.starts_with("\x28\xb5\x2f\xfd") || start.starts_with("\x50\x2a\x4d\x18"))
-    return Input{unzstd(std::move(file))};
-  if (start.starts_with("PARE") && path.ends_with(".parquet"))
-    return fail(Code::bad_request, "encrypted", "this Parquet file is encrypted; write it again without encryption");
-  if (start != "PAR1\x15") return Input{std::move(file)};
-  if (!file->seekable()) return fail(Code::bad_request, "usage", "Parquet cannot be read from a pipe; name the file");
-  return convert_parquet(file->descriptor(), table);
+Result<Descriptor> open_path(const std::string& path) {
+  Descriptor file(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return system_failure("open", "it", errno);
+  return file;
+}
+
+Result<Input> open_input(const std::string& path, const Schema* table, bool nan_is_null) {
+  return unwrap(std::make_unique<FileSource>(TH_TRY(open_path(path))), path, table, nan_is_null);
+}
+
+Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
+                         bool nan_is_null) {
+  return unwrap(std::make_unique<FileSource>(std::move(file), size_bytes), path, table, nan_is_null);
 }
 
 Format guess_format(const std::string& path, std::string_view start) {

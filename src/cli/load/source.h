@@ -6,6 +6,7 @@
 
 #include "ingest/propose_schema.h"
 #include "ingest/read_options.h"
+#include "os/posix_files.h"
 
 namespace th::load {
 
@@ -24,14 +25,18 @@ class Source {
 
 struct Input {
   std::unique_ptr<Source> source;
-  bool parquet = false;         // Then the source gives NDJSON, one line for each row.
-  bool numbers_in_text = true;  // False if the file has no text that a column could read as 1.234 or as 1234.
+  bool packed = false;   // In gzip or zstd.
+  bool parquet = false;  // Then the source gives NDJSON, one line for each row.
   DeclaredTypes declared;
 };
 
 // "-" is standard input. Gzip, zstd and Parquet are known by their first bytes. The table that the rows are for, if
 // there is one, decides which columns of a Parquet file are read, and how a float becomes a decimal.
-Result<Input> open_input(const std::string& path, const Schema* table);
+Result<Input> open_input(const std::string& path, const Schema* table, bool nan_is_null = false);
+// The same for the first bytes of a regular file, wherever its descriptor stands. `path` is only its name.
+Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
+                         bool nan_is_null);
+Result<Descriptor> open_path(const std::string& path);
 
 // By the file's name, or else by how its text starts.
 Format guess_format(const std::string& path, std::string_view start);
@@ -39,6 +44,6 @@ Format guess_format(const std::string& path, std::string_view start);
 std::unique_ptr<Source> gunzip(std::unique_ptr<Source> packed);
 std::unique_ptr<Source> unzstd(std::unique_ptr<Source> packed);
 // Runs tallyhost-parquet on a descriptor that can seek.
-Result<Input> convert_parquet(int descriptor, const Schema* table);
+Result<Input> convert_parquet(int descriptor, const Schema* table, bool nan_is_null);
 
 }  // namespace th::load

@@ -18,6 +18,13 @@ class Unpacker : public Source {
       if (input_.empty()) input_ = held_ = TH_TRY(packed_->read(256_KiB));
       const bool ended = input_.empty();
       if (ended && frame_ended_) return 0;
+      // Tapes and some archivers pad a file with zeros, with which no frame starts.
+      if (frame_ended_ && input_.front() == '\0') {
+        input_.remove_prefix(std::min(input_.find_first_not_of('\0'), input_.size()));
+        padded_ = true;
+        continue;
+      }
+      if (padded_) return damaged("it has zeros between its parts");
       const Step step = TH_TRY(unpack(input_, buffer));
       input_.remove_prefix(step.taken);
       frame_ended_ = step.frame_ended;
@@ -46,6 +53,7 @@ class Unpacker : public Source {
   Bytes held_;
   std::string_view input_;
   bool frame_ended_ = false;
+  bool padded_ = false;
 };
 
 class Gunzip final : public Unpacker {

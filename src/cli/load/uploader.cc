@@ -2,12 +2,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/settling.h"
+
 namespace th::load {
 namespace {
 
 constexpr Duration kPatience = 3min;
 
 Result<std::map<std::string, std::uint64_t>> send(Client& client, HttpRequest request) {
+  const Settling settling;
   const HttpResponse response = TH_TRY(client.send_retrying(std::move(request), kPatience));
   try {
     return nlohmann::json::parse(response.body).get<std::map<std::string, std::uint64_t>>();
@@ -19,7 +22,10 @@ Result<std::map<std::string, std::uint64_t>> send(Client& client, HttpRequest re
 }  // namespace
 
 Uploader::Uploader(std::vector<Client> clients) : clients_(std::move(clients)) {
-  for (Client& client : clients_) threads_.emplace_back([this, &client] { work(client); });
+  for (Client& client : clients_) {
+    client.outlast_restarts();
+    threads_.emplace_back([this, &client] { work(client); });
+  }
 }
 
 bool Uploader::add(Upload upload) {
@@ -31,6 +37,12 @@ bool Uploader::add(Upload upload) {
   return true;
 }
 
+bool Uploader::settle() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return (!waiting_ && stored_ == taken_) || !failures_.empty(); });
+  return failures_.empty();
+}
+
 std::optional<Failure> Uploader::finish() {
   {
     const std::scoped_lock lock(mutex_);
@@ -38,7 +50,10 @@ std::optional<Failure> Uploader::finish() {
   }
   changed_.notify_all();
   threads_.clear();
-  return failures_.empty() ? std::nullopt : std::optional(failures_.begin()->second);
+  if (failures_.empty()) return std::nullopt;
+  auto& [number, first] = *failures_.begin();
+  first.overtaken = number + 1 < taken_;
+  return first;
 }
 
 Totals Uploader::totals() const {
@@ -65,6 +80,8 @@ void Uploader::work(Client& client) {
     }
     for (const auto& [name, count] : *counts) totals_.counts[name] += count;
     totals_.share += upload.share;
+    ++stored_;
+    changed_.notify_all();
   }
 }
 

@@ -26,6 +26,7 @@ struct Failure {
   std::string file;
   bool parquet = false;
   Error error;
+  bool overtaken = false;  // A later request was sent too.
 };
 
 // Sends requests from one thread for each client, retrying, and stops at the first that fails. At most one waits.
@@ -36,6 +37,8 @@ class Uploader {
 
   // Waits for room. False once a request has failed.
   bool add(Upload upload);
+  // Waits for all that were added, and lets more follow. False once a request has failed.
+  bool settle();
   // Waits for all that were added. Of those that failed, gives the one that was added first.
   std::optional<Failure> finish();
   // Safe from any thread.
@@ -49,6 +52,7 @@ class Uploader {
   std::condition_variable changed_;
   std::optional<Upload> waiting_;
   std::uint64_t taken_ = 0;
+  std::uint64_t stored_ = 0;
   bool closed_ = false;
   Totals totals_;
   std::map<std::uint64_t, Failure> failures_;

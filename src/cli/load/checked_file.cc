@@ -1,0 +1,131 @@
+#include "cli/load/checked_file.h"
+
+#include <deque>
+#include <future>
+
+#include "base/hash.h"
+#include "os/time_zones.h"
+
+namespace th::load {
+namespace {
+
+// A core reads about as many rows a second as a small cluster stores.
+constexpr std::size_t kPiecesAtOnce = 4;
+
+Result<Bytes> read_start(Input& input, std::size_t size_bytes) {
+  Bytes start = TH_TRY(input.source->read(size_bytes));
+  return input.parquet && start.empty() ? "[]" : start;
+}
+
+std::unexpected<Error> changed() {
+  return fail(Code::failed, "changed", "it has changed since it was checked, other than by growing");
+}
+
+}  // namespace
+
+Format Reading::format_of(const std::string& path, const Input& input, std::string_view start) const {
+  if (input.parquet || format == "json") return Format::json;
+  return format.empty() ? guess_format(path, start) : Format::csv;
+}
+
+Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& reading, const std::string& path) {
+  Result<Snapshot> snapshot = Snapshot::take(path);
+  if (!snapshot) return explain(path, false, snapshot.error());
+  CheckedFile file(schema, reading, *std::move(snapshot));
+  if (const Result<> surveyed = file.survey(); !surveyed) return explain(path, file.parquet_, surveyed.error());
+  return file;
+}
+
+Result<> CheckedFile::survey() {
+  Input input = TH_TRY(snapshot_.open(schema_, reading_->file.nan_is_null()));
+  parquet_ = input.parquet;
+  packed_ = input.packed;
+  query_ = TH_TRY(reading_->file.query_for(path(), input));
+  options_ = TH_TRY(parse_read_options(query_, find_system_zone));
+  options_.partial_rows = reading_->partial_rows;
+  Bytes start = TH_TRY(read_start(input, reading_->piece_bytes));
+  format_ = reading_->format_of(path(), input, start);
+  whole_.run = start_of_source(options_);
+
+  std::deque<std::future<std::pair<Result<Survey>, std::uint64_t>>> surveys;
+  Result<> bad_piece;
+  const auto take_until = [&](std::size_t left) {
+    for (; surveys.size() > left && bad_piece; surveys.pop_front()) {
+      const auto [survey, sum] = surveys.front().get();
+      if (survey) {
+        add(*survey, sum);
+      } else {
+        bad_piece = std::unexpected(survey.error());
+      }
+    }
+    return bad_piece;
+  };
+  const Result<> was_cut = cut(input, std::move(start), [&](Piece piece) {
+    surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)] {
+      ReadOptions options = options_;
+      options.skipped_lines = piece.skipped_lines;
+      return std::pair(survey_rows(*schema_, format_, options, piece.body), checksum(piece.body));
+    }));
+    return take_until(kPiecesAtOnce - 1);
+  });
+  if (!was_cut && was_cut.error().reason == "damaged") return was_cut;  // It explains any bad row.
+  TH_TRY(take_until(0));
+  TH_TRY(was_cut);
+  TH_TRY(reading_->file.allow_from_folders(whole_.from_folders));
+  return whole_.verdict();
+}
+
+void CheckedFile::add(const Survey& survey, std::uint64_t checksum) {
+  Query& query = pieces_.emplace_back(Checked{checksum}).query;
+  if (numbering_columns(*schema_) && whole_.run.rows > 0)
+    query = {{"skipped_rows", std::to_string(whole_.run.rows)}, {"skipped_digest", std::to_string(whole_.run.digest)}};
+  // The file as a whole allows that reading, which the piece alone may not show.
+  if (!survey.spelling.marks.first_doubt) query["decimal_mark"] = "point";
+  if (options_.timezone) query["sum_of_times"] = std::to_string(survey.sum_of_times);
+  whole_.append(survey);
+}
+
+Result<> CheckedFile::send(Send send) const {
+  const auto send_all = [&]() -> Result<> {
+    Input input = TH_TRY(snapshot_.open(schema_, reading_->file.nan_is_null()));
+    std::size_t sent = 0;
+    TH_TRY(cut(input, TH_TRY(read_start(input, reading_->piece_bytes)), [&](Piece piece) -> Result<> {
+      if (sent == pieces_.size() || checksum(piece.body) != pieces_[sent].checksum) return changed();
+      Query query = pieces_[sent++].query;
+      query.insert(query_.begin(), query_.end());
+      query["skipped_lines"] = std::to_string(piece.skipped_lines);
+      return send(std::move(piece.body), std::move(query));
+    }));
+    return sent == pieces_.size() ? Result<>() : changed();
+  };
+  const Result<> sent = send_all();
+  return sent ? sent : explain(path(), parquet_, sent.error());
+}
+
+Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const {
+  const std::size_t size_bytes = reading_->piece_bytes;
+  Cutter cutter(*schema_, format_, options_);
+  Bytes bytes = std::move(start);
+  for (; bytes.size() == size_bytes; bytes = TH_TRY(input.source->read(size_bytes))) {
+    if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(take(*std::move(piece)));
+  }
+  Piece last = cutter.finish(bytes);
+  TH_TRY(settle_last_line(last));
+  return take(std::move(last));
+}
+
+// Half of 1252 is a number too. Where rows are numbered it would stay for good, beside the whole row.
+Result<> CheckedFile::settle_last_line(Piece& last) const {
+  const std::size_t end = last.body.find_last_of("\r\n");
+  if (format_ != Format::csv || end == Bytes::npos || end + 1 == last.body.size()) return {};
+  if (reading_->last_line == "skip") last.body.resize(end + 1);
+  const bool numbered = numbering_columns(*schema_) && !options_.partial_rows;
+  if (!reading_->last_line.empty() || packed_ || last.body.ends_with('"') ||
+      !(snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately())))
+    return {};
+  return fail(Code::bad_request, "ambiguous",
+              "its last line has no line end, and its writer may not have finished it; set last_line=skip to leave it "
+              "for a later load, or last_line=whole");
+}
+
+}  // namespace th::load

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "cli/load/file_options.h"
+#include "cli/load/snapshot.h"
+#include "ingest/cutter.h"
+#include "ingest/read_rows.h"
+
+namespace th::load {
+
+// How all files of a load are read.
+struct Reading {
+  FileOptions file;
+  std::string format;     // Empty, "csv" or "json".
+  std::string last_line;  // Empty, "whole" or "skip": for one without a line end.
+  bool partial_rows = false;
+  std::size_t piece_bytes = 0;
+
+  Format format_of(const std::string& path, const Input& input, std::string_view start) const;
+};
+
+// A file that has been read through as the nodes will read it, and has no row that they would refuse for its text.
+// Nothing is sent before all files are checked, since the option that a refusal names may also change earlier rows, and
+// a compressed file shows damage only at its end. Errors name the file. One thread.
+class CheckedFile {
+ public:
+  // The schema and the reading outlive it.
+  static Result<CheckedFile> check(const Schema& schema, const Reading& reading, const std::string& path);
+
+  // Reads the file again, and gives each piece with the options that make a node read it as a part of the whole.
+  using Send = Fn<Result<>(Bytes body, Query query)>;
+  Result<> send(Send send) const;
+
+  const std::string& path() const { return snapshot_.path(); }
+  bool parquet() const { return parquet_; }
+  Format format() const { return format_; }
+  std::size_t pieces() const { return pieces_.size(); }
+  std::uint64_t title_lines() const { return whole_.spelling.title_lines; }
+
+ private:
+  struct Checked {
+    std::uint64_t checksum = 0;
+    Query query;
+  };
+
+  CheckedFile(const Schema& schema, const Reading& reading, Snapshot snapshot)
+      : schema_(&schema), reading_(&reading), snapshot_(std::move(snapshot)) {}
+  Result<> survey();
+  void add(const Survey& survey, std::uint64_t checksum);
+  Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const;
+  Result<> settle_last_line(Piece& last) const;
+
+  const Schema* schema_;
+  const Reading* reading_;
+  Snapshot snapshot_;
+  bool parquet_ = false;
+  bool packed_ = false;
+  Format format_ = Format::csv;
+  Query query_;
+  ReadOptions options_;
+  Survey whole_;
+  std::vector<Checked> pieces_;
+};
+
+}  // namespace th::load

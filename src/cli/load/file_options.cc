@@ -1,0 +1,54 @@
+#include "cli/load/file_options.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "cli/commands.h"
+#include "cli/load/lake_tables.h"
+
+namespace th::load {
+void FileOptions::add_flags(CLI::App& command) {
+  add_read_options(command, read);
+  command.add_option("--folders", folders, "Whether a folder such as country=DE/ gives a column that the file lacks")
+      ->check(CLI::IsMember({"columns", "ignore"}))
+      ->group("Reading");
+  command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
+      ->group("Reading");
+}
+
+Result<Query> FileOptions::query_for(const std::string& path, const Input& input) const {
+  if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
+  Query query = read;
+  if (input.parquet && nan_is_null()) query.erase("null");  // The converter applies it to floats, and to no text.
+  if (folders != "ignore" && !folder_values(path).empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
+  return query;
+}
+
+Result<> FileOptions::allow_from_folders(const std::string& column) const {
+  if (column.empty() || folders == "columns") return {};
+  return fail(Code::bad_request, "ambiguous",
+              "its path names the column {}, which the file lacks; set folders=columns to store that value, or "
+              "folders=ignore",
+              column);
+}
+
+std::string flag_of(const std::string& option) { return "--" + absl::StrReplaceAll(option, {{"_", "-"}}); }
+
+std::unexpected<Error> explain(const std::string& path, bool parquet, Error error) {
+  std::string& detail = error.detail;
+  // What stands before the advice may quote the file.
+  const std::size_t quote = detail.rfind("' ");
+  if (const std::size_t set = detail.find("et ", quote == std::string::npos ? 0 : quote); set != std::string::npos) {
+    std::string advice = detail.substr(set);
+    const auto spell = [&advice](const char* name) {
+      absl::StrReplaceAll({{fmt::format(" {}=", name), fmt::format(" {}=", flag_of(name))}}, &advice);
+    };
+    for (const char* name : {"on_conflict", "folders", "last_line"}) spell(name);
+    for (const ReadOptionName& option : read_option_names()) spell(option.name);
+    detail.replace(set, std::string::npos,
+                   absl::StrReplaceAll(advice, {{"--null= ", "--null '' "}, {R"(--null="")", R"(--null='""')"}}));
+  }
+  if (parquet && detail.starts_with("line ")) detail.replace(0, 4, "row");
+  return fail(error.code, error.reason, "{}: {}", path == "-" ? "standard input" : path, detail);
+}
+
+}  // namespace th::load

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "cli/load/source.h"
+
+namespace th::load {
+
+// The options of a request, as its query names them.
+using Query = std::map<std::string, std::string>;
+
+// How the commands that send files read them.
+struct FileOptions {
+  Query read;
+  std::string folders;  // Empty, "columns" or "ignore".
+  bool live_files = false;
+
+  void add_flags(CLI::App& command);
+  bool any() const { return !read.empty() || !folders.empty() || live_files; }
+  bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
+
+  // The options for one file. It refuses a Parquet file of a table that also keeps its deleted rows in such files.
+  Result<Query> query_for(const std::string& path, const Input& input) const;
+  // Refuses to take the named column from a file's path unasked. An empty name passes.
+  Result<> allow_from_folders(const std::string& column) const;
+};
+
+std::string flag_of(const std::string& option);
+// Names the file, and spells the options that the advice names as flags.
+std::unexpected<Error> explain(const std::string& path, bool parquet, Error error);
+
+}  // namespace th::load

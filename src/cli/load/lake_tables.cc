@@ -1,0 +1,73 @@
+#include "cli/load/lake_tables.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+namespace th::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_iceberg_metadata(const fs::path& folder) {
+  std::error_code ignored;
+  return std::ranges::any_of(
+      fs::directory_iterator(folder / "metadata", ignored),
+      [](const fs::directory_entry& entry) { return entry.path().string().ends_with(".metadata.json"); });
+}
+
+// The names of the files that the log's commits have added whole, and not removed. A writer makes each name unique.
+std::set<std::string> live_in_delta(const fs::path& log) {
+  std::error_code ignored;
+  std::set<fs::path> commits;
+  for (const fs::directory_entry& entry : fs::directory_iterator(log, ignored)) {
+    if (entry.path().extension() == ".json") commits.insert(entry.path());
+  }
+  std::set<std::string> live;
+  for (const fs::path& commit : commits) {
+    std::ifstream lines(commit);
+    if (!lines) return {};
+    for (std::string line; std::getline(lines, line);) {
+      const auto action = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+      if (!action.is_object()) return {};
+      for (const std::string kind : {"add", "remove"}) {
+        if (!action.contains(kind) || !action[kind].is_object()) continue;
+        const std::string name = fs::path(action[kind].value("path", "")).filename();
+        live.erase(name);
+        if (kind == "add" && action[kind].value("deletionVector", nlohmann::json()).is_null()) live.insert(name);
+      }
+    }
+  }
+  return live;
+}
+
+bool may_be_dead(const fs::path& file, const fs::path& inner) {
+  std::error_code ignored;
+  const fs::path folder = inner.parent_path();
+  if (const fs::path log = folder / "_delta_log"; fs::exists(log, ignored)) {
+    static std::map<fs::path, std::set<std::string>> live;
+    if (!live.contains(log)) live[log] = live_in_delta(log);
+    return !live[log].contains(file.filename());
+  }
+  return fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder));
+}
+
+}  // namespace
+
+Result<> check_live(const std::string& path) {
+  std::error_code ignored;
+  const fs::path file = fs::weakly_canonical(path, ignored);
+  for (fs::path inner = file; inner.has_relative_path(); inner = inner.parent_path()) {
+    if (!may_be_dead(file, inner)) continue;
+    return fail(Code::bad_request, "lake_table",
+                "{} is a Delta, Hudi or Iceberg table, and this file may hold rows that were deleted or replaced; "
+                "export the table to plain files, or give --live-files if these hold only its present rows",
+                inner.parent_path().string());
+  }
+  return {};
+}
+
+}  // namespace th::load

@@ -1,0 +1,74 @@
+#include "cli/load/snapshot.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <ctime>
+
+namespace th::load {
+namespace {
+
+constexpr std::int64_t kWritersBlockBytes = 4096;
+constexpr std::time_t kLatelyS = 600;
+
+Result<Descriptor> spool(const Descriptor& pipe) {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
+  const auto failure = [&folder](int number) {
+    return system_failure("keep its rows, until all are read, in TMPDIR", folder, number);
+  };
+  if (error) return failure(error.value());
+  std::string name = folder / "tallyhost-load-XXXXXX";
+  Descriptor kept(mkostemp(name.data(), O_CLOEXEC));
+  if (!kept || unlink(name.c_str()) != 0) return failure(errno);
+  for (Bytes buffer(1_MiB, '\0');;) {
+    const ssize_t size = TEMP_FAILURE_RETRY(read(pipe.get(), buffer.data(), buffer.size()));
+    if (size < 0) return system_failure("read", "it", errno);
+    if (size == 0) return kept;
+    for (std::string_view rest(buffer.data(), static_cast<std::size_t>(size)); !rest.empty();) {
+      const ssize_t written = TEMP_FAILURE_RETRY(write(kept.get(), rest.data(), rest.size()));
+      if (written < 0) return failure(errno);
+      rest.remove_prefix(static_cast<std::size_t>(written));
+    }
+  }
+}
+
+// The kernel grants the file's owner a lease only while nobody has it open for writing.
+bool has_writer(const Descriptor& file) {
+  fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that comes meanwhile sends this, which is ignored.
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN;
+  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+}  // namespace
+
+Result<Snapshot> Snapshot::take(const std::string& path) {
+  Snapshot taken;
+  taken.path_ = path;
+  Descriptor file = TH_TRY(open_path(path));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
+  if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
+    taken.unfinished_ = has_writer(file);
+    if (path == "-") taken.kept_ = std::move(file);
+  } else {
+    taken.kept_ = TH_TRY(spool(file));
+    if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);
+  }
+  taken.size_bytes_ = status.st_size;
+  taken.unfinished_ = taken.unfinished_ || status.st_size % kWritersBlockBytes == 0;
+  taken.changed_lately_ = std::time(nullptr) - status.st_mtime < kLatelyS;
+  return taken;
+}
+
+Result<Input> Snapshot::open(const Schema* table, bool nan_is_null) const {
+  Descriptor file = kept_ ? Descriptor(fcntl(kept_.get(), F_DUPFD_CLOEXEC, 0)) : TH_TRY(open_path(path_));
+  if (!file) return system_failure("open", "it", errno);
+  return open_start(std::move(file), size_bytes_, path_, table, nan_is_null);
+}
+
+}  // namespace th::load

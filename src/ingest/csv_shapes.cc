@@ -1,0 +1,127 @@
+#include "ingest/csv_shapes.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <bitset>
+
+#include "ingest/bad_input.h"
+#include "ingest/cells.h"
+#include "ingest/numbers.h"
+
+namespace th {
+namespace {
+
+// A number or a time counts even if it needs an option, or has too many digits.
+bool looks_like_value(const Column& column, std::string_view text, const ReadOptions& options) {
+  const Result<Value> value = CellReader(options).read(column, text);
+  if (value || value.error().reason == "ambiguous") return true;
+  return column.type == ColumnType::timestamp ? absl::ascii_isdigit(static_cast<unsigned char>(text.front()))
+                                              : parse_numeral(text, 0).has_value();
+}
+
+}  // namespace
+
+CsvShapes::CsvShapes(const Schema& schema, const ReadOptions& options, const CsvHeader& header)
+    : schema_(schema), options_(options), header_(header), names_(schema) {
+  for (const std::optional<std::size_t> column : header.columns) {
+    if (!column) continue;
+    ++named_;
+    only_text_ = only_text_ && schema.columns[*column].type == ColumnType::string;
+  }
+}
+
+CsvShapes::Fit CsvShapes::fit_of(std::span<const CsvField> fields) const {
+  Fit fit;
+  for (std::size_t at = 0; at < std::min(fields.size(), header_.columns.size()); ++at) {
+    const std::optional<std::size_t> position = header_.columns[at];
+    if (!position) continue;
+    const Column& column = schema_.columns[*position];
+    const std::string_view text = trimmed(fields[at].text);
+    fit.filled += text.empty() ? 0 : 1;
+    if (column.type == ColumnType::string) continue;
+    if (text.empty() || text == options_.null_text || usually_means_null(text)) {
+      fit.lacks_value = fit.lacks_value || !column.nullable;
+    } else {
+      ++(looks_like_value(column, text, options_) ? fit.fitting : fit.misfitting);
+    }
+  }
+  return fit;
+}
+
+std::size_t CsvShapes::count_names(std::span<const CsvField> fields) const {
+  std::bitset<kMaxColumns> named;
+  for (const CsvField& field : fields) {
+    std::string_view text = field.text;
+    if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+    if (text.size() > 1 && text.starts_with('"') && text.ends_with('"')) text = text.substr(1, text.size() - 2);
+    if (const std::optional<std::size_t> column = names_.find(text)) {
+      named.set(*column);
+    } else if (named.none() && &field == fields.data() && header_.columns.front() && named_ == fields.size()) {
+      return 0;  // Spares nearly every row the rest.
+    }
+  }
+  return named.count();
+}
+
+bool CsvShapes::is_row_above(std::span<const CsvField> fields) const {
+  const Fit fit = fit_of(fields);
+  if (fit.fitting > 1 && fit.fitting > fit.misfitting) return true;
+  if (fields.size() != header_.columns.size())
+    return fields.size() > 1 && fields.size() + 1 >= header_.columns.size() && fit.fitting > 0 && fit.misfitting == 0;
+  if (fit.misfitting == 0) return !fit.lacks_value || (fit.fitting > 0 && fit.filled + 1 >= named_);
+  // A title that a spreadsheet has padded has empty fields, and a row with a bad value has few or none.
+  return fit.filled > 1 && !fit.lacks_value && (fit.fitting > 0 || (fit.misfitting == 1 && fit.filled == named_));
+}
+
+Result<std::uint64_t> CsvShapes::check_title(std::string_view title) const {
+  std::uint64_t with_text = 0;
+  std::uint64_t line = 1;
+  for (std::size_t start = 0; start < title.size(); start = next_line_start(title, start), ++line) {
+    for (const char delimiter : kDelimiters) {
+      CsvRecords records(title.substr(start), delimiter, options_.quotes, line);
+      if (!records.next()) {
+        records = CsvRecords(title.substr(start), delimiter, Quotes::text, line);
+        if (!records.next()) continue;
+      }
+      if (records.empty()) continue;
+      const bool own = delimiter == header_.delimiter;
+      with_text += own ? 1 : 0;
+      if (count_names(records.fields()) > 1)
+        return at_place(line, "", bad_value("another header stands above the header; load each part by itself"));
+      if ((own || records.fields().size() > 1) && is_row_above(records.fields())) {
+        return at_place(line, "",
+                        bad_value("a row stands above the header; move the header to the top, or if this line is a "
+                                  "title, remove it"));
+      }
+    }
+  }
+  return with_text;
+}
+
+// An address of two lines has neither the header's width in both, nor values of the right types in its second.
+Result<> CsvShapes::check_lines(std::string_view record, std::uint64_t line) const {
+  if (options_.quotes != Quotes::unknown || header_.columns.size() == 1) return {};
+  CsvRecords lines(record, header_.delimiter, Quotes::text, line);
+  const auto as_wide = [&] { return lines.fields().size() == header_.columns.size(); };
+  if (!lines.next() || !as_wide()) return {};
+  bool has_row = false;
+  bool ends_as_wide = false;
+  while (lines.next().value_or(false)) {
+    ends_as_wide = as_wide();
+    if (has_row || !ends_as_wide) continue;
+    const Fit fit = fit_of(lines.fields());
+    has_row = fit.misfitting == 0 && !fit.lacks_value;
+  }
+  return has_row && ends_as_wide ? Result<>(swallowed_rows(line, lines.line())) : Result<>();
+}
+
+// With other types, a name is no value and is refused as such.
+bool CsvShapes::is_header(const CsvRecords& records) const {
+  if (!only_text_) return false;
+  if (header_.columns.size() > 1) return named_ > 1 && count_names(records.fields()) >= named_;
+  const std::optional<std::size_t> column = header_.columns.front();
+  return column && !records.fields().front().quoted && records.fields().front().text == schema_.columns[*column].name;
+}
+
+}  // namespace th

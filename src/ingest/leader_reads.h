@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+
+#include "base/limits.h"
+#include "cluster/cluster.h"
+#include "partition/partition.h"
+
+namespace th {
+
+// Has a partition's leader read its rows behind a fence, so that it sees every write that was acknowledged before.
+// Loop thread only.
+//
+// A Request has `partition()`. Its Reply has `leader`, and `served()`, which is false if it only says whom to ask.
+template <class Request>
+class LeaderReads {
+ public:
+  using Reply = Request::Reply;
+  // Runs on Pool::storage.
+  using Read = Result<Reply> (*)(const PartitionVersion& version, const Request& request, LeaderHint leader);
+
+  // A leader that is silent for `patience` is asked anew.
+  LeaderReads(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Duration patience, Read read)
+      : env_(env), replicas_(replicas), cluster_(cluster), patience_(patience), read_(read) {
+    detour::serve<Request>(bus, [this](NodeId /*from*/, Request request, Done<Reply> done) {
+      serve(std::move(request), std::move(done));
+    });
+  }
+
+  void ask(Request request, Instant deadline, Done<Reply> done) {
+    const GroupId group = group_of(request.partition());
+    const Duration left = deadline - env_.loop.now();
+    if (left <= 0s)
+      return done(
+          fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition()));
+    cluster_.router().ask_leader(
+        group, request, std::min(left, patience_),
+        Done<Reply>([this, request, group, deadline, done = std::move(done)](Result<Reply> reply) mutable {
+          if (reply ? reply->served() : !reply.error().retryable()) return done(std::move(reply));
+          if (reply) cluster_.router().learn(group, reply->leader);
+          cluster_.router().doubt(group);
+          env_.loop.start_timer(kRetryGap,
+                                [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
+                                  ask(std::move(request), deadline, std::move(done));
+                                });
+        }));
+  }
+
+ private:
+  static constexpr unsigned kMostServed = 16;
+  static constexpr Duration kRetryGap = 25ms;
+
+  void serve(Request request, Done<Reply> done) {
+    if (serving_ == kMostServed) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
+    ++serving_;
+    const GroupId group = group_of(request.partition());
+    Done<Reply> answer = [this, done = std::move(done)](Result<Reply> reply) mutable {
+      --serving_;
+      done(std::move(reply));
+    };
+    replicas_.fence(
+        {group}, env_.limits.fence_patience,
+        [this, group, request = std::move(request), answer = std::move(answer)](std::vector<Fenced> fenced) mutable {
+          const LeaderHint hint = fenced.front().hint;
+          const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
+          const auto version = partition ? partition->version() : nullptr;
+          // A replica that is being repaired may have gone back since the fence.
+          if (!fenced.front().passed || !version || version->index() < fenced.front().index)
+            return answer(Reply{.leader = hint});
+          offload(
+              env_, Pool::storage,
+              [read = read_, version, hint, request = std::move(request)]() -> Result<Reply> {
+                Result<Reply> reply = read(*version, request, hint);
+                // A replica that finds damage hands over its group, and the next leader is asked.
+                if (!reply && reply.error().code == Code::corrupt) return Reply{.leader = hint};
+                return reply;
+              },
+              std::move(answer));
+        });
+  }
+
+  Env& env_;
+  Replicas& replicas_;
+  Cluster& cluster_;
+  Duration patience_;
+  Read read_;
+  unsigned serving_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "ingest/read_rows.h"
+
+namespace th {
+
+// One row that was numbered by its content, and the digest of the rows before it.
+struct Link {
+  std::uint64_t row = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t digest_before = 0;
+};
+
+// The rows of one body that were numbered by their content, and which of them a table holds. It does no I/O.
+//
+// Two files that start alike get the same keys for those rows. Say that a table holds `coffee, coffee, tea`. Of the
+// file `coffee, coffee, cake`, the first two rows seem to be stored. The stored third row shows that they are another
+// file's: it follows them, and is not cake. Such a place is a fork. If nothing followed them, the file would have
+// grown.
+class Lineage {
+ public:
+  // The rows of one partition that are looked for.
+  struct Sought {
+    abi::Values keys;  // Sorted and distinct, after finish().
+    std::vector<std::uint64_t> digests;
+  };
+
+  // With `altered`, it also looks for the rows under the digests that they had before the table gained columns.
+  void add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
+  void finish();
+
+  bool empty() const { return links_.empty(); }
+  std::size_t size_bytes() const;
+  std::uint64_t first_row() const { return links_.front().row; }
+  std::uint64_t last_row() const { return links_.back().row; }
+  std::map<PartitionId, Sought> take_sought() { return std::exchange(sought_, {}); }
+
+  // Takes the digests that were found. Refuses rows that are stored under those of fewer columns.
+  Result<> note_stored(std::vector<std::uint64_t> digests);
+  // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
+  std::vector<Link> places_to_check(bool deleting) const;
+
+ private:
+  struct Older {
+    Link link;
+    std::uint64_t digest = 0;
+    std::string last_column;
+  };
+
+  void seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions);
+  void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, std::uint32_t partitions);
+  bool is_stored(std::uint64_t digest) const;
+
+  std::vector<Link> links_;
+  std::map<PartitionId, Sought> sought_;
+  std::size_t sought_bytes_ = 0;
+  std::vector<Older> older_;
+  std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
+  std::vector<std::uint64_t> stored_;    // Sorted.
+};
+
+}  // namespace th

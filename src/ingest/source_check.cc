@@ -1,0 +1,124 @@
+#include "ingest/source_check.h"
+
+#include <algorithm>
+
+#include "ingest/stored_rows.h"
+
+namespace th {
+namespace {
+
+constexpr unsigned kAskedAtOnce = 8;
+
+std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
+
+Result<Numbered> find(const PartitionVersion& version, const FindNumbered& request, LeaderHint leader) {
+  const Schema& schema = *TH_TRY(stored_schema(version, request.table));
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  if (!numbering) return fail(Code::bad_request, "not_numbered", "the table does not number its rows");
+  const ColumnId row_column = schema.columns[numbering->row].id;
+  ScanSpec spec{.table = request.table,
+                .filters = {{row_column, abi::Compare::ge, std::vector{request.first_row}},
+                            {row_column, abi::Compare::le, std::vector{request.last_row}}}};
+  Numbered found{leader, true};
+  if (request.places.empty()) {
+    TH_TRY(check_values(*schema.find(schema.partition_by), request.sought.keys));
+    spec.columns = {schema.columns[numbering->digest].id};
+    TH_TRY(visit_stored_rows(version, spec, &request.sought.keys, [&](std::span<const Value> row) {
+      if (std::ranges::binary_search(request.sought.digests, as_count(row[0])))
+        found.digests.push_back(as_count(row[0]));
+      return found.digests.size() < request.sought.digests.size();
+    }));
+    return found;
+  }
+  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
+  TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
+    const std::uint64_t number = as_count(row[numbering->row]);
+    const auto place = std::ranges::lower_bound(request.places, number, {}, &Link::row);
+    if (place != request.places.end() && place->row == number && place->digest != as_count(row[numbering->digest]) &&
+        follows({number - 1, place->digest_before}, schema, row))
+      found.fork = std::max(found.fork, number);
+    return true;
+  }));
+  return found;
+}
+
+}  // namespace
+
+struct SourceCheck::Round {
+  Fn<std::optional<FindNumbered>()> next;
+  Instant deadline;
+  Done<Numbered> done;
+  Result<Numbered> joined;
+  unsigned askers = kAskedAtOnce;
+};
+
+SourceCheck::SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
+    : env_(env), reads_(env, bus, replicas, cluster, env.limits.write_deadline, find) {}
+
+void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting,
+                              Instant deadline, Done<std::uint64_t> done) {
+  const auto spanning = [table](std::uint64_t first, std::uint64_t last) {
+    return FindNumbered{table, {}, static_cast<std::int64_t>(first), static_cast<std::int64_t>(last)};
+  };
+  auto next_lookup = [base = spanning(lineage.first_row(), lineage.last_row()),
+                      sought = lineage.take_sought()]() mutable -> std::optional<FindNumbered> {
+    if (sought.empty()) return std::nullopt;
+    auto first = sought.extract(sought.begin());
+    FindNumbered request = base;
+    request.where = first.key();
+    request.sought = std::move(first.mapped());
+    return request;
+  };
+  auto scan = [this, partitions, spanning, deadline, done = std::move(done)](Result<std::vector<Link>> places) mutable {
+    if (!places) return done(std::unexpected(std::move(places).error()));
+    if (places->empty()) return done(0);
+    FindNumbered request = spanning(places->front().row, places->back().row);
+    request.places = *std::move(places);
+    ask_all(
+        [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
+          if (left == 0) return std::nullopt;
+          request.where = PartitionId(--left);
+          return request;
+        },
+        deadline,
+        [done = std::move(done)](Result<Numbered> found) mutable {
+          if (!found) return done(std::unexpected(std::move(found).error()));
+          done(found->fork == 0 ? 0 : found->fork - 1);
+        });
+  };
+  ask_all(std::move(next_lookup), deadline,
+          [this, &lineage, deleting, scan = std::move(scan)](Result<Numbered> found) mutable {
+            offload(
+                env_, Pool::storage,
+                [&lineage, deleting, found = std::move(found)]() mutable -> Result<std::vector<Link>> {
+                  TH_TRY(lineage.note_stored(TH_TRY(std::move(found)).digests));
+                  return lineage.places_to_check(deleting);
+                },
+                std::move(scan));
+          });
+}
+
+void SourceCheck::ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done) {
+  const auto round = std::make_shared<Round>(Round{std::move(next), deadline, std::move(done)});
+  for (unsigned asker = 0; asker < kAskedAtOnce; ++asker) ask_next(round);
+}
+
+void SourceCheck::ask_next(const std::shared_ptr<Round>& round) {
+  std::optional<FindNumbered> request = round->joined ? round->next() : std::nullopt;
+  if (!request) {
+    if (--round->askers == 0) round->done(std::move(round->joined));
+    return;
+  }
+  reads_.ask(*std::move(request), round->deadline, [this, round](Result<Numbered> found) {
+    Result<Numbered>& joined = round->joined;
+    if (joined && found) {
+      joined->digests.insert(joined->digests.end(), found->digests.begin(), found->digests.end());
+      joined->fork = std::max(joined->fork, found->fork);
+    } else if (joined) {
+      joined = std::move(found);
+    }
+    ask_next(round);
+  });
+}
+
+}  // namespace th

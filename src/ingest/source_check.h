@@ -1,0 +1,51 @@
+#pragma once
+
+#include "ingest/leader_reads.h"
+#include "ingest/lineage.h"
+
+namespace th {
+
+struct Numbered {
+  LeaderHint leader;
+  bool read = false;
+  std::vector<std::uint64_t> digests;  // Those that were sought and are stored.
+  std::uint64_t fork = 0;              // The last of the places that has another row, or zero.
+
+  bool served() const { return read; }
+};
+
+// Looks for rows by their digests, or if there are `places`, among all rows for others that stand there.
+struct FindNumbered {
+  static constexpr MessageKind kKind{601, Lane::bulk};
+  using Reply = Numbered;
+  TableId table;
+  PartitionId where;
+  std::int64_t first_row = 0;
+  std::int64_t last_row = 0;
+  Lineage::Sought sought;
+  std::vector<Link> places;
+
+  PartitionId partition() const { return where; }
+};
+
+// Finds out whether rows that were numbered by their content start like those of another stored file; see Lineage.
+// Only a body that is stored in part, or is to be deleted, costs a scan of the table. Loop thread only.
+class SourceCheck {
+ public:
+  SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
+
+  // Gives the number of the last row that is also another file's, or zero. The lineage lasts until then.
+  void find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting, Instant deadline,
+                   Done<std::uint64_t> done);
+
+ private:
+  struct Round;
+  // Asks several partitions at a time, and joins their answers. `next` gives nothing after the last request.
+  void ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done);
+  void ask_next(const std::shared_ptr<Round>& round);
+
+  Env& env_;
+  LeaderReads<FindNumbered> reads_;
+};
+
+}  // namespace th

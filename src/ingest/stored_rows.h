@@ -1,0 +1,14 @@
+#pragma once
+
+#include "partition/partition.h"
+
+namespace th {
+
+// Of a table in one partition. One that has been dropped is Code::not_found.
+Result<const Schema*> stored_schema(const PartitionVersion& version, TableId table);
+
+// Gives `visit` the values of each row in the spec's columns, until it returns false. Null `keys` means all rows.
+Result<> visit_stored_rows(const PartitionVersion& version, const ScanSpec& spec, const abi::Values* keys,
+                           absl::FunctionRef<bool(std::span<const Value>)> visit);
+
+}  // namespace th

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "rows/schema.h"
+
+namespace th {
+
+// Finds a row of totals: one that has the word Total or an empty key, and in some column the sum of the rows above it.
+class TotalsWatch {
+ public:
+  void see(const Schema& schema, std::span<const Value> row, std::uint64_t line);
+  // The same as seeing each row of `next`.
+  void append(const TotalsWatch& next);
+  Result<> verdict() const;
+
+ private:
+  struct Suspect {
+    std::uint64_t line = 0;
+    std::uint64_t rows_above = 0;
+    std::vector<long double> values;
+    std::vector<long double> sums_above;
+  };
+  void keep(Suspect suspect);
+
+  std::uint64_t rows_ = 0;
+  std::vector<long double> sums_;  // By column. They hold 64 bits exactly.
+  std::vector<Suspect> suspects_;  // The first few, and the last.
+};
+
+}  // namespace th

@@ -1,0 +1,152 @@
+"""In a table without a key, two sources are two sets of rows, and the same source again adds nothing."""
+
+import functools
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from small_tables import create, refusal, stored
+
+CSV = {"Content-Type": "text/csv"}
+TILL_A = "k,item\n1,coffee\n1,coffee\n1,tea\n"
+TILL_B = "k,item\n1,coffee\n1,coffee\n1,cake\n"
+
+
+def schema(*more, partition_by="k"):
+    columns = [{"name": "k", "type": "int64"}, {"name": "item", "type": "string"}]
+    columns += [{"name": name, "type": "int64"} for name in ("_row", "_digest")]
+    columns += [{"name": name, "type": "string", "nullable": True} for name in more]
+    key = ["k", "_row", "_digest"]
+    return {"columns": columns, "partition_by": partition_by, "primary_key": key}
+
+
+def write(path, text):
+    path.write_text(text)
+    return path
+
+
+def items(cluster, table):
+    return sorted(row["item"] for row in stored(cluster, table))
+
+
+def post(cluster, table, body, query="", **headers):
+    return cluster.retrying("POST", f"/v1/tables/{table}/rows{query}", body, headers={**CSV, **headers})
+
+
+@pytest.mark.parametrize("partition_by", ["k", "_digest", "_row"])
+def test_a_file_that_starts_like_another_needs_a_source(cluster, tmp_path, partition_by):
+    table = create(cluster, schema(partition_by=partition_by))
+    first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
+    message = refusal(cluster, table, first, second)
+    assert "b.csv: its first 2 rows" in message and "--source=NAME" in message
+    assert cluster.cli("table", "delete", table, "--rows", second, check=False).returncode == 1
+    assert "3 inserted" in cluster.cli("load", table, second, "--source=b").stdout
+    assert "0 inserted, 3 already" in cluster.cli("load", table, second, "--source=b").stdout
+    assert "1 inserted, 3 already" in cluster.cli("load", table, write(first, TILL_A + "1,bun\n")).stdout
+    assert "4 deleted" in cluster.cli("table", "delete", table, "--rows", first).stdout
+    assert "3 deleted" in cluster.cli("table", "delete", table, "--rows", second, "--source=b").stdout
+
+
+@pytest.mark.parametrize("shared", [2096, 2097, 3000])
+def test_files_may_part_in_any_piece_or_between_two(cluster, tmp_path, shared):
+    table = create(cluster, schema())
+    lines = ["k,item\n", *[f"1,{'x' * 3997}\n"] * 5000]  # The first piece has 2,097 of these.
+    cluster.cli("load", table, write(tmp_path / "a.csv", "".join(lines)))
+    lines[shared + 1] = f"1,{'y' * 3997}\n"
+    assert f"its first {shared} rows" in refusal(cluster, table, write(tmp_path / "b.csv", "".join(lines)))
+    assert len(stored(cluster, table)) == 5000
+
+
+def test_a_bodys_source_is_its_key_or_else_its_content(cluster):
+    table = create(cluster, schema())
+    for _ in range(2):
+        for sale in range(3):
+            assert post(cluster, table, "k,item\n1,bun\n", **{"Idempotency-Key": f"s{sale}"}).ok()["inserted"] == 1
+    assert items(cluster, table) == ["bun"] * 3
+    assert [post(cluster, table, TILL_A).ok()["inserted"] for _ in range(2)] == [3, 0]
+    assert post(cluster, table, TILL_A, "?source=", **{"Idempotency-Key": "by content"}).ok()["inserted"] == 0
+    assert post(cluster, table, TILL_B).json()["reason"] == "same_start"
+    assert post(cluster, table, TILL_B, "?source=b").ok()["inserted"] == 3
+
+
+def test_files_that_an_earlier_release_let_share_rows_keep_them(cluster, tmp_path):
+    table = create(cluster, schema())
+    for text in (TILL_A, TILL_B):
+        post(cluster, table, text, "?skipped_lines=0").ok()  # As that release stored any body.
+    first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
+    assert "0 inserted, 6 already" in cluster.cli("load", table, first, second).stdout
+    assert "1 deleted, 2 kept" in cluster.cli("table", "delete", table, "--rows", first).stdout
+    assert items(cluster, table) == ["cake", "coffee", "coffee"]
+    assert "3 deleted" in cluster.cli("table", "delete", table, "--rows", second).stdout
+
+
+def test_a_deletion_reads_a_file_as_its_load_did(cluster, tmp_path):
+    table = create(cluster, schema())
+    file = write(tmp_path / "a.csv", '"k","item"\n"1","coffee"\n"",""\n"1","tea"\n')
+    cluster.cli("load", table, file)
+    missed = cluster.cli("table", "delete", table, "--rows", file, "--source=other", check=False)
+    assert missed.returncode == 1 and "2 rows of the file are not stored" in missed.stderr
+    assert "2 deleted" in cluster.cli("table", "delete", table, "--rows", file).stdout
+
+
+def test_a_column_that_the_table_gains_doubles_no_row(cluster, tmp_path):
+    table = create(cluster, schema())
+    file = write(tmp_path / "a.csv", "k,item,till\n1,coffee,\n1,tea,a\n")
+    cluster.cli("load", table, file, "--unknown-columns=ignore")
+    cluster.create_table(table, schema("till"))
+    assert "--numbered-through=_digest" in refusal(cluster, table, file, "--on-conflict=replace")
+    cluster.cli("load", table, file, "--on-conflict=replace", "--numbered-through=_digest")
+    assert [row["till"] for row in sorted(stored(cluster, table), key=lambda row: row["_row"])] == [None, "a"]
+
+
+def test_a_correction_outlives_tools_that_round_and_invents_no_row(cluster):
+    table = create(cluster, schema())
+    post(cluster, table, TILL_A).ok()
+    printed = cluster.cli("table", "rows", table, "--key=1").stdout.splitlines()
+    rows = [json.loads(line, parse_int=lambda digits: int(float(digits))) for line in printed]
+    path = f"/v1/tables/{table}/rows?on_conflict=update"
+    assert cluster.retrying("POST", path, [{**rows[0], "item": "juice"}]).ok().get("updated") == 1
+    rounded = {**rows[1], "_digest": int(rows[1]["_digest"]) + 1}
+    assert cluster.retrying("POST", path, [rounded]).json().get("reason") == "row_missing"
+    keys = [{name: row[name] for name in ("k", "_row", "_digest")} for row in rows]
+    assert cluster.retrying("POST", f"/v1/tables/{table}/deletions", keys).ok() == {"deleted": 3}
+
+
+def test_a_key_tells_apart_two_bodies_with_one_quick_hash(cluster):
+    columns = [{"name": "k", "type": "int64"}, {"name": "amount", "type": "int64"}, {"name": "note", "type": "string"}]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k"]})
+
+    def body(first, eighth):
+        """Trading the two amounts leaves its XXH3 as it is."""
+        rows = {k: f"{k},1," for k in range(1, 20)} | {1: f"1,      {first},!$$!", 8: f"8,      {eighth},q'%`"}
+        return "".join(
+            f"{line}\n" for line in ["k,amount,note".ljust(63), *(row.ljust(63, "x") for row in rows.values())]
+        )
+
+    post(cluster, table, body(100, 200), **{"Idempotency-Key": "one"}).ok()
+    assert post(cluster, table, body(200, 100), **{"Idempotency-Key": "one"}).status == 422
+
+
+@pytest.mark.xfail(reason="only the values of the row at a fork show it", raises=AssertionError, strict=True)
+def test_a_fork_is_seen_after_its_row_was_updated(cluster):
+    table = create(cluster, schema())
+    post(cluster, table, TILL_A).ok()
+    tea = next(row for row in stored(cluster, table) if row["item"] == "tea")
+    cluster.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=update", [{**tea, "item": "chai"}]).ok()
+    assert post(cluster, table, TILL_B).status == 409
+
+
+@pytest.mark.xfail(reason="the check and the write are two steps", raises=AssertionError, strict=False)
+def test_a_fork_is_seen_between_files_that_come_at_the_same_moment(cluster):
+    for _ in range(5):
+        table = create(cluster, schema())
+        with ThreadPoolExecutor(2) as pool:
+            answers = list(pool.map(functools.partial(post, cluster, table), (TILL_A, TILL_B)))
+        assert len(stored(cluster, table)) == 3 * sum(answer.status == 200 for answer in answers)
+
+
+@pytest.mark.xfail(reason="stored digests rest on a hash with neighbouring seeds", raises=AssertionError, strict=True)
+def test_rows_with_short_texts_in_neighbouring_columns_get_two_digests(cluster):
+    table = create(cluster, {**schema(), "columns": [*schema("debit", "credit")["columns"][-2:], *schema()["columns"]]})
+    post(cluster, table, "debit,credit,k,item\n400,,1,tea\n").ok()
+    assert post(cluster, table, "debit,credit,k,item\n,403,1,tea\n").status == 200
