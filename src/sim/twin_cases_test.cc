@@ -20,6 +20,11 @@ TEST_P(Twins, WitnessesPassNoLeaderWhoseFolderHasRunElsewhere) {
   const std::vector<NodeId> voters = bed.voters(kGroup);
   const NodeId old = voters[0];
   const NodeId bystander = voters[1];
+  // A host's report fails as a whole, so no other partition may give it away.
+  for (GroupId other = kGroup.next(); other.value < bed.group_count(); other = other.next()) {
+    if (bed.leader(other) == old) move_leader(other, bed.voters(other)[1]);
+  }
+  world.run_for(1s);
   drop("blind", [](const Packet& it) { return is<cluster::Leaders>(it) && is_gateway(it.to); });
   drop("deaf", [](const Packet& it) { return is<cluster::Sweep>(it) && is_gateway(it.to); });
   drop("bystander", [=](const Packet& it) { return consensus_of(bystander)(it) && !consensus_of(old)(it); });
@@ -31,6 +36,8 @@ TEST_P(Twins, WitnessesPassNoLeaderWhoseFolderHasRunElsewhere) {
   write(bed.leader(kGroup));
 
   drop("old", consensus_of(old));
+  world.run_for(5ms);  // What is under way reaches the copy.
+  restart(voters[2]);  // If it leads, it would say so, and the coordinator would refuse any earlier term.
   thaw();
   bed.host(old).freeze_clock();
   const std::uint64_t failed = probe_counts()["witnesses.failed"];
