@@ -8,8 +8,8 @@
 
 **Cause:** An entry's size was checked only when it was proposed.
 
-**Fix:** In place of a committed entry that does not fit, the follower is made to fetch a copy.
+**Fix:** In place of a committed entry that does not fit, the follower is made to fetch a copy. A leader that cannot commit such an entry resigns, so that the others can elect one without it.
 
-**Test:** `SlowCopies.ReplaceAnEntryThatNoLongerFitsInAMessage`.
+**Test:** `SlowCopies.ReplaceAnEntryThatNoLongerFitsInAMessage` and `SlowCopies.AreNotAwaitedForAnUncommittedEntryThatNoLongerFits`.
 
 **Cost:** Such a follower copies the whole group.

@@ -107,10 +107,28 @@ LogIndex Shipper::shipped_through(Replica& replica) {
   return through;
 }
 
+// An entry that was logged under a higher limit cannot be sent, and no snapshot has it before it is committed. If too
+// few hold it for that, the others can elect a leader without it.
+bool Shipper::is_stuck_on_large_entry(Replica& replica) const {
+  raft::Raft& raft = replica.raft;
+  if (raft.commit() == raft.read_index() || env_.loop.now() < replica.leading_since + kCargoTimeout) return false;
+  return std::ranges::any_of(raft.followers(), [&](const raft::Follower& follower) {
+    const LogIndex lacking = std::max(follower.match, raft.commit()).next();
+    for (LogIndex index = lacking; index <= raft.read_index(); index = index.next()) {
+      if (raft.log().at(index).size_bytes > most_command_bytes(env_.limits)) return true;
+    }
+    return false;
+  });
+}
+
 void Shipper::tick() {
   std::erase_if(unsettled_, [&](GroupId group) {
     Replica* replica = groups_.find(group);
     if (!replica) return true;
+    if (is_stuck_on_large_entry(*replica)) {
+      replica->raft.resign();
+      groups_.touch(*replica);
+    }
     replica->unsettled = !replica->raft.settled();
     replica->raft.tick();
     for (raft::Follower& follower : replica->raft.followers()) ship_to(*replica, follower);

@@ -41,6 +41,7 @@ class Shipper {
   };
 
   bool accepts(Replica& replica, const raft::Follower& follower, const Peer& peer);
+  bool is_stuck_on_large_entry(Replica& replica) const;
   bool is_light(const Replica& replica, const raft::Follower& follower, const Peer& peer) const;
   void ship_to(Replica& replica, raft::Follower& follower);
   std::vector<Parcel> pack(Member to, Dock& dock);

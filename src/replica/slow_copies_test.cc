@@ -91,5 +91,21 @@ TEST_F(SlowCopies, ReplaceAnEntryThatNoLongerFitsInAMessage) {
   EXPECT_TRUE(nodes.await_command(C, "last"));
 }
 
+TEST_F(SlowCopies, AreNotAwaitedForAnUncommittedEntryThatNoLongerFits) {
+  world.limits().log_segment_bytes = 8_MiB;
+  world.limits().transfer_chunk_bytes = 64_KiB;
+  nodes.found(kGroup, {A, B, C});
+  for (const NodeId node : {B, C}) world.host(node).crash();
+  ASSERT_FALSE(nodes.propose(A, Bytes(2_MiB, 'x')));
+  world.limits().message_bytes = 1_MiB;
+  world.net().intercept([](const fake::Packet& packet) {
+    return packet.bytes.size() > 1_MiB ? fake::Verdict::drop : fake::Verdict::deliver;
+  });
+  nodes.boot(B);
+  ASSERT_EQ(nodes.await_leader(), A);
+  nodes.boot(C);
+  EXPECT_TRUE(nodes.write("next"));
+}
+
 }  // namespace
 }  // namespace th::replica::test
