@@ -119,6 +119,9 @@ void Inquirer::publish() {
     for (const NodeId node : catalog->holders(group)) holders.push_back({node, catalog->find(node)->incarnation});
     return holders;
   };
+  directory.seats = [catalog = context_.catalog.shared()](GroupId group) {
+    return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;
+  };
   for (const auto& [id, node] : context_.catalog->nodes) {
     if (!dismissed(node.state)) directory.everyone.push_back({id, node.incarnation});
     directory.zones[id] = node.profile.zone;

@@ -223,7 +223,9 @@ void Replicas::Parts::carry_out_verdicts(Replica& replica) {
     log::error("group {} has another history here than on its leader, so this replica is set aside", replica.id);
   }
   for (raft::Outgoing& message : raft.outbox()) {
-    if (auto* const removed = std::get_if<raft::Removed>(&message.body)) removed->whole = steward.is_whole(replica);
+    if (auto* const removed = std::get_if<raft::Removed>(&message.body)) {
+      removed->whole = steward.is_whole(replica, directory.seats ? directory.seats(replica.id) : 0);
+    }
   }
 }
 

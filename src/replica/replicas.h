@@ -38,6 +38,7 @@ struct GroupStatus {
 struct Directory {
   bool heard = true;                         // It does not come from this node's disk alone.
   Fn<std::vector<Member>(GroupId)> holders;  // Where a group is placed, or was before its move. May be null.
+  Fn<std::size_t(GroupId)> seats;            // How many voters it should have. May be null.
   std::vector<Member> everyone;              // The nodes that are neither removed nor dead.
   std::map<NodeId, std::string> zones;
 };

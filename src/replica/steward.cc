@@ -148,9 +148,9 @@ bool Steward::is_behind(Replica& replica, Member member) {
   return follower->match < replica.past_commits[0];
 }
 
-bool Steward::is_whole(Replica& replica) {
+bool Steward::is_whole(Replica& replica, std::size_t seats) {
   raft::Raft& raft = replica.raft;
-  if (raft.members().voters.size() < replica.wanted_voters.size()) return false;
+  if (raft.members().voters.size() < seats) return false;
   return raft.may_change_members() && std::ranges::all_of(raft.members().voters, [&](Member voter) {
            if (voter == raft.self()) return replica.health != Health::damaged;
            const LogIndex match = raft.follower(voter)->match;

@@ -28,8 +28,8 @@ class Steward {
   // Whether this follower has been silent for seconds, or lacks what was committed seconds ago. A healthy follower
   // fails keeps_up() for a moment with each large write, but never this.
   bool is_behind(Replica& replica, Member member);
-  // Whether this replica leads, and all its voters run and hold the group.
-  bool is_whole(Replica& replica);
+  // Whether this replica leads, and at least `seats` voters, which are all that it has, run and hold the group.
+  bool is_whole(Replica& replica, std::size_t seats);
   void set_zones(std::map<NodeId, std::string> zones) { zones_ = std::move(zones); }
   void tick();
   // Call it every heartbeat while a sync is late.

@@ -121,6 +121,17 @@ TEST_F(Survivors, AreNotDeletedUntilTheGroupIsWholeWithoutThem) {
   EXPECT_TRUE(world.run_until([&] { return nodes[C].groups().empty(); }));
 }
 
+TEST_F(Survivors, AreNotDeletedWhileTheGroupHasTooFewVoters) {
+  nodes.found(kGroup, {A, B, C});
+  nodes[A].set_directory({.seats = [](GroupId) { return std::size_t{3}; }});
+  ASSERT_TRUE(nodes.await_voters({A, B}));
+  world.run_for(60s);
+  EXPECT_THAT(nodes[C].groups(), testing::ElementsAre(kGroup));
+  nodes.boot(D);
+  ASSERT_TRUE(nodes.await_voters({A, B, D}));
+  EXPECT_TRUE(world.run_until([&] { return nodes[C].groups().empty(); }));
+}
+
 // A's copy is from when it was the only voter, and nothing tells it of the others.
 TEST_F(Survivors, AreSetAsideWithTheirFilesIfALeaderContradictsThem) {
   nodes.found(kGroup, {A});
