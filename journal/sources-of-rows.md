@@ -24,5 +24,5 @@ and leaves the rows before the last fork to the other file.
 A body with an `Idempotency-Key` needs none of this. Its digests come from the key and the request, and from no value, so that a repeat gets
 the same ones under a later schema. The pieces of `load` have keys too, and are known by `skipped_lines`.
 
-It cannot see a fork [whose row has been changed](bugs/fork-at-an-updated-row.md), or one between
-[simultaneous loads](bugs/simultaneous-files-share-rows.md).
+It cannot see a fork [whose row has been changed](bugs/fork-at-an-updated-row.md).
+[Simultaneous loads](bugs/simultaneous-files-share-rows.md) need a second look.

@@ -81,7 +81,12 @@ def test_the_reference_quotes_examples_that_are_built():
             'merged: {"spend":[[9,34000]]}',
             '{"top":[{"merchant_id":9,"sum":34000}]}',
         ),
-        ("payments", ["percentile?p=50&exact=true"], "ExactPercentile runs on 4", '{"amount":9.99,"approximate":false}'),
+        (
+            "payments",
+            ["percentile?p=50&exact=true"],
+            "ExactPercentile runs on 4",
+            '{"amount":9.99,"approximate":false}',
+        ),
         (
             "sensors",
             ["/devices/probe-2/days"],

@@ -136,13 +136,18 @@ def test_a_fork_is_seen_after_its_row_was_updated(cluster):
     assert post(cluster, table, TILL_B).status == 409
 
 
-@pytest.mark.xfail(reason="the check and the write are two steps", raises=AssertionError, strict=False)
-def test_a_fork_is_seen_between_files_that_come_at_the_same_moment(cluster):
-    for _ in range(5):
-        table = create(cluster, schema())
+@pytest.mark.parametrize("partition_by", ["k", "_digest"])
+def test_of_two_files_that_start_alike_and_come_at_once_one_is_refused(cluster, partition_by):
+    for _ in range(10):
+        table = create(cluster, schema(partition_by=partition_by))
         with ThreadPoolExecutor(2) as pool:
             answers = list(pool.map(functools.partial(post, cluster, table), (TILL_A, TILL_B)))
-        assert len(stored(cluster, table)) == 3 * sum(answer.status == 200 for answer in answers)
+        assert sorted(answer.status for answer in answers) == [200, 409]
+        kept = TILL_A if answers[0].status == 200 else TILL_B
+        path = f"/v1/tables/{table}/deletions"
+        assert cluster.retrying("POST", path, kept, headers=CSV).ok() == {"deleted": 3}
+        for text in (TILL_A, TILL_B):
+            assert cluster.retrying("POST", path, text, headers=CSV).ok() == {"deleted": 0, "missing": 3}
 
 
 @pytest.mark.xfail(reason="stored digests rest on a hash with neighbouring seeds", raises=AssertionError, strict=True)
@@ -150,3 +155,11 @@ def test_rows_with_short_texts_in_neighbouring_columns_get_two_digests(cluster):
     table = create(cluster, {**schema(), "columns": [*schema("debit", "credit")["columns"][-2:], *schema()["columns"]]})
     post(cluster, table, "debit,credit,k,item\n400,,1,tea\n").ok()
     assert post(cluster, table, "debit,credit,k,item\n,403,1,tea\n").status == 200
+
+
+@pytest.mark.xfail(reason="the second look covers 8,192 rows, and only once", raises=AssertionError, strict=False)
+def test_files_that_come_at_once_may_part_late(cluster):
+    table, start = create(cluster, schema()), "k,item\n" + "1,coffee\n" * 9000
+    with ThreadPoolExecutor(2) as pool:
+        answers = pool.map(functools.partial(post, cluster, table), (start + "1,tea\n", start + "1,cake\n"))
+    assert sorted(answer.status for answer in answers) == [200, 409]

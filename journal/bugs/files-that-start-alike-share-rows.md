@@ -9,7 +9,7 @@
 **Cause** A digest depends only on the rows so far.
 
 **Fix** The nodes look for a stored row that goes on otherwise, and refuse the file until it has a `source`. A deletion keeps shared rows.
-See [the design](../sources-of-rows.md). Three cases are open: [an updated row](fork-at-an-updated-row.md), [simultaneous
+See [the design](../sources-of-rows.md). Three cases remain, in whole or in part: [an updated row](fork-at-an-updated-row.md), [simultaneous
 loads](simultaneous-files-share-rows.md) and [equal digests](short-texts-share-a-digest.md).
 
 **Test** `tests/test_sources.py`, `test_a_file_that_starts_like_another_needs_a_source`, `test_files_may_part_in_any_piece_or_between_two`

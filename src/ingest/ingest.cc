@@ -39,6 +39,7 @@ struct Ingest::Job {
   bool refreshed = false;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
+  bool undoing = false;  // It takes its rows back, and is then refused with `conflict`.
 };
 
 Ingest::Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone)
@@ -148,18 +149,66 @@ void Ingest::claim(const JobPtr& job) {
 
 void Ingest::commit(const JobPtr& job) {
   if (job->proposals->empty()) return finish(job, job->write.total({}));
-  cluster_.proposer().submit(*std::move(job->proposals), job->deadline, [this, job](const auto& outcomes) {
-    const Result<WriteOutcome> total = job->write.total(outcomes);
-    if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
-    if (!total || total->conflicts == 0) return finish(job, total);
-    work_on(
-        job, [job, total] { job->conflict = job->write.explain(*total); },
-        [this, job] { finish(job, std::unexpected(job->conflict)); });
-  });
+  if (const std::optional<PartitionId> last = job->write.opening_partition()) return commit_in_turn(job, *last);
+  cluster_.proposer().submit(*std::move(job->proposals), job->deadline,
+                             [this, job](const auto& outcomes) { conclude(job, outcomes); });
+}
+
+// See Lineage::opening_partition().
+void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
+  std::vector<Proposal> others = *std::move(job->proposals);
+  const auto at = std::ranges::find(others, group_of(last), &Proposal::group) - others.begin();
+  std::vector<Proposal> opening;
+  opening.push_back(std::move(others[static_cast<std::size_t>(at)]));
+  others.erase(others.begin() + at);
+  auto open = [this, job, at, opening = std::move(opening)](std::vector<Result<Bytes>> outcomes) mutable {
+    const auto failed = std::ranges::find_if(outcomes, [](const Result<Bytes>& one) { return !decode_outcome(one); });
+    if (failed != outcomes.end()) {
+      outcomes.insert(outcomes.begin() + at, Result<Bytes>(*failed));
+      return conclude(job, outcomes);
+    }
+    cluster_.proposer().submit(
+        std::move(opening), job->deadline, [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
+          outcomes.insert(outcomes.begin() + at, last.front());
+          const Result<WriteOutcome> there = decode_outcome(last.front());
+          const bool second = there && job->write.lineage().came_second(there->duplicates + there->replaced +
+                                                                        there->skipped + there->stale);
+          second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
+        });
+  };
+  if (others.empty()) return open({});
+  cluster_.proposer().submit(std::move(others), job->deadline, std::move(open));
+}
+
+// Another body has stored the same first row meanwhile. If the two part, this one takes its own rows back.
+void Ingest::check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes) {
+  const TableId table = job->catalog->tables.at(job->write.request().table).id;
+  sources_.find_forks(table, job->catalog->partitions, job->write.lineage().early_places(), job->deadline,
+                      [this, job, outcomes = std::move(outcomes)](Result<std::uint64_t> shared) {
+                        if (!shared) return finish(job, std::unexpected(shared.error()));
+                        if (*shared == 0) return conclude(job, outcomes);
+                        job->conflict = job->write.share_rows(*shared).error();
+                        job->write.turn_into_deletion();
+                        job->undoing = true;
+                        parse(job);
+                      });
+}
+
+void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {
+  const Result<WriteOutcome> total = job->write.total(outcomes);
+  if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
+  if (!total || total->conflicts == 0) return finish(job, total);
+  work_on(
+      job, [job, total] { job->conflict = job->write.explain(*total); },
+      [this, job] { finish(job, std::unexpected(job->conflict)); });
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   held_bytes_ -= job->held_bytes;
+  if (job->undoing) {
+    if (!outcome) job->conflict.detail += ". Some of its rows may be stored, so first delete it with the same options";
+    outcome = std::unexpected(job->conflict);
+  }
   count(env_.metrics, outcome, env_.loop.now() - job->start);
   if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
   job->done(std::move(outcome));

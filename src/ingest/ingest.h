@@ -35,6 +35,9 @@ class Ingest {
   void check_source(const JobPtr& job);
   void claim(const JobPtr& job);
   void commit(const JobPtr& job);
+  void commit_in_turn(const JobPtr& job, PartitionId last);
+  void check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes);
+  void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
   void note_tables();

@@ -30,17 +30,21 @@ void Lineage::add(const Schema& schema, const ReadRow& row, std::uint32_t partit
   if (!numbering || !row.numbered_after) return;
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
   links_.push_back({row.numbered_after->rows + 1, digest, row.numbered_after->digest});
-  seek(schema, row.values, digest, partitions);
+  const PartitionId partition = seek(schema, row.values, digest, partitions);
+  if (links_.size() == 1) opening_ = partition;
+  if (partition == opening_) opening_digests_.push_back(digest);
   if (altered) add_older(schema, *numbering, row, partitions);
 }
 
-void Lineage::seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions) {
+PartitionId Lineage::seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest,
+                          std::uint32_t partitions) {
   const Column* column = schema.find(schema.partition_by);
   const Value key = column->name == kDigestColumn ? Value(static_cast<std::int64_t>(digest))
                                                   : row[static_cast<std::size_t>(column - schema.columns.data())];
   const auto* text = std::get_if<std::string_view>(&key);
-  Sought& sought = sought_[text != nullptr ? partition_for(*text, partitions)
-                                           : partition_for(std::get<std::int64_t>(key), partitions)];
+  const PartitionId partition =
+      text != nullptr ? partition_for(*text, partitions) : partition_for(std::get<std::int64_t>(key), partitions);
+  Sought& sought = sought_[partition];
   if (text != nullptr) {
     add_key(sought.keys, std::string(*text), sought.digests.empty());
   } else {
@@ -48,6 +52,7 @@ void Lineage::seek(const Schema& schema, std::span<const Value> row, std::uint64
   }
   sought.digests.push_back(digest);
   sought_bytes_ += sizeof digest + (text != nullptr ? sizeof(std::string) + text->size() : sizeof(std::int64_t));
+  return partition;
 }
 
 // The digests without a column part from the present ones at the first row that has a value in it.
@@ -84,6 +89,8 @@ bool Lineage::is_stored(std::uint64_t digest) const { return std::ranges::binary
 Result<> Lineage::note_stored(std::vector<std::uint64_t> digests) {
   stored_ = std::move(digests);
   std::ranges::sort(stored_);
+  stored_in_opening_ = static_cast<std::uint64_t>(
+      std::ranges::count_if(opening_digests_, [this](std::uint64_t digest) { return is_stored(digest); }));
   for (const Older& older : older_) {
     if (!is_stored(older.digest) || is_stored(older.link.digest)) continue;
     return fail(Code::conflict, "same_start",
@@ -93,6 +100,15 @@ Result<> Lineage::note_stored(std::vector<std::uint64_t> digests) {
                 older.link.row, older.last_column, older.last_column);
   }
   return {};
+}
+
+std::optional<PartitionId> Lineage::opening_partition() const {
+  if (empty() || first_row() != 1 || is_stored(links_.front().digest)) return std::nullopt;
+  return opening_;
+}
+
+std::vector<Link> Lineage::early_places() const {
+  return {links_.begin() + 1, links_.begin() + static_cast<std::ptrdiff_t>(std::min(links_.size(), kMostPlaces / 2))};
 }
 
 std::vector<Link> Lineage::places_to_check(bool deleting) const {

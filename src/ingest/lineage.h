@@ -42,6 +42,14 @@ class Lineage {
   // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
   std::vector<Link> places_to_check(bool deleting) const;
 
+  // Two files that come at once both find nothing stored. So each commits the partition of its first row last: the one
+  // that then finds more of its rows there than it expected comes second, and can see all of the other.
+  //
+  // That partition, unless the first row was stored already or is not in this body.
+  std::optional<PartitionId> opening_partition() const;
+  bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > stored_in_opening_; }
+  std::vector<Link> early_places() const;
+
  private:
   struct Older {
     Link link;
@@ -49,13 +57,16 @@ class Lineage {
     std::string last_column;
   };
 
-  void seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions);
+  PartitionId seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions);
   void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, std::uint32_t partitions);
   bool is_stored(std::uint64_t digest) const;
 
   std::vector<Link> links_;
   std::map<PartitionId, Sought> sought_;
   std::size_t sought_bytes_ = 0;
+  PartitionId opening_;
+  std::vector<std::uint64_t> opening_digests_;
+  std::uint64_t stored_in_opening_ = 0;
   std::vector<Older> older_;
   std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
   std::vector<std::uint64_t> stored_;    // Sorted.

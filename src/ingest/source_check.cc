@@ -11,6 +11,10 @@ constexpr unsigned kAskedAtOnce = 8;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
+FindNumbered spanning(TableId table, std::uint64_t first_row, std::uint64_t last_row) {
+  return {table, {}, static_cast<std::int64_t>(first_row), static_cast<std::int64_t>(last_row)};
+}
+
 Result<Numbered> find(const PartitionVersion& version, const FindNumbered& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
@@ -57,10 +61,7 @@ SourceCheck::SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
 
 void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting,
                               Instant deadline, Done<std::uint64_t> done) {
-  const auto spanning = [table](std::uint64_t first, std::uint64_t last) {
-    return FindNumbered{table, {}, static_cast<std::int64_t>(first), static_cast<std::int64_t>(last)};
-  };
-  auto next_lookup = [base = spanning(lineage.first_row(), lineage.last_row()),
+  auto next_lookup = [base = spanning(table, lineage.first_row(), lineage.last_row()),
                       sought = lineage.take_sought()]() mutable -> std::optional<FindNumbered> {
     if (sought.empty()) return std::nullopt;
     auto first = sought.extract(sought.begin());
@@ -69,22 +70,9 @@ void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& 
     request.sought = std::move(first.mapped());
     return request;
   };
-  auto scan = [this, partitions, spanning, deadline, done = std::move(done)](Result<std::vector<Link>> places) mutable {
+  auto scan = [this, table, partitions, deadline, done = std::move(done)](Result<std::vector<Link>> places) mutable {
     if (!places) return done(std::unexpected(std::move(places).error()));
-    if (places->empty()) return done(0);
-    FindNumbered request = spanning(places->front().row, places->back().row);
-    request.places = *std::move(places);
-    ask_all(
-        [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
-          if (left == 0) return std::nullopt;
-          request.where = PartitionId(--left);
-          return request;
-        },
-        deadline,
-        [done = std::move(done)](Result<Numbered> found) mutable {
-          if (!found) return done(std::unexpected(std::move(found).error()));
-          done(found->fork == 0 ? 0 : found->fork - 1);
-        });
+    find_forks(table, partitions, *std::move(places), deadline, std::move(done));
   };
   ask_all(std::move(next_lookup), deadline,
           [this, &lineage, deleting, scan = std::move(scan)](Result<Numbered> found) mutable {
@@ -96,6 +84,24 @@ void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& 
                 },
                 std::move(scan));
           });
+}
+
+void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,
+                             Done<std::uint64_t> done) {
+  if (places.empty()) return done(0);
+  FindNumbered request = spanning(table, places.front().row, places.back().row);
+  request.places = std::move(places);
+  ask_all(
+      [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
+        if (left == 0) return std::nullopt;
+        request.where = PartitionId(--left);
+        return request;
+      },
+      deadline,
+      [done = std::move(done)](Result<Numbered> found) mutable {
+        if (!found) return done(std::unexpected(std::move(found).error()));
+        done(found->fork == 0 ? 0 : found->fork - 1);
+      });
 }
 
 void SourceCheck::ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done) {

@@ -37,6 +37,9 @@ class SourceCheck {
   // Gives the number of the last row that is also another file's, or zero. The lineage lasts until then.
   void find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting, Instant deadline,
                    Done<std::uint64_t> done);
+  // The same, for forks at these places alone.
+  void find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,
+                  Done<std::uint64_t> done);
 
  private:
   struct Round;

@@ -73,7 +73,7 @@ std::string name_lacking(const Schema& schema, const ReadRow& row) {
 
 Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone) {
   Write write;
-  write.id_ = unkeyed;
+  write.id_ = write.unkeyed_ = unkeyed;
   if (request.kind == WriteKind::delete_key) {
     if (!request.options.contains("key") || request.options.size() != 1 || !request.body.empty()) {
       return fail(Code::bad_request, "bad_option",
@@ -141,6 +141,13 @@ Result<> Write::read_keys(RowSink sink) const {
   if (!options.null_text) options.null_text = "";
   options.keep_totals = true;
   return read_rows(keys_only, format_, options, request_.body, sink);
+}
+
+void Write::turn_into_deletion() {
+  request_.kind = WriteKind::delete_rows;
+  request_.idempotency_key.reset();
+  id_ = unkeyed_;
+  id_.id[0] ^= 1U;
 }
 
 Result<> Write::share_rows(std::uint64_t last_row) {

@@ -47,6 +47,12 @@ class Write {
   // The rows up to this number are also another file's. A deletion leaves them out from the next split() on, and an
   // insert is refused.
   Result<> share_rows(std::uint64_t last_row);
+  // The partition that must commit after all others, if any.
+  std::optional<PartitionId> opening_partition() const {
+    return request_.kind == WriteKind::insert ? lineage_.opening_partition() : std::nullopt;
+  }
+  // Makes an insert the deletion of the same rows, under an id of its own.
+  void turn_into_deletion();
   // A keyed write commits this first, in a partition that depends on the key alone. So another request with the same
   // key is refused whole, whichever partitions it touches.
   Proposal claim() const;
@@ -72,6 +78,7 @@ class Write {
 
   WriteRequest request_;
   WriteId id_;
+  WriteId unkeyed_;
   bool old_fingerprint_ = false;
   Format format_ = Format::csv;
   ReadOptions options_;
