@@ -80,6 +80,15 @@ def test_measures_compare_as_optionals_do(checked: Cluster) -> None:
     assert checked.call("checked/optionals", {}).ok() == [True] * 14
 
 
+def test_a_loop_of_narrow_shifts_is_compiled_rightly(checked: Cluster) -> None:
+    assert checked.call("checked/checked", {"how": "shifts", "n": 0xFF84}).ok() == 64 * (0x84 >> 4)
+
+
+def test_a_partial_by_value_does_not_compile(tmp_path: Path) -> None:
+    built = build(tmp_path, standard_join("shop").replace("Partial& out", "Partial out"))
+    assert "takes its Partial by reference" in built.stderr
+
+
 def test_bytes_may_change_their_sign(checked: Cluster) -> None:
     assert checked.call("checked/checked", {"how": "café", "n": 0}).ok() == "CAFé"
 
@@ -218,3 +227,24 @@ def test_services_of_an_earlier_release_are_compiled_again_and_named(
     cluster.start(1)
     eventually(is_named)
     assert cluster.log(1).count("compiled a service again") == compiles
+
+
+@pytest.mark.xfail(reason="only the handler's use of a time can be seen", raises=AssertionError, strict=True)
+def test_a_fine_time_is_right_in_the_reducer_too(tmp_path: Path) -> None:
+    (tmp_path / "tables").symlink_to(ROOT / "examples" / "payments" / "tables")
+    (tmp_path / "service.cc").write_text(
+        HEAD
+        + """constexpr Column<"payments.ts", Time> ts;
+        struct Day {
+          struct Args { Time to; TH_FIELDS(to) };
+          struct Partial { TH_FIELDS() };
+          static Plan handle(const Request&, const Args& args) { return scan(ts < args.to); }
+          static void partition(Rows<ts>, Partial&) {}
+          static Response reduce(const Args& args, const Partial&) {
+            return json(std::chrono::floor<std::chrono::days>(args.to));
+          }
+        };
+        TH_ROUTE("POST /day", Day);"""
+    )
+    answer = json.loads(tallyhost("test", tmp_path, "day?to=2026-01-31T23:59:59.9999999Z", check=False).stdout)
+    assert answer == "2026-01-31T00:00:00Z" or "at most six digits" in str(answer)

@@ -7,6 +7,19 @@
 
 using namespace tallyhost;
 
+// With its vectorisers on, clang 19 shifts in the bits that the casts drop.
+[[gnu::noinline]] std::int64_t sum_of_shifts(const std::vector<std::int64_t>& packed,
+                                             const std::vector<std::int64_t>& ages) {
+  std::array<std::uint8_t, 64> scores{};
+  const std::int64_t* const values = packed.data();
+  const std::int64_t* const counts = ages.data();
+  std::uint8_t* const out = scores.data();
+  for (std::size_t i = 0; i < packed.size(); ++i) {
+    out[i] = static_cast<std::uint8_t>(values[i]) >> (static_cast<std::uint8_t>(counts[i]) & 7);
+  }
+  return std::accumulate(scores.begin(), scores.end(), std::int64_t{0});
+}
+
 struct Checked {
   struct Args {
     std::string how;
@@ -30,6 +43,7 @@ struct Checked {
     if (args.how == "vector") return json(list[index - 1]);
     if (args.how == "array") return json(std::array{0, 1}[index]);
     if (args.how == "optional") return json(*(args.n == 1 ? std::optional(1) : std::nullopt));
+    if (args.how == "shifts") return json(sum_of_shifts(std::vector(64, args.n), std::vector(64, args.n)));
     std::string text = args.how;
     std::ranges::transform(text, text.begin(), [](unsigned char byte) { return std::toupper(byte); });
     return json(text);

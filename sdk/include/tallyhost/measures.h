@@ -80,7 +80,7 @@ bool all_within(const Cells<T>& values, std::uint64_t bound) {
     return given->lowest >= -static_cast<std::int64_t>(bound) && given->highest < static_cast<std::int64_t>(bound);
   }
   std::uint64_t bits = 0;
-#pragma clang loop interleave_count(8)
+#pragma clang loop vectorize(enable) interleave_count(8)
   for (std::size_t row = 0; row < values.size(); ++row) bits |= static_cast<std::uint64_t>(to_int(values[row])) + bound;
   return bits < 2 * bound;
 }
@@ -149,6 +149,7 @@ class Sum : public detail::Addable<Sum<T>> {
       return;
     }
     std::int64_t total = 0;
+#pragma clang loop vectorize(enable)
     for (std::size_t row = 0; row < values.size(); ++row) total += detail::to_int(values[row]);
     sum_.add(total);
   }

@@ -25,7 +25,7 @@ class PartitionSums {
   template <class Key, class Value, class Spill>
   bool add(std::size_t count, Key key, Value value, Spill /*spill*/) {
     std::uint64_t magnitudes = 0;
-#pragma clang loop interleave_count(8)
+#pragma clang loop vectorize(enable) interleave_count(8)
     for (std::size_t i = 0; i < count; ++i) magnitudes |= static_cast<std::uint64_t>(value(i)) + kLargestValue;
     if (magnitudes >= 2 * kLargestValue || rows_ + count > kMostRows) return false;
     rows_ += count;

@@ -42,7 +42,7 @@ class Screen {
   // Drops rows whose key cannot sum to `bar`. A key keeps all its rows or none.
   [[gnu::noinline]] void drop_below(std::int64_t bar) {
     std::int64_t signs = -1;
-#pragma clang loop interleave_count(8)
+#pragma clang loop vectorize(enable) interleave_count(8)
     for (const std::int64_t bound : bounds_) signs &= bound - bar;
     std::int64_t* const keys = keys_.data();
     std::int64_t* const values = values_.data();

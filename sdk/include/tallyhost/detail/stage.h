@@ -128,6 +128,9 @@ struct Parameters<void (*)(First, Rest...)> {
   static_assert(sizeof...(Rest) > (kHasArgs ? 1 : 0),
                 "partition() takes the Args if it needs them, one or more inputs such as Rows, and the Partial");
 
+  using Last = std::tuple_element_t<sizeof...(Rest), std::tuple<First, Rest...>>;
+  static_assert(std::is_lvalue_reference_v<Last>, "partition() takes its Partial by reference: a copy would be lost");
+
   template <std::size_t... I>
   static auto inputs(std::index_sequence<I...>)
       -> std::tuple<std::remove_cvref_t<std::tuple_element_t<I + (kHasArgs ? 1 : 0), std::tuple<First, Rest...>>>...>;
