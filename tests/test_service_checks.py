@@ -152,6 +152,8 @@ def test_keys_are_applied_only_to_the_columns_that_they_are_of(start_cluster: St
     assert "not of the type of pay.account" in refusal(cluster.call("keys/total", {"how": "decimals"}))
     assert "both pay.account and owners.id" in refusal(cluster.call("keys/both", {"keys": [1]}))
     assert cluster.call("keys/both", {"keys": [1], "how": "named"}).ok() == 11
+    cluster.insert("pay", [{"account": 3, "shop": shop, "amount": 1} for shop in range(1000)])
+    assert cluster.call("keys/scratch", {"keys": [3]}).ok() == 1000
 
 
 @pytest.mark.parametrize("declared", [True, False])
@@ -202,6 +204,10 @@ def test_the_exact_percentile_takes_its_rank_from_its_own_rows(tmp_path: Path) -
     median = ask("percentile", p=50, exact=True)
     assert ask("late", p=50, lowest=-1_000_000, highest=1_000_000) == median
     assert ask("late", p=100, lowest=median["amount"], highest=median["amount"])["reason"] == "rows_changed"
+
+
+def test_the_test_command_takes_a_named_time_zone() -> None:
+    assert tallyhost("test", ROOT / "examples" / "sensors", "sites", "--timezone=Europe/Paris").stdout.startswith("{")
 
 
 def test_services_of_an_earlier_release_are_compiled_again_and_named(

@@ -38,6 +38,21 @@ struct Both : Total {
 };
 TH_ROUTE("POST /both", Both);
 
+// Keys that lie close together, for which a tally of the Partial would take pages that are never freed.
+struct Scratch : Total {
+  static constexpr Budget budget{.cpu_ms = 10'000, .memory_bytes = 16 << 20};
+  static void partition(Rows<amount> rows, Partial& out) {
+    for (auto [amounts] : rows.chunks()) {
+      for (int round = 0; round < 500; ++round) {
+        Tally<std::int64_t, Count> seen;
+        seen.add(amounts, amounts);
+        if (round == 0 && !seen.empty()) out.sum.add(amounts);
+      }
+    }
+  }
+};
+TH_ROUTE("POST /scratch", Scratch);
+
 struct Roomy : Total {
   static constexpr Budget budget{.cpu_ms = 10'000, .memory_bytes = 512 << 20};
   static void partition(Rows<amount> rows, Partial& out) {

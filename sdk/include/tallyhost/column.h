@@ -196,7 +196,7 @@ struct Column {
   }
 
   static inline const detail::Registered<detail::ColumnEntry> kRegistered{kEntry};
-  static_assert(sizeof(detail::Declared<kEntry, IsPartition>) > 0);  // Makes it register itself.
+  static_assert(std::is_empty_v<detail::Declared<kEntry, IsPartition>>);  // Makes it register itself.
 };
 
 // The column by which its table is partitioned. A deploy fails if it is not.

@@ -35,7 +35,7 @@ constexpr bool fits(Given value) {
   if constexpr (From::digits <= To::digits && (To::is_signed || !From::is_signed) && (Integer<Given> || !Integer<T>)) {
     return true;
   } else if constexpr (Integer<T> && Integer<Given>) {
-    const auto converted = static_cast<T>(value);
+    const auto converted = static_cast<T>(value);  // NOLINT(bugprone-signed-char-misuse): the signs are compared.
     return static_cast<Given>(converted) == value && (converted < T{}) == (value < Given{});
   } else if constexpr (Integer<T>) {
     constexpr double kLimit = limit_of<T>();
