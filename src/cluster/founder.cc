@@ -129,6 +129,13 @@ void Founder::summon() {
     return finish(
         fail(Code::conflict, "already_formed", "this node is in a cluster that was formed with other settings"));
   }
+  // A new disk takes the catalog from any seed, but is entered in it only if that cluster still has a majority.
+  if (!context_.catalog->names(context_.replicas.self())) {
+    if (context_.env.loop.now() < deadline_) return retry("this node is joining");
+    return finish(fail(Code::conflict, "earlier_cluster",
+                       "this node has entered an earlier cluster, which has no majority to take it in. To form a new "
+                       "one, stop all nodes, then empty their folders, and only then start them"));
+  }
   std::vector<NodeId> founders = ids_of(genesis->nodes);
   std::erase_if(founders, [&](NodeId id) { return context_.catalog->nodes.at(id).state != NodeState::active; });
   ask_all(context_.bus, founders, Summon{}, kStepTimeout, [this](const Replies<Summon>& answers) {

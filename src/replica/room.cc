@@ -124,11 +124,17 @@ bool RoomGauge::group_waits_for_this_node(GroupId group, const raft::Append& app
   return now.since - first.since >= kStalledAfter;
 }
 
+bool RoomGauge::would_fit(std::uint64_t size_bytes, bool shrinks, std::uint64_t freed_bytes) const {
+  const std::uint64_t kept_bytes =
+      shrinks ? std::min(size_bytes, last_bytes(env_.limits)) : env_.limits.disk_reserve_bytes;
+  return outlook().free_bytes + freed_bytes >= size_bytes + kept_bytes;
+}
+
 bool RoomGauge::admit_copy(GroupId group, std::uint64_t size_bytes, bool shrinks) {
   const GroupKind kind = kind_of(group);
   const std::uint64_t needed_bytes = kind == GroupKind::results ? kWrites * size_bytes : size_bytes;
   const auto [free_bytes, result_bytes] = outlook();
-  if (kind == GroupKind::partition && free_bytes < needed_bytes + env_.limits.disk_reserve_bytes) return false;
+  if (kind == GroupKind::partition && !would_fit(size_bytes, shrinks, 0)) return false;
   if (kind == GroupKind::results && size_bytes > 0) {
     const bool fits = shrinks ? free_bytes >= needed_bytes + std::min(needed_bytes, last_bytes(env_.limits))
                               : room_for_results(env_.limits, minus(free_bytes, needed_bytes),

@@ -49,6 +49,8 @@ class RoomGauge {
   bool admit_entries(GroupId group, const raft::Append& append);
   // Likewise for a peer's copy of a group. One that `shrinks` the group frees more room than it takes.
   bool admit_copy(GroupId group, std::uint64_t size_bytes, bool shrinks);
+  // Whether a copy of a partition would be admitted once `freed_bytes` are deleted.
+  bool would_fit(std::uint64_t size_bytes, bool shrinks, std::uint64_t freed_bytes) const;
   void count_copied(GroupId group, std::uint64_t size_bytes);
   // It has been handed to the state machine, or given up.
   void end_copy(GroupId group) { copies_.erase(group); }

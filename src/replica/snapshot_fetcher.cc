@@ -63,18 +63,18 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
       gauge_(gauge),
       installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {}
 
-// A follower without room for results gets no entries, and so none that expire them. Only a copy can free its room.
+// A follower without room gets no entries, and so none that drop a table or expire anything. Only a copy can free its
+// room.
 bool SnapshotFetcher::wants_snapshot(const Replica& replica) const {
-  if (replica.raft.state().set_aside) return false;
-  return needs_snapshot(replica) || (!takes(room_, GroupKind::results) && kind_of(replica.id) == GroupKind::results &&
-                                     replica.health == Health::ready && !replica.raft.leading());
+  return needs_snapshot(replica) ||
+         (!takes(room_, kind_of(replica.id)) && replica.health == Health::ready && !replica.raft.leading());
 }
 
 void SnapshotFetcher::set_room(Room room) {
   room_ = room;
-  for (std::uint32_t ordinal = 0; ordinal < kResultGroups && !takes(room, GroupKind::results); ++ordinal) {
-    const Need later{.try_at = env_.loop.now() + kPauseWithoutRoom};
-    if (groups_.find(result_group(ordinal))) needs_.try_emplace(result_group(ordinal), later);
+  if (room == Room::ample) return;
+  for (const auto& [group, replica] : groups_.all()) {
+    if (!takes(room, kind_of(group))) needs_.try_emplace(group, Need{.try_at = env_.loop.now() + kPauseWithoutRoom});
   }
 }
 
@@ -178,8 +178,24 @@ void SnapshotFetcher::step(const FetchPtr& fetch, Fn<Result<>()> work, void (Sna
 
 void SnapshotFetcher::admit(const FetchPtr& fetch) {
   const std::uint64_t size_bytes = size_of(fetch->snapshot.checkpoint);
-  if (gauge_.admit_copy(fetch->replica->id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
-  finish(fetch, fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes));
+  Replica& replica = *fetch->replica;
+  const bool partition = kind_of(replica.id) == GroupKind::partition;
+  const std::uint64_t own_bytes = size_of(replica.base.checkpoint);
+  // A sound replica is copied again only for a gain that is worth it.
+  if (partition)
+    fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
+  if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
+  const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
+  if (!partition || !needs_snapshot(replica) || replica.busy || replica.applying ||
+      !gauge_.would_fit(size_bytes, fetch->shrinks, own_bytes)) {
+    return finish(fetch, refusal);
+  }
+  // Its own blocks can serve nothing any more, and a peer has shown that it has the rows. The next attempt has room.
+  machines_.report_damage(replica, {Code::corrupt, "no_room", "its blocks make room for a copy"});
+  replica.busy = fetch->has_folder = true;
+  offload(
+      env_, Pool::storage, [&disk = env_.disk, group = replica.id] { return remove_other_files(disk, group, {}); },
+      [this, fetch, refusal](const Result<>& removed) { finish(fetch, removed ? refusal : removed); });
 }
 
 // What has arrived is kept through a stall or a broken connection. The link may be too slow for so large a chunk.
@@ -271,6 +287,9 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     results_resume_at_ = env_.loop.now() + 10 * refusal_took_;
     needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;
   }
+  // Each attempt has its source make a checkpoint.
+  if (!outcome && kind_of(group) == GroupKind::partition && !needs_snapshot(*fetch->replica))
+    needs_[group].try_at = env_.loop.now() + 2 * kPauseWithoutRoom;
   if (fetch->snapshot.handle) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;
     bus_.send(fetch->source, CloseSnapshot{fetch->snapshot.handle, bad ? std::optional(fetch->file) : std::nullopt});

@@ -11,7 +11,8 @@ namespace th::replica {
 // only.
 //
 // Files arrive in "incoming/" and are checked. They move to the group's folder before the log names them, and the old
-// files go only after that, so a crash at any point leaves one whole checkpoint.
+// files go only after that, so a crash at any point leaves one whole checkpoint. Only a partition that cannot go
+// on from its own files, on a disk that cannot hold it twice, deletes them first.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge);
@@ -39,7 +40,7 @@ class SnapshotFetcher {
     unsigned failed_reads = 0;  // In a row.
     std::shared_ptr<File> out;
     Instant started;
-    bool shrinks = false;     // The copy is at most half of what it replaces.
+    bool shrinks = false;     // The copy frees at least as much room as it takes.
     bool has_folder = false;  // It has set `replica->busy`.
   };
   using FetchPtr = std::shared_ptr<Fetch>;
