@@ -191,3 +191,76 @@ def test_a_backup_keeps_the_files_that_it_had_before_a_failure(start_cluster, tm
     assert through(failing_at_the_second_file, cluster, "backup", tmp_path / "second").returncode == 0
     tallyhost("restore", "--check", tmp_path / "second")
     assert files[files.index(1) :][:2] == [1, 1]
+
+
+def test_what_was_written_during_a_backup_can_be_sent_again_in_order(start_cluster, tmp_path):
+    def insert(cluster, key, name=None):
+        headers = {"Idempotency-Key": name} if name else {}
+        return cluster.insert("notes", [{"key": key, "n": 0, "text": ""}], headers=headers)
+
+    def work(cluster):
+        cluster.retrying("DELETE", "/v1/tables/notes/rows?key=1").ok()
+        insert(cluster, 1, f"insert-{turn}")
+        insert(cluster, 2)
+        cluster.retrying("DELETE", "/v1/tables/notes/rows?key=2", headers={"Idempotency-Key": f"delete-{turn}"}).ok()
+
+    def working_meanwhile(verb, path, body):
+        if path.startswith("/v1/backup/groups/1?"):
+            work(source)
+        return source.request(verb, path, body or None)
+
+    source = start_cluster(nodes=1, partitions=1)
+    source.create_table("notes", NOTES)
+    for _ in range(100):  # So that the restored key lies far beyond the logs of the later clusters.
+        insert(source, 4)
+    assert insert(source, 3, "before")["inserted"] == 1
+    for turn in range(2):
+        assert through(working_meanwhile, source, "backup", tmp_path / f"backup-{turn}").returncode == 0
+        source = start_cluster(nodes=1, partitions=1)
+        source.cli("restore", tmp_path / f"backup-{turn}")
+        work(source)
+        rows = [source.retrying("GET", f"/v1/tables/notes/rows?key={key}").ok()["rows"] for key in (1, 2)]
+        assert list(map(len, rows)) == [1, 0]
+        assert insert(source, 3, "before")["inserted"] == 1
+
+
+def test_the_key_of_a_token_that_was_not_restored_says_so(start_cluster, tmp_path):
+    def ask(cluster):
+        return cluster.retrying("POST", "/v1/principals/auditor/tokens", headers={"Idempotency-Key": "token"})
+
+    def change(cluster):
+        return cluster.retrying("PUT", "/v1/principals/auditor", {}, headers={"Idempotency-Key": "principal"})
+
+    source = start_cluster(nodes=1, partitions=1)
+    change(source).ok()
+    ask(source).ok()
+    source.cli("backup", tmp_path / "backup")
+    target = start_cluster(nodes=1, partitions=1)
+    target.cli("restore", tmp_path / "backup")
+    change(target).ok()
+    assert ask(target).json()["reason"] == "token_not_restored"
+
+
+def test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_can_be_repeated(start_cluster, tmp_path):
+    def move(cluster):
+        cluster.insert("notes", ROWS[10:15], headers={"Idempotency-Key": "early"})
+        cluster.retrying("DELETE", "/v1/tables/notes", headers={"Idempotency-Key": "drop"}).ok()
+        cluster.retrying("PUT", "/v1/tables/notes", NOTES, headers={"Idempotency-Key": "create"}).ok()
+        cluster.insert("notes", ROWS[:10], headers={"Idempotency-Key": "copy"})
+
+    def moving_at_the_end(verb, path, body):
+        paths.append(path)
+        if path.endswith("/catalog") and not moved and any("/groups/25?" in earlier for earlier in paths):
+            moved.append(move(source))
+        return source.request(verb, path, body or None)
+
+    paths, moved = [], []
+    source = start_cluster(nodes=1, partitions=1)
+    source.create_table("notes", NOTES)
+    source.insert("notes", ROWS[:10])
+    assert through(moving_at_the_end, source, "backup", tmp_path / "backup").returncode == 0 and moved
+    target = start_cluster(nodes=1, partitions=1)
+    target.cli("restore", tmp_path / "backup")
+    assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]
+    move(target)
+    assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]

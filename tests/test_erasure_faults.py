@@ -63,8 +63,9 @@ def test_an_erased_result_is_not_left_on_a_node_that_caught_up_by_a_copy(start_c
     results = publish(cluster, noise)
     cluster.stop(3)
     erase(cluster, results)
-    for seed in range(100, 300):
-        cluster.call("noise/noise", {"seed": seed, "size": 20_000}, key=f"key-{seed}")
+    cluster.create_table("notes", NOTES)
+    for key in range(500):  # They push the erasures out of the log.
+        cluster.insert("notes", [{"key": key, "text": "x" * 4000}])
     cluster.start(3)
     cluster.retrying("POST", PURGE).ok()
     assert cluster.metric("snapshots_installed_total", 3) > 0

@@ -31,6 +31,21 @@ std::unexpected<Error> try_again(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "{}", cause.detail);
 }
 
+// Succeeds if the group's leader has passed a fence, and names it in the hint.
+void fence(ApiParts& parts, GroupId group, Done<Fenced> done) {
+  const NodeId leader = parts.cluster.router().leader(group);
+  parts.bus.ask(leader, FenceGroup{group}, 2 * kFencePatience,
+                [&parts, group, leader, done = std::move(done)](Result<Fenced> fenced) mutable {
+                  if (fenced && fenced->passed) {
+                    fenced->hint.leader = leader;
+                    return done(std::move(fenced));
+                  }
+                  if (fenced) parts.cluster.router().learn(group, fenced->hint);
+                  parts.cluster.router().doubt(group);
+                  done(fail(Code::unavailable, "no_leader", "no leader answered for group {}", group));
+                });
+}
+
 void open_at(ApiParts& parts, NodeId leader, const replica::OpenSnapshot& request, Duration wait,
              Done<OpenedSnapshot> done) {
   parts.bus.ask(leader, request, wait,
@@ -40,6 +55,24 @@ void open_at(ApiParts& parts, NodeId leader, const replica::OpenSnapshot& reques
                   done(OpenedSnapshot{parts.cluster.catalog()->cluster, fmt::format("{}-{}", leader, reply->handle),
                                       std::move(reply->checkpoint)});
                 });
+}
+
+void fence_all(ApiParts& parts, Fn<void(const ClusterNow&)> done) {
+  struct State {
+    ClusterNow now;
+    std::size_t open = 0;
+    Fn<void(const ClusterNow&)> done;
+  };
+  const Catalog& catalog = *parts.cluster.catalog();
+  const std::size_t groups = catalog.placement.size();
+  const auto state = std::make_shared<State>(ClusterNow{catalog}, groups, std::move(done));
+  state->now.committed.resize(groups);
+  for (GroupId group; group.value < groups; group = group.next()) {
+    fence(parts, group, [state, group](const Result<Fenced>& fenced) {
+      if (fenced) state->now.committed[group.value] = fenced->index;
+      if (--state->open == 0) state->done(state->now);
+    });
+  }
 }
 
 }  // namespace
@@ -55,7 +88,10 @@ Result<> back_up_catalog(ApiParts& parts, Exchange& exchange) {
   parts.cluster.refresh(kAskTimeout, [&parts, respond = std::move(exchange.respond)](Result<> fresh) mutable {
     const Catalog& catalog = *parts.cluster.catalog();
     if (fresh) fresh = check_whole(catalog);
-    respond(fresh ? binary(seal_body("catalog", encode(catalog))) : problem(fresh.error()));
+    if (!fresh) return respond(problem(fresh.error()));
+    fence_all(parts, [respond = std::move(respond)](const ClusterNow& now) mutable {
+      respond(binary(seal_body("catalog", encode(now))));
+    });
   });
   return {};
 }
@@ -72,17 +108,12 @@ Result<> open_snapshot(ApiParts& parts, Exchange& exchange) {
   const GroupId group = TH_TRY(parse_data_group(*parts.cluster.catalog(), exchange.parameters[0]));
   const Duration wait = std::chrono::seconds(std::min<std::uint64_t>(TH_TRY(exchange.number("wait_s")), 3600));
   const std::uint64_t backup = TH_TRY(exchange.number("backup"));
-  const NodeId leader = parts.cluster.router().leader(group);
   auto done = exchange.answer<OpenedSnapshot>(
       [](const OpenedSnapshot& opened) { return binary(seal_body("snapshot", encode(opened))); });
-  parts.bus.ask(leader, FenceGroup{group}, 2 * kFencePatience,
-                [&parts, group, leader, backup, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
-                  if (fenced && fenced->passed)
-                    return open_at(parts, leader, {group, fenced->index, backup}, wait, std::move(done));
-                  if (fenced) parts.cluster.router().learn(group, fenced->hint);
-                  parts.cluster.router().doubt(group);
-                  done(fail(Code::unavailable, "no_leader", "no leader answered for group {}", group));
-                });
+  fence(parts, group, [&parts, group, backup, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
+    if (!fenced) return done(std::unexpected(fenced.error()));
+    open_at(parts, fenced->hint.leader, {group, fenced->index, backup}, wait, std::move(done));
+  });
   return {};
 }
 

@@ -23,6 +23,11 @@ struct FenceGroup {
   GroupId group;
 };
 
+struct ClusterNow {
+  Catalog catalog;
+  std::vector<std::optional<LogIndex>> committed;  // By GroupId. Nothing for a group whose leader did not answer.
+};
+
 struct OpenedSnapshot {
   ClusterId cluster;
   std::string id;

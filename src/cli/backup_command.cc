@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 using backup::persist;
 
 constexpr Duration kRequestTimeout = 8s;
+constexpr unsigned kMostPasses = 4;
 constexpr std::chrono::seconds kPollWait = 5s;
 constexpr Duration kPauseInLine = 100ms;
 constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its snapshot.
@@ -45,7 +46,9 @@ class GroupCopy {
         group_(group),
         folder_(backup::group_folder(group)) {}
 
-  Result<Checkpoint> run() {
+  // `earlier` is what the folder holds.
+  Result<Checkpoint> run(const Checkpoint& earlier) {
+    for (const CheckpointFile& file : earlier.files) copied_[file.name] = file.sum;
     Result<> stored;
     const auto attempt = [&]() -> Result<> {
       TH_TRY(open());
@@ -168,41 +171,84 @@ Result<> claim_private_folder(const fs::path& path) {
   return errno == EEXIST ? taken() : system_failure("create", whole / "groups", errno);
 }
 
-Result<Catalog> ask_catalog(Client& client) {
-  return decode_sealed<Catalog>("catalog",
-                                client.send({.method = "POST", .target = "/v1/backup/catalog"}, kRequestTimeout));
+std::unexpected<Error> two_clusters() { return fail(Code::conflict, "other_cluster", "the URLs name two clusters"); }
+
+Result<ClusterNow> ask_cluster(Client& client) {
+  return decode_sealed<ClusterNow>("catalog",
+                                   client.send({.method = "POST", .target = "/v1/backup/catalog"}, kRequestTimeout));
 }
 
 Result<Catalog> fetch_catalog(Client& client) {
   Catalog catalog;
   TH_TRY(persist([&]() -> Result<> {
-    catalog = TH_TRY(ask_catalog(client));
+    catalog = TH_TRY(ask_cluster(client)).catalog;
     return {};
   }));
   return catalog;
+}
+
+// Notes the catalog, and for each partition the first commit index that it hears of.
+Result<> begin(Client& client, backup::Index& index) {
+  const auto attempt = [&]() -> Result<> {
+    ClusterNow now = TH_TRY(ask_cluster(client));
+    if (!index.began.empty() && now.catalog.cluster != index.catalog.cluster) return two_clusters();
+    index.catalog = std::move(now.catalog);
+    index.began.resize(now.committed.size());
+    Result<> outcome;
+    for (GroupId group = group_of(PartitionId(0)); group.value < index.began.size(); group = group.next()) {
+      LogIndex& began = index.began[group.value];
+      if (!began) began = now.committed[group.value].value_or(LogIndex());
+      if (!began) outcome = fail(Code::unavailable, "no_leader", "no leader answered for group {}", group);
+    }
+    return outcome;
+  };
+  const Result<> first = attempt();
+  const bool final = first || first.error().reason == "unreachable" || first.error().reason == "restoring";
+  return final ? first : persist(attempt);
+}
+
+std::optional<std::string> find_dropped_table(const Catalog& before, const Catalog& after) {
+  for (const auto& [name, table] : before.tables) {
+    const auto found = after.tables.find(name);
+    if (found == after.tables.end() || found->second.id != table.id) return name;
+  }
+  return std::nullopt;
 }
 
 // Results come before rows, and rows before the catalog, so that each part finds what it refers to in the next.
 Result<> back_up(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   const auto began = std::chrono::system_clock::now().time_since_epoch();
-  const auto first = ask_catalog(client);
-  if (!first && (first.error().reason == "unreachable" || first.error().reason == "restoring")) TH_TRY(first);
-  backup::Index index{make_secret().substr(0, 16), began / 1us, first ? *first : TH_TRY(fetch_catalog(client))};
+  backup::Index index{make_secret().substr(0, 16), began / 1us};
+  TH_TRY(begin(client, index));
   const ClusterId cluster = index.catalog.cluster;
   index.groups.resize(index.catalog.placement.size());
 
   TH_TRY(claim_private_folder(arguments.folder));
   PosixFiles disk(arguments.folder);
-  const auto copy = [&](Client& own_client, GroupId group) -> Result<> {
-    index.groups[group.value] = TH_TRY(GroupCopy(own_client, disk, cluster, checksum(index.id), group).run());
-    return {};
+  const auto copy = [&](GroupId first, GroupId end, unsigned pass) {
+    return backup::for_each_group(arguments.client, first, end, [&](Client& own_client, GroupId group) -> Result<> {
+      Checkpoint& saved = index.groups[group.value];
+      saved = TH_TRY(GroupCopy(own_client, disk, cluster, checksum(index.id, pass), group).run(saved));
+      return {};
+    });
   };
+  const std::uint64_t first_version = index.catalog.version;
   const GroupId first_partition = group_of(PartitionId(0));
-  TH_TRY(backup::for_each_group(arguments.client, result_group(0), first_partition, copy));
-  TH_TRY(backup::for_each_group(arguments.client, first_partition, GroupId(index.groups.size()), copy));
-  index.catalog = TH_TRY(fetch_catalog(client));
-  if (index.catalog.cluster != cluster) return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
+  TH_TRY(copy(result_group(0), first_partition, 0));
+  // A table's rows may have moved to another before it was dropped, and a partition that was read early has neither.
+  for (unsigned pass = 1;; ++pass) {
+    TH_TRY(copy(first_partition, GroupId(index.groups.size()), pass));
+    const Catalog before = std::exchange(index.catalog, TH_TRY(fetch_catalog(client)));
+    if (index.catalog.cluster != cluster) return two_clusters();
+    const auto dropped = find_dropped_table(before, index.catalog);
+    if (!dropped) break;
+    if (pass == kMostPasses)
+      return fail(Code::conflict, "tables_dropped", "tables keep being dropped during the backup, last {}", *dropped);
+    fmt::print(stderr, "Table {} was dropped meanwhile, so the partitions are read again.\n", *dropped);
+  }
+  // As with the keys of writes: what is sent again after a restore must apply again.
+  std::erase_if(index.catalog.keyed_changes, [&](const KeyedChange& change) { return change.version > first_version; });
   TH_TRY(copy_artifacts(client, disk, index.catalog));
   TH_TRY(backup::write_index(disk, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,

@@ -16,6 +16,7 @@ struct Index {
   std::int64_t began_us = 0;
   Catalog catalog;
   std::vector<Checkpoint> groups;  // By GroupId. The catalog's is empty.
+  std::vector<LogIndex> began;     // By GroupId: how far each log was committed at the start. Empty before format 4.
 
   std::uint64_t size_bytes() const;
 };

@@ -60,7 +60,8 @@ class Source {
     const std::string folder = backup::group_folder(group);
     const Checkpoint& checkpoint = index_.groups[group.value];
     if (kind_of(group) == GroupKind::results) return results::cut_results(disk_, folder, group, checkpoint, sink);
-    TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, sink));
+    const auto began = group.value < index_.began.size() ? std::optional(index_.began[group.value]) : std::nullopt;
+    TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, began, sink));
     return Term();
   }
 
@@ -127,6 +128,12 @@ Result<> send_group(Client& client, const std::string& path, Source& source, Gro
 // A backup cannot know which of its tokens have been revoked since.
 Catalog without_tokens(Catalog catalog) {
   for (auto& [name, principal] : catalog.principals) principal.tokens.clear();
+  // A repeat of the request that made one must not hand it out again. Only a token's record decodes as one.
+  for (KeyedChange& change : catalog.keyed_changes) {
+    if (decode<TokenInfo>(change.made))
+      change.outcome =
+          fail(Code::expired, "token_not_restored", "the token of this key ended with a restore; ask under a new key");
+  }
   return catalog;
 }
 

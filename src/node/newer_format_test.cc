@@ -98,8 +98,8 @@ TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
 }
 
 TEST_F(NewerFormat, OfAManifest) {
-  store(kPartition, encode(Newer{3}));
-  expect_refusal("has format 3");
+  store(kPartition, encode(Newer{4}));
+  expect_refusal("has format 4");
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {

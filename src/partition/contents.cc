@@ -71,13 +71,14 @@ Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
 // A refused write changed nothing and is not remembered, so that it can be tried again. But whether an update is too
 // large depends on the stored rows, and a late copy of it must not apply after its client was refused.
 template <class Write>
-Result<Bytes> apply_once(Contents& contents, const Write& write) {
+Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index) {
   if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
   const auto table = contents.tables.find(write.table);
   if (table == contents.tables.end()) return encode(unknown_table(write.table));
   const Outcome outcome = TH_TRY(change(table->second.rows, write));
   Bytes encoded = encode(outcome);
-  if (outcome || outcome.error().code == Code::too_large) contents.writes.remember(write.write, encoded);
+  if (outcome || outcome.error().code == Code::too_large)
+    contents.writes.remember(write.write, encoded, contents.restored.place_of(index));
   return encoded;
 }
 
@@ -111,12 +112,12 @@ Outcome Contents::put_table(const PutTable& put) {
   return {};
 }
 
-Result<Bytes> Contents::apply(const PartitionCommand& command) {
+Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
   using Applied = Result<Bytes>;
   return std::visit(Overloaded{
-                        [&](const WriteRows& write) -> Applied { return apply_once(*this, write); },
-                        [&](const UpdateRows& update) -> Applied { return apply_once(*this, update); },
-                        [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase); },
+                        [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
+                        [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
+                        [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
                         [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },

@@ -11,6 +11,9 @@ namespace th {
 struct Restored {
   std::uint64_t steps = 0;
   Bytes partial_block;
+  std::int64_t place_offset = 0;  // A write's place is this plus its entry's index, and so above all restored ones.
+
+  std::int64_t place_of(LogIndex index) const { return place_offset + static_cast<std::int64_t>(index.value); }
 };
 
 // The replicated state of a partition, and what each command does to it. One thread at a time.
@@ -21,7 +24,7 @@ struct Contents {
   };
 
   // Returns the encoded outcome. An error is a local fault.
-  Result<Bytes> apply(const PartitionCommand& command);
+  Result<Bytes> apply(const PartitionCommand& command, LogIndex index);
   Result<WriteOutcome> put_table(const PutTable& put);
 
   // Those of users, then those of the write memory.

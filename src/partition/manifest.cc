@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 constexpr std::size_t kMostInlineBytes = 4_KiB;
 
 // Checkpoint::meta. A manifest that is too large for the log is one of the checkpoint's files instead.

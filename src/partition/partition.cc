@@ -113,7 +113,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
     Bytes& outcome = outcomes.emplace_back();
     if (!command.bytes.empty()) {
       const auto decoded = TH_TRY(decode_entry<PartitionCommand>(command.bytes));
-      outcome = TH_TRY(contents_->apply(decoded));
+      outcome = TH_TRY(contents_->apply(decoded, command.index));
       contents_->for_each_table([this](rows::Table& table) { catch_up(table); });
       frees_files = frees_files || std::holds_alternative<DropTable>(decoded);
     }

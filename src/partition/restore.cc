@@ -10,12 +10,14 @@ struct BlockPiece {
   TableId table;  // None for the remembered keys of writes.
   Bytes bytes;
   std::optional<BlockRecord> completes;
+  std::optional<std::int64_t> last_place;  // Of the remembered keys to keep.
 };
 
 struct Step {
   std::optional<std::int64_t> write_clock_us;
   std::vector<PutTable> tables;
   std::vector<BlockPiece> pieces;
+  std::optional<std::int64_t> place_offset;
 };
 
 bool is_described(std::string_view block, const rows::BlockSummary& summary) {
@@ -27,7 +29,7 @@ class Cutter {
   Cutter(FileSystem& disk, const std::string& folder, Step first, StepSink& sink)
       : disk_(disk), folder_(folder), step_(std::move(first)), sink_(sink) {}
 
-  Result<> add(TableId table, const BlockRecord& record) {
+  Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {}) {
     // Checked whole before any of it is sent, since a group cannot give back the start of a block.
     const std::string path = folder_ + "/" + record.file_name;
     const Bytes block = TH_TRY(read_file(disk_, path));
@@ -41,6 +43,7 @@ class Cutter {
       step_bytes_ += size;
     }
     step_.pieces.back().completes = record;
+    step_.pieces.back().last_place = last_place;
     return {};
   }
 
@@ -69,8 +72,15 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     const auto found = contents.tables.find(piece.table);
     if (piece.table && found == contents.tables.end()) return refusal();
     rows::Table& table = piece.table ? found->second.rows : contents.writes.keyed();
-    const auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
+    auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
     if (!dead || !is_described(image.bytes, image.summary)) return refusal();
+    if (piece.last_place && !piece.table) {
+      auto more = *dead ? std::make_shared<rows::RowSet>(**dead) : std::make_shared<rows::RowSet>();
+      const auto block = std::make_shared<const rows::Block>(contents.home, table.version().layout->shape, image);
+      if (!WriteMemory::mark_later(*block, *piece.last_place, *more)) return refusal();
+      if (more->size() == image.summary.rows) continue;
+      if (more->size() > 0) dead = std::move(more);
+    }
     blocks.emplace_back(&table, std::move(image), *dead);
   }
   contents.restored.partial_block = std::move(partial);
@@ -81,21 +91,24 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
 }  // namespace
 
 Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
-                       const std::vector<PutTable>& tables, StepSink& sink) {
+                       const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink) {
   const Manifest manifest = TH_TRY(read_manifest(disk, folder, checkpoint));
-  Cutter cutter(disk, folder, {manifest.write_clock_us, tables}, sink);
+  Cutter cutter(disk, folder, {manifest.write_clock_us, tables, {}, manifest.restored.place_of(checkpoint.index)},
+                sink);
   for (const TableRecord& table : manifest.tables) {
     if (std::ranges::find(tables, table.id, &PutTable::table) == tables.end()) continue;
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
   }
   // The unkeyed writes guarded only the resends of the old cluster.
-  for (const BlockRecord& block : manifest.keyed_writes) TH_TRY(cutter.add(TableId(), block));
+  const auto last_place = began.transform([&](LogIndex index) { return manifest.restored.place_of(index); });
+  for (const BlockRecord& block : manifest.keyed_writes) TH_TRY(cutter.add(TableId(), block, last_place));
   return cutter.flush();
 }
 
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
   return apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
-    // These two are harmless to repeat, and only the first step has them.
+    // All but the pieces is harmless to repeat, and only in the first step.
+    if (body.place_offset) contents.restored.place_offset = std::clamp<std::int64_t>(*body.place_offset, 0, 1LL << 60);
     if (body.write_clock_us) contents.writes.set_clock(std::clamp<std::int64_t>(*body.write_clock_us, 0, 1LL << 60));
     for (const PutTable& table : body.tables) std::ignore = TH_TRY(contents.put_table(table));
     return take_pieces(contents, std::move(body.pieces));

@@ -7,8 +7,9 @@
 namespace th {
 
 // Cuts the checkpoint into steps that leave a partition with exactly `tables`. Holds one step at a time, and blocks.
+// The keys of writes after the entry `began`, if one is given, are left out: the operator sends those writes again.
 Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
-                       const std::vector<PutTable>& tables, StepSink& sink);
+                       const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink);
 
 // Returns an encoded RestoreOutcome.
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step);

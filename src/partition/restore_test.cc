@@ -22,7 +22,7 @@ class RestoreSteps : public OnePartition {
       steps.push_back(std::move(body));
       return {};
     };
-    TH_TRY(cut_partition(env->disk, "p", replica->stored(), tables, sink));
+    TH_TRY(cut_partition(env->disk, "p", replica->stored(), tables, std::nullopt, sink));
     return steps;
   }
 

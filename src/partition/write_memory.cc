@@ -6,11 +6,12 @@
 namespace th {
 namespace {
 
-enum Position : std::uint8_t { kIdHigh, kIdLow, kClock, kFingerprint, kOutcome, kPositions };
+enum Position : std::uint8_t { kIdHigh, kIdLow, kClock, kFingerprint, kOutcome, kPlace, kPositions };
 
-std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us, std::string_view outcome) {
+std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us, std::string_view outcome,
+                                     Value place) {
   const auto halves = std::bit_cast<std::array<std::int64_t, 2>>(write.id);
-  return {halves[0], halves[1], clock_us, static_cast<std::int64_t>(write.fingerprint), outcome};
+  return {halves[0], halves[1], clock_us, static_cast<std::int64_t>(write.fingerprint), outcome, place};
 }
 
 bool is_blank(const WriteId& write) { return write.id == WriteId().id; }
@@ -35,18 +36,28 @@ std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
                                           {ColumnId(2), "id_low", ColumnType::int64},
                                           {ColumnId(3), "clock", ColumnType::int64},
                                           {ColumnId(4), "fingerprint", ColumnType::int64},
-                                          {ColumnId(5), "outcome", ColumnType::string}},
+                                          {ColumnId(5), "outcome", ColumnType::string},
+                                          {.id = ColumnId(6), .name = "place", .nullable = true}},
                               .partition_by = ColumnId(1),
                               .order_by = ColumnId(3),
                               .primary_key = {ColumnId(1), ColumnId(2)}};
   return shapes.get(TableId(), kSchema);
 }
 
+// The place of a write of an earlier release is null, which reads as zero.
+Result<> WriteMemory::mark_later(const rows::Block& block, std::int64_t place, rows::RowSet& dead) {
+  const rows::ColumnValues places = TH_TRY(block.read_column(kPlace, ColumnType::int64));
+  for (std::uint32_t row = 0; row < places.numbers.size(); ++row) {
+    if (places.numbers[row] > place && !dead.contains(row)) dead.add(row);
+  }
+  return {};
+}
+
 Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
   if (is_blank(write)) return std::nullopt;
   rows::Table& table = write.keyed ? keyed_ : unkeyed_;
   const rows::TableVersion& version = table.version();
-  const auto row = row_of(write, 0, {});
+  const auto row = row_of(write, 0, {}, {});
   const auto stored =
       TH_TRY(rows::find_rows(version, table.locators(), {row.size(), {row.begin(), row.end()}}))[0].stored;
   if (!stored) return std::nullopt;
@@ -59,12 +70,13 @@ Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
   Bytes outcome(std::get<std::string_view>(TH_TRY(reader.cell(*stored, kOutcome))));
   const auto dated_us = std::get<std::int64_t>(TH_TRY(reader.cell(*stored, kClock)));
   if (write.resend_us > 0 && dated_us < clock_us_ + resend_us(write))
-    TH_TRY(replace_row(table, row_of(write, date_of(write, clock_us_), outcome)));
+    TH_TRY(replace_row(table, row_of(write, date_of(write, clock_us_), outcome, TH_TRY(reader.cell(*stored, kPlace)))));
   return outcome;
 }
 
-void WriteMemory::remember(const WriteId& write, std::string_view outcome) {
-  if (!is_blank(write)) (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, date_of(write, clock_us_), outcome));
+void WriteMemory::remember(const WriteId& write, std::string_view outcome, std::int64_t place) {
+  if (!is_blank(write))
+    (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, date_of(write, clock_us_), outcome, place));
 }
 
 Result<> WriteMemory::age(const AgeWrites& step) {

@@ -16,6 +16,8 @@ class WriteMemory {
   static constexpr Duration kLongestStep = 60s;
 
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
+  // Adds to `dead` the rows of a block of ids whose writes were made after this place.
+  static Result<> mark_later(const rows::Block& block, std::int64_t place, rows::RowSet& dead);
 
   WriteMemory(rows::Table keyed, rows::Table unkeyed, std::int64_t clock_us)
       : keyed_(std::move(keyed)), unkeyed_(std::move(unkeyed)), clock_us_(clock_us) {}
@@ -23,8 +25,8 @@ class WriteMemory {
   // The encoded outcome for a repeat of this write; nothing for a new one. A repeat that may be resent for longer than
   // its id was to be kept puts that off.
   Result<std::optional<Bytes>> recall(const WriteId& write);
-  // recall() has just found nothing.
-  void remember(const WriteId& write, std::string_view outcome);
+  // recall() has just found nothing. `place` rises with the log, also across a restore.
+  void remember(const WriteId& write, std::string_view outcome, std::int64_t place);
   Result<> age(const AgeWrites& step);
 
   bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }

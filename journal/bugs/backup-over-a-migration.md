@@ -1,0 +1,16 @@
+# A backup that ran while a table moved to a new one held its rows in neither
+
+**Status:** Fixed.
+
+**Found by:** the operations tester, at b4b186c.
+
+**How it showed:** A table was copied to a new one and dropped during a backup. The backup ended well, and the restored cluster had no rows.
+
+**Cause:** The catalog of the end dropped the table also from partitions that were read before the new one was filled.
+
+**Fix:** If a table has gone, the partitions are read again, and only changed files are copied. After four passes the backup fails and names
+the table.
+
+**Test:** `test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_can_be_repeated`.
+
+**Cost:** Another pass for each drop. A cluster that drops a table in every pass cannot be backed up until that pauses.

@@ -1,0 +1,35 @@
+"""Known issues of storage. Each test shows one, and is expected to fail."""
+
+import time
+from pathlib import Path
+
+import pytest
+from harness import eventually
+
+
+def resident_mib(cluster):
+    status = Path(f"/proc/{cluster.pid(1)}/status").read_text()
+    return int(status.split("RssAnon:")[1].split()[0]) // 1024
+
+
+@pytest.mark.xfail(reason="the state of an idle table is not counted", raises=AssertionError, strict=False)
+def test_idle_tables_take_little_memory_in_each_partition(start_cluster):
+    cluster = start_cluster(nodes=1, partitions=600, limits={"new_rows_bytes": "1MiB"})
+    schema = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
+    before = resident_mib(cluster)
+    for table in range(60):
+        cluster.create_table(f"t{table}", schema)
+    # Above this, the 1,000 tables that are allowed take over 500 MiB in 1,200 partitions.
+    assert resident_mib(cluster) - before < 15
+
+
+@pytest.mark.xfail(reason="only a purge deletes what was set aside", raises=AssertionError, strict=True)
+def test_what_a_node_set_aside_as_damaged_goes_unasked(start_cluster):
+    cluster = start_cluster(partitions=1, limits={"scrub_interval": "1s"})
+    cluster.stop(3)
+    for segment in (cluster.data_dir(3) / "log").glob("*.log"):
+        segment.write_bytes(bytes(segment.stat().st_size))
+    cluster.start(3)
+    eventually((cluster.data_dir(3) / "log.damaged").exists, "the log to be set aside")
+    time.sleep(30)  # What docs/erasure.md promises.
+    assert not (cluster.data_dir(3) / "log.damaged").exists()
