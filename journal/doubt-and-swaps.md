@@ -15,7 +15,7 @@ distrusts, and each hole was patched in the rule for commits. Here commits follo
 4. **Doubt asks twice.** It ends on a round in which all whom it awaits have answered, and had answered an earlier round too.
 5. **A working leader shortens the list.** If a leader answers, and a quorum of its voters that are not in doubt hold an entry of its term, only its voters are awaited, and none if the asker is no voter.
 6. **A replica never forgets where its group went.** The configuration that removed it stays in its state when it returns.
-7. **Voters that are declared lost give up their seats only if no quorum is left.** The survivor with the longest log asks every node of the cluster, as in 3 and 4. If no voter anywhere has a longer log,
+7. **Voters that are declared lost give up their seats only if no quorum is left.** The survivor with the longest log, if the catalog places the group on it, asks every node of the cluster, as in 3 and 4. If no voter anywhere has a longer log,
    it stands, needs the votes of *all* survivors, and its first entry makes them the only voters. The lost disks are shut out by the highest generation.
 8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files.
 

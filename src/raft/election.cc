@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/contains.h"
 #include "raft/raft.h"
 
 namespace th::raft {
@@ -37,8 +38,10 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
-// Whether this replica is a voter, and so many others are declared lost that no quorum is left.
+// Whether this replica is a voter, and so many others are declared lost that no quorum is left. One that the catalog
+// does not name has slept through its removal, and its rows may be of any age.
 bool Raft::stranded() const {
+  if (!roster_.holders.empty() && !contains(roster_.holders, self_)) return false;
   const auto survives = [&](Member voter) { return !roster_.is_lost(voter); };
   return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives);
 }

@@ -106,6 +106,18 @@ TEST_F(Survivors, DoNotGoOnIfTheGroupLivesElsewhere) {
   EXPECT_TRUE(nodes.serves("one"));
 }
 
+TEST_F(Survivors, DoNotGoOnIfTheCatalogPlacesTheGroupElsewhere) {
+  nodes.found(kGroup, {B, C, A});
+  nodes.boot(D);
+  host(A).crash();
+  ASSERT_TRUE(nodes.await_voters({B, C, D}));
+  for (const NodeId node : {B, C, D}) host(node).power_loss();
+  nodes.boot(A);
+  nodes[A].set_directory({.holders = [this](GroupId) { return nodes.members({B, C, D}); }});
+  declare_lost({B, C, D}, {A});
+  EXPECT_FALSE(nodes.await_leader());
+}
+
 TEST_F(Survivors, AreNotDeletedUntilTheGroupIsWholeWithoutThem) {
   nodes.found(kGroup, {A, B, C});
   nodes.boot(D);
