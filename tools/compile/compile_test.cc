@@ -82,6 +82,16 @@ TEST_F(CompileTest, AMemoryThatStartsEmptyGetsNoGuardWhenItGrows) {
   }
 }
 
+TEST_F(CompileTest, TakesUnusualModulesThatBreakNoRule) {
+  std::string nested = "(i64.store (i32.const 0) (i64.const 7))";
+  for (int depth = 0; depth < 300; ++depth) nested = fmt::format("(if (i32.const 1) (then {}))", nested);
+  EXPECT_EQ(run(service("", nested)).value(), number(7));
+  EXPECT_EQ(run(service("(func $f) (elem declare func $f)", "(drop (ref.func $f))")).value(), number(0));
+  const Bytes pair = service("(func $pair (result v128 v128) (v128.const i64x2 1 2) (v128.const i64x2 3 4))",
+                             "(i32.const 0) (call $pair) (i64x2.add) (v128.store)");
+  EXPECT_EQ(run(pair).value(), number(4));
+}
+
 TEST_F(CompileTest, RefusesWhatIsNotValidWasm) {
   EXPECT_THAT(refusal(""), HasSubstr("not a valid WebAssembly module"));
   EXPECT_THAT(refusal(unruly::native_code()), HasSubstr("bad magic"));

@@ -91,6 +91,9 @@ Result<> impose_names(wabt::Module& module) {
     module.funcs[index]->name = fmt::format("$f{}", index);
     module.func_bindings.emplace(module.funcs[index]->name, wabt::Binding(index));
   }
+  // wabt looks for the table of every element segment, even of one that only declares functions.
+  if (module.tables.empty() && !module.elem_segments.empty())
+    module.AppendField(std::make_unique<wabt::TableModuleField>());
   module.memories[0]->name = "$memory";
   module.memory_bindings.emplace("$memory", wabt::Binding(0));
   if (wabt::Failed(wabt::GenerateNames(&module)) || wabt::Failed(wabt::ApplyNames(&module))) {
@@ -126,6 +129,11 @@ std::string text_of(wabt::MemoryStream& stream) {
   return {data.begin(), data.end()};
 }
 
+// The header has a struct for each list of several results, and wasm2c defines v128 only after it.
+std::string with_vector_type(const std::string& header) {
+  return header.contains("v128") ? "#include <simde/wasm/simd128.h>\ntypedef simde_v128_t v128;\n" + header : header;
+}
+
 }  // namespace
 
 Result<Sources> translate(std::string_view wasm) {
@@ -144,7 +152,9 @@ Result<Sources> translate(std::string_view wasm) {
   for (const Rewrite& change : kRewrites) TH_TRY(rewrite(source, change));
   if (source.contains("SIMD_FORCE_READ")) TH_TRY(rewrite(source, kSimdRewrite));
   source += glue_settings(module) + "#include \"glue.c\"\n";
-  return Sources{{"guest.c", source}, {"guest.h", text_of(header)}, {"functions.inc", function_table(wasm, module)}};
+  return Sources{{"guest.c", source},
+                 {"guest.h", with_vector_type(text_of(header))},
+                 {"functions.inc", function_table(wasm, module)}};
 }
 
 }  // namespace th
