@@ -46,5 +46,6 @@ The survivors hold all that was committed if they are half of the seats. If they
 
 ## What has no fix
 
-- A node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, unless the leader's log has been cut past the fork, or both sides used the same terms.
+- A node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
+- Rule 8 misses other forks if the leader's log has been cut past them, if both sides used the same terms, or if the replica has restarted and has yet to learn that those entries were committed.
 - A floor may name an uncommitted entry of one voter. If that voter dies just after a reboot of all, the group waits for `declare-lost`. The others cannot tell this from an entry that one of them acknowledged and forgot.

@@ -1,7 +1,11 @@
 """Nodes that return on old copies of their folders, reboots of a whole cluster, and the rescue from a lost majority."""
 
+import contextlib
 import shutil
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import eventually
@@ -101,3 +105,51 @@ def test_the_last_disk_goes_on_once_the_others_are_declared_lost_and_they_stay_o
     cluster.start(3)
     await_three_replicas(cluster)
     assert_holds(cluster, {1, 2})
+
+
+def first_rows_served(cluster):
+    """Those of one account through node 1, or None if it serves none for some seconds."""
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            answer = cluster.request("GET", "/v1/tables/t/rows?key=0", node=1)
+            if answer.status == 200:
+                return answer.json()["rows"]
+        time.sleep(0.1)
+    return None
+
+
+@pytest.mark.xfail(
+    reason="the survivors cannot tell a dead node from one that is cut off", raises=AssertionError, strict=True
+)
+def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boot_memory):
+    cluster = start_cluster(partitions=1)
+    cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    cluster.kill(*cluster.ids)
+    shutil.rmtree(boot_memory)
+    cluster.start(1)
+    cluster.start(2)
+    assert first_rows_served(cluster)
+
+
+@pytest.mark.xfail(reason="nothing tells such a node that its cluster has grown", raises=AssertionError, strict=False)
+def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    first_command = Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0")[:-1]
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
+    cluster.start(1)
+    cluster.up(nodes=3)
+    await_three_replicas(cluster)
+    write(cluster, 1)
+
+    cluster.down()
+    put_in_place(cluster, 1, tmp_path / "copy")
+    with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
+        try:
+            rows = first_rows_served(cluster)
+        finally:
+            node.kill()
+    assert rows != []

@@ -8,7 +8,7 @@
 
 **Cause:** A follower skipped entries up to its commit index without comparing their terms.
 
-**Fix:** A replica that a leader contradicts is set aside with its files, and is reported. A snapshot or a notice of removal that contradicts it is refused. [the design](../doubt-and-swaps.md) says which forks cannot be seen.
+**Fix:** A replica that a leader contradicts is set aside with its files, and is reported. A snapshot or a notice of removal that contradicts it is refused. [The design](../doubt-and-swaps.md) says which forks cannot be seen.
 
 **Test:** `Survivors.AreSetAsideWithTheirFilesIfALeaderContradictsThem`.
 

@@ -138,6 +138,7 @@ void Raft::take_office() {
   role_ = Role::leader;
   standing_ = false;
   acknowledged_ = {};
+  led_alone_ = members().voters.size() == 1;
   set_leader(self_);
   match_followers_to_members();
   if (members().is_quorum([&](Member voter) { return std::ranges::count(votes_, voter) != 0; })) {

@@ -256,6 +256,7 @@ class Raft {
   bool commits_before_own_sync_ = false;
   Member successor_;
   bool successor_told_ = false;
+  bool led_alone_ = false;  // It has been elected as the only voter, and has made no other since.
   std::vector<Member> ousted_;
 };
 

@@ -434,6 +434,26 @@ TEST(Doubt, LeavesAFloorThatBindsTheReplicaItself) {
   }
 }
 
+TEST(Raft, AFollowerThatALeaderContradictsIsSetAside) {
+  Group group({A, B, C});
+  group.elect(A);
+  for (int beats = 0; beats < 3; ++beats) group.beat();
+  const Position committed = group[C].log().last();
+  ASSERT_EQ(group[C].commit(), committed.index);
+  const Term other = committed.term.next();
+  group[C].receive(B, other, Append{.previous = {other, committed.index}, .entries = {{other, false, "x"}}});
+  EXPECT_TRUE(group[C].state().set_aside);
+  EXPECT_EQ(group[C].log().last(), committed);
+}
+
+TEST(Raft, AnOnlyVoterTakesNoSnapshotFromAnotherLeader) {
+  Group group({A});
+  group.elect(A);
+  group[A].receive(B, Term(9), Append{.previous = {Term(9), LogIndex(100)}, .oldest = true});
+  EXPECT_TRUE(group[A].state().set_aside);
+  EXPECT_FALSE(group[A].snapshot_needed());
+}
+
 TEST(Log, EvictsOnlyWhatIsSynced) {
   Log log;
   for (std::uint64_t offset = 0; offset < 3; ++offset) {

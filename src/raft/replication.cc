@@ -29,6 +29,7 @@ LogIndex Raft::propose(Bytes command) {
 
 void Raft::change_members(const Membership& members) {
   TH_CHECK(may_change_members() && members.has_voter(self_));
+  led_alone_ &= members.voters.size() == 1;
   append(Entry::of(state_.term, true, encode(members)));
   match_followers_to_members();
 }
@@ -188,7 +189,8 @@ void Raft::try_to_hand_over() {
 
 void Raft::on(Member from, const Append& request) {
   if (!well_formed(request)) return;
-  if (leading() || contradicts(request)) return set_aside();
+  // No other can lead after an only voter. That shows a fork even if the sender has cut its log past it.
+  if (leading() || led_alone_ || contradicts(request)) return set_aside();
   if (role_ == Role::candidate) role_ = Role::follower;
   standing_ = false;
   appender_ = last_leader_ = from;
