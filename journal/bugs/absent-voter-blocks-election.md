@@ -8,8 +8,10 @@
 
 **Cause:** Only a leader could make a replica appear.
 
-**Fix:** A pre-vote also makes one, in doubt, on a disk that has booted without proof and that the catalog names for the group.
+**Fix:** A pre-vote also makes one, in doubt, on a disk that the catalog names for the group.
 
 **Test:** `Survivors.ElectWithAVoterWhoseOldDiskLacksTheReplica` and the explorer.
 
 **Cost:** None known.
+
+**What failed:** At first only a disk that had booted without proof did so. The explorer then brought back an original that still had its proof.

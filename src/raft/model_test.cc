@@ -346,7 +346,8 @@ bool Model::appears_for(int node, const Letter& letter) {
   } else if (std::holds_alternative<Append>(letter.body)) {
     letter.term < state.term ? post(node, letter.from, state.term, NewerTerm{}) : create(node);
   } else if (std::holds_alternative<PreVote>(letter.body) && contains(disk.catalog.holders, member(node))) {
-    if (disk.buried ? state.in_doubt : disk.was_unproven) create(node);
+    create(node);
+    nodes_[node].core->begin_doubt();
   }
   return nodes_[node].core.has_value();
 }

@@ -150,7 +150,8 @@ void Replicas::Parts::deliver(Peer& from, Item item) {
   groups.touch(*replica);
 }
 
-// An absent replica never votes. It tells those in doubt what it had, and appears if a leader lists it.
+// An absent replica never votes. It tells those in doubt what it had, and appears if a leader lists it or a
+// candidate needs it.
 Replica* Replicas::Parts::receive_while_absent(Peer& from, const Item& item) {
   const Tombstone* found = store.tombstone(item.group);
   const Tombstone buried = found ? *found : Tombstone();
@@ -162,9 +163,11 @@ Replica* Replicas::Parts::receive_while_absent(Peer& from, const Item& item) {
     return nullptr;
   }
   // A disk that is older than its replica may be needed to elect the leader that would bring the replica back.
-  if (std::holds_alternative<raft::PreVote>(item.body) && store.was_unproven() && !machines.discarding(item.group) &&
-      contains(roster_of(item.group).holders, store.self()) && (!found || buried.state.in_doubt)) {
-    return &create(item.group);
+  if (std::holds_alternative<raft::PreVote>(item.body) && !machines.discarding(item.group) &&
+      contains(roster_of(item.group).holders, store.self())) {
+    Replica& replica = create(item.group);
+    replica.raft.begin_doubt();
+    return &replica;
   }
   const auto* question = std::get_if<raft::Question>(&item.body);
   if (std::holds_alternative<raft::Inquiry>(item.body) && buried.removed_by.index) {

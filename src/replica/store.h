@@ -32,7 +32,6 @@ class Store {
   Result<> open();
 
   Member self() const { return {env_.self, node_.incarnation}; }
-  bool was_unproven() const { return node_.was_unproven; }
   const Tombstone* tombstone(GroupId group) const;
 
   Generation generation(Member member) const;
