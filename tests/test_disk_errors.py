@@ -41,16 +41,16 @@ def with_rows_in_files(cluster):
     return cluster.up()
 
 
-def await_log(cluster, text, nodes):
-    eventually(lambda: all(text in cluster.log(node) for node in nodes), f"'{text}' in the logs")
-
-
 @pytest.mark.parametrize(("call", "number"), [("open", errno.EMFILE), ("open", errno.EIO), ("read", errno.EIO)])
 def test_a_partition_whose_replicas_all_could_not_read_for_a_while_comes_back(calls, start_cluster, call, number):
+    def all_have_met_it():
+        cluster.request("POST", REPLACE, [{"key": 7, "text": "new"}], headers={"Tallyhost-Deadline-Ms": "3000"})
+        sign = "failed on purpose" if number == errno.EMFILE else "is damaged here"
+        return all(sign in cluster.log(node) for node in cluster.ids)
+
     cluster = with_rows_in_files(start_cluster(partitions=1))
     with calls.failing(call, number, "*.block"):
-        cluster.request("POST", REPLACE, [{"key": 7, "text": "new"}], headers={"Tallyhost-Deadline-Ms": "3000"})
-        await_log(cluster, "failed on purpose" if number == errno.EMFILE else "is damaged here", cluster.ids)
+        eventually(all_have_met_it, "every replica to meet the error")
     cluster.retrying("POST", REPLACE, [{"key": 7, "text": "new"}]).ok()
     assert cluster.retrying("GET", "/v1/tables/notes/rows?key=8").ok()["rows"] == [{"key": 8, "text": "note-8"}]
     assert number != errno.EMFILE or not any("is damaged here" in cluster.log(node) for node in cluster.ids)
@@ -108,9 +108,9 @@ def test_a_bad_sector_in_the_log_is_repaired_from_the_peers(calls, start_cluster
 
 def test_a_node_that_is_refused_more_threads_goes_on_with_those_that_it_has(calls, start_cluster):
     cluster = start_cluster(nodes=1, cores=8)
-    cluster.create_table("notes", NOTES)
     rows = [{"key": key, "text": "x"} for key in range(1500)]
     with calls.failing("thread", errno.EAGAIN), contextlib.ExitStack() as stack:
+        cluster.create_table("notes", NOTES)  # It also opens the result store.
         cluster.pause(1)  # So that the writes arrive at once.
         writes = [
             stack.enter_context(cluster.queued(1, "POST", REPLACE, rows, {"Idempotency-Key": f"write-{number}"}))

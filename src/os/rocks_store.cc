@@ -28,6 +28,7 @@ namespace {
 
 // The most that one compaction writes: a file of 64 MiB with the ten below it, or level 0 with the level below it.
 constexpr std::uint64_t kLargestCompactionBytes = 1_GiB;
+constexpr int kBackgroundJobs = 3;
 
 // RocksDB's own logger writes to a file, and in version 7.8 it aborts on its next line once the disk has refused one.
 class NodeLogger final : public rocksdb::Logger {
@@ -87,10 +88,11 @@ rocksdb::Options database_options(const Limits& limits) {
   options.level0_file_num_compaction_trigger = 8;
   options.level0_slowdown_writes_trigger = 48;
   options.level0_stop_writes_trigger = 96;
-  options.max_background_jobs = 3;
+  options.max_background_jobs = kBackgroundJobs;
   options.enable_write_thread_adaptive_yield = false;  // It spins, on cores that guests want.
   options.bytes_per_sync = 1_MiB;                      // So that a compaction's sync does not hold up the log's.
   options.max_open_files = 1024;
+  options.max_file_opening_threads = 1;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
@@ -100,6 +102,22 @@ rocksdb::Options database_options(const Limits& limits) {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
+}
+
+// RocksDB's threads are shared by all databases of a process. They start with the first that is opened, and one that
+// the system refuses ends the process. So an empty database in memory starts them with the node, and keeps them.
+void start_shared_threads() {
+  [[maybe_unused]] static rocksdb::DB* const kKeeper = [] {
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    options.env = rocksdb::NewMemEnv(rocksdb::Env::Default());
+    options.info_log = std::make_shared<NodeLogger>();
+    options.max_background_jobs = kBackgroundJobs;
+    options.write_buffer_size = 64_KiB;
+    rocksdb::DB* opened = nullptr;
+    TH_CHECK(rocksdb::DB::Open(options, "/threads", &opened).ok());
+    return opened;
+  }();
 }
 
 rocksdb::Status write_batch(rocksdb::DB& database, rocksdb::WriteBatch& batch) {
@@ -199,7 +217,9 @@ class RocksStore::DeadRanges final : public rocksdb::CompactionFilterFactory {
 };
 
 RocksStore::RocksStore(std::filesystem::path folder, const Limits& limits)
-    : folder_(std::move(folder)), limits_(limits), dead_(std::make_shared<DeadRanges>()) {}
+    : folder_(std::move(folder)), limits_(limits), dead_(std::make_shared<DeadRanges>()) {
+  start_shared_threads();
+}
 
 RocksStore::~RocksStore() = default;
 
