@@ -264,3 +264,16 @@ def test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_c
     assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]
     move(target)
     assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]
+
+
+def test_a_backup_fails_if_its_cluster_is_restored_meanwhile(start_cluster, saved, tmp_path):
+    def restoring_at_the_end(verb, path, body):
+        paths.append(path)
+        if path.endswith("/catalog") and "/snapshots/" in "".join(paths):
+            cluster.cli("restore", saved, check=False)
+        return cluster.request(verb, path, body or None)
+
+    paths = []
+    cluster = start_cluster(nodes=1, partitions=1)
+    done = through(restoring_at_the_end, cluster, "backup", tmp_path / "backup")
+    assert done.returncode == 1 and "restored meanwhile" in done.stderr

@@ -1,4 +1,4 @@
-"""Valid writes that once took time by the square of their rows. The tests compare the node's CPU time, not the clock."""
+"""Valid writes that must not take time by the square of their rows. The tests compare the node's CPU time."""
 
 import random
 from pathlib import Path

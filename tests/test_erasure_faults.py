@@ -87,6 +87,14 @@ def test_a_checkpoint_that_was_written_and_not_stored_leaves_no_file(noise, tmp_
 
 
 def test_a_purge_names_a_node_that_freezes_meanwhile(tmp_path, monkeypatch, start_cluster):
+    def purge_until_refused_for_node_3():
+        def refused():
+            answer = cluster.request("POST", PURGE, node=1)
+            assert answer.status == 503
+            return "node 3" in answer.json()["detail"]
+
+        eventually(refused, "a refusal that names the node")
+
     calls = FailingCalls(tmp_path, monkeypatch)
     cluster = start_cluster(partitions=1)
     cluster.create_table("notes", NOTES)
@@ -94,14 +102,13 @@ def test_a_purge_names_a_node_that_freezes_meanwhile(tmp_path, monkeypatch, star
     cluster.await_healthy()
     with ThreadPoolExecutor() as pool:
         with calls.failing("open", errno.EMFILE, cluster.data_dir(3) / "*.block"):  # So its purge cannot end.
-            purge = pool.submit(cluster.request, "POST", PURGE, node=1)
-            eventually(lambda: purge.done() or "failed on purpose" in cluster.log(3), "the purge to reach node 3")
+            purge = pool.submit(purge_until_refused_for_node_3)
+            eventually(lambda: "failed on purpose" in cluster.log(3), "the purge to reach node 3")
             cluster.pause(3)
         try:
-            refusal = purge.result()
+            purge.result()
         finally:
             cluster.resume(3)
-    assert refusal.status == 503 and "node 3" in refusal.json()["detail"]
 
 
 def test_a_purge_does_not_end_before_a_new_disk_has_its_replicas(start_cluster):

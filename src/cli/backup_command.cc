@@ -241,6 +241,8 @@ Result<> back_up(const Arguments& arguments) {
     TH_TRY(copy(first_partition, GroupId(index.groups.size()), pass));
     const Catalog before = std::exchange(index.catalog, TH_TRY(fetch_catalog(client)));
     if (index.catalog.cluster != cluster) return two_clusters();
+    if (index.catalog.restored_from != before.restored_from)
+      return fail(Code::conflict, "restored", "the cluster was restored meanwhile; delete the folder and start again");
     const auto dropped = find_dropped_table(before, index.catalog);
     if (!dropped) break;
     if (pass == kMostPasses)
