@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/cluster_file.h"
+#include "cli/node_process.h"
 #include "os/local_files.h"
 #include "os/secret.h"
 
@@ -42,7 +43,15 @@ Result<ClientOptions> complete(ClientOptions options) {
     options.no_tls = options.no_tls || no_tls == "1";
   } else {
     const ClusterFile cluster = TH_TRY(read_cluster_file(options.dir));
-    for (const auto& node : cluster.nodes) options.url += node.url + ",";
+    std::error_code ignored;
+    for (ClusterFile::Node node : cluster.nodes) {
+      node.data_dir = std::filesystem::canonical(options.dir, ignored) / fmt::format("node-{}", node.id);
+      if (!is_displaced(node)) options.url += node.url + ",";
+    }
+    if (options.url.empty() && !cluster.nodes.empty()) {
+      return fail(Code::conflict, "other_cluster",
+                  "the cluster of {} is not running, and that of another folder has its ports", options.dir);
+    }
     if (options.token.empty()) options.token = cluster.token;
     if (options.ca.empty()) options.ca = cluster.ca;
   }

@@ -8,6 +8,7 @@
 
 #include "base/contains.h"
 #include "cli/node_process.h"
+#include "cli/settling.h"
 #include "os/certificates.h"
 #include "os/control_group.h"
 #include "os/limit_table.h"
@@ -86,7 +87,11 @@ Result<> LocalCluster::load() {
     return fail(Code::corrupt, "settings", "{} is damaged: {}", (dir_ / kSettingsName).string(), error.what());
   }
   // A copy of the folder must not take the original's processes and data for its own.
-  for (auto& node : file_.nodes) node.data_dir = dir_ / fmt::format("node-{}", node.id);
+  for (auto& node : file_.nodes) {
+    const std::string own = dir_ / fmt::format("node-{}", node.id);
+    copied_ = copied_ || node.data_dir != own;
+    node.data_dir = own;
+  }
   return {};
 }
 
@@ -220,8 +225,11 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
     TH_TRY(check_port_free(http_port(node.id) + 1));
     stopped.push_back(&node);
   }
+  // A copy's nodes would dial the original's, at their own former addresses. With another secret, none is let in.
+  if (std::exchange(copied_, false) || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
   std::vector<ClusterFile::Node> started;
   const Result<> outcome = [&]() -> Result<> {
+    const Settling settling;  // Until the processes are recorded.
     for (ClusterFile::Node* node : stopped) {
       node->pid = TH_TRY(spawn_self(node_arguments(*node), log_file(node->id)));
       started.push_back(*node);

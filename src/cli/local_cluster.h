@@ -67,6 +67,7 @@ class LocalCluster {
   std::shared_ptr<std::FILE> lock_;
   ClusterFile file_;
   LocalSettings settings_;
+  bool copied_ = false;  // cluster.json was written in another folder.
   bool readdressed_ = false;
 };
 

@@ -64,6 +64,22 @@ bool is_running(const ClusterFile::Node& node) {
   return arguments.end() - flag > 1 && arguments[1] == "node" && flag[1] == node.data_dir;
 }
 
+bool is_displaced(const ClusterFile::Node& node) {
+  if (is_running(node)) return false;
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator("/proc", ignored), [&](const fs::directory_entry& process) {
+    const std::vector<std::string> arguments =
+        absl::StrSplit(read_local_file(process.path() / "cmdline").value_or(""), '\0');
+    const auto value_of = [&arguments](std::string_view name) {
+      const auto flag = std::ranges::find(arguments, name);
+      return arguments.end() - flag > 1 ? flag[1] : "";
+    };
+    const std::string folder = value_of("--data-dir");
+    return !folder.empty() && arguments[1] == "node" && node.url.ends_with("//" + value_of("--listen")) &&
+           fs::exists(folder, ignored) && !fs::equivalent(folder, node.data_dir, ignored);
+  });
+}
+
 bool await_exit(const ClusterFile::Node& node, Duration patience) {
   if (!wait_while([&] { return is_running(node); }, patience)) return false;
   wait_while([&] { return node.pid > 1 && is_dying(node.pid); }, kDyingPatience);

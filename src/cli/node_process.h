@@ -16,6 +16,8 @@ Result<int> spawn_self(std::vector<std::string> arguments, const std::filesystem
 
 // Whether the pid belongs to `tallyhost node` on this node's data folder.
 bool is_running(const ClusterFile::Node& node);
+// Whether a node of another folder listens at its URL, as that of a copy or of the original may.
+bool is_displaced(const ClusterFile::Node& node);
 // Waits for a node that may have just been killed to let go of its ports and files. False if it is still running.
 bool await_exit(const ClusterFile::Node& node, Duration patience);
 // Asks the running ones to stop, and kills those that do not. Returns how many were running.

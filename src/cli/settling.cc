@@ -21,7 +21,7 @@ void end_by(int number) {
 void hold(int number) {
   if (held_signal.exchange(number) != 0 || open_writes == 0) return end_by(number);
   constexpr std::string_view kNote =
-      "\nWaiting for the outcome of the write under way. If you interrupt again, it may apply for 30 s more.\n";
+      "\nWaiting for the outcome of what is under way. If you interrupt again, a write may apply for 30 s more.\n";
   std::ignore = write(STDERR_FILENO, kNote.data(), kNote.size());
 }
 
