@@ -23,6 +23,8 @@ Json describe(std::uint32_t id, const GroupReport& group) {
           {"replicas", describe(group.replicas)},
           {"lagging", describe(group.lagging)},
           {"awaited", describe(group.awaited)},
+          {"sound", describe(group.sound)},
+          {"serving", group.serving()},
           {"rows", group.rows},
           {"size_bytes", group.size_bytes},
           {"counted", group.counted},

@@ -25,7 +25,10 @@ void update_gauges(ApiParts& parts) {
   }
   Metrics& metrics = parts.env.metrics;
   metrics.gauge("ready", "1 if /readyz succeeds.")
-      .Set(parts.cluster.ready() && !parts.cluster.cut_off() && parts.cluster.holds_lease() ? 1 : 0);
+      .Set(parts.cluster.ready() && !parts.cluster.cut_off() && parts.cluster.holds_lease() &&
+                   !parts.cluster.catalog()->restoring
+               ? 1
+               : 0);
   metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));
   metrics.gauge("replicas_leading", "Replicas that lead their group.").Set(led);
   metrics.gauge("replicas_leaderless", "Replicas that know of no leader.").Set(leaderless);

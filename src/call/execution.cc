@@ -36,12 +36,14 @@ void Execution::resolve(bool catalog_is_fresh) {
   }
   const std::string& name = setup_.call.request.service;
   const auto service = scope_.catalog->services.find(name);
-  if (service == scope_.catalog->services.end()) {
-    if (catalog_is_fresh) return refuse({Code::not_found, "unknown_service", "there is no service named " + name});
+  const bool unknown = service == scope_.catalog->services.end();
+  // During a switch, another coordinator may have run the next version already.
+  if (!catalog_is_fresh && (unknown || scope_.catalog->is_switching(name))) {
     return parts_.cluster.refresh(allowance().time_left, guarded([this](Result<> refreshed) {
                                     refreshed ? resolve(true) : refuse(std::move(refreshed).error());
                                   }));
   }
+  if (unknown) return refuse({Code::not_found, "unknown_service", "there is no service named " + name});
   scope_.version = &service->second.versions.back();
   if (auto program = parts_.artifacts.find(scope_.version->native)) return match(std::move(program));
   parts_.artifacts.load(scope_.version->native, NodeId{},

@@ -17,18 +17,15 @@ std::uint64_t distance(std::uint64_t a, std::uint64_t b) { return a > b ? a - b 
 }  // namespace
 
 Balancer::Balancer(const Catalog& catalog, const std::vector<NodeId>& holders, std::span<std::vector<NodeId>> groups,
-                   std::size_t width, std::span<const std::uint64_t> size_bytes)
-    : groups_(groups), size_bytes_(size_bytes), width_(std::min(width, holders.size())) {
+                   GroupKind kind, std::size_t width, std::span<const std::uint64_t> size_bytes)
+    : groups_(groups),
+      size_bytes_(size_bytes),
+      width_(std::min(width, holders.size())),
+      most_in_zone_(catalog.zone_share(holders, width)) {
   std::map<std::string_view, std::size_t> zones;
-  std::map<std::size_t, std::size_t> zone_sizes;
   for (const NodeId id : holders) {
-    const std::size_t zone = zones.emplace(catalog.nodes.at(id).profile.zone, zones.size()).first->second;
-    holders_[id] = {.id = id, .zone = zone};
-    ++zone_sizes[zone];
-  }
-  for (std::size_t room = 0; room < width_;) {
-    ++most_in_zone_;
-    for (const auto& [zone, size] : zone_sizes) room += size >= most_in_zone_ ? 1 : 0;
+    const NodeInfo& node = catalog.nodes.at(id);
+    holders_[id] = {.id = id, .zone = zones.emplace(node.profile.zone, zones.size()).first->second, .full = !node.has_room(kind)};
   }
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const NodeId id : std::exchange(groups_[group], {})) {
@@ -98,11 +95,11 @@ void Balancer::balance_replicas() {
 }
 
 void Balancer::fill(std::size_t group) {
-  const auto cost = [&](const Holder& to) { return std::tuple(to.groups.size(), new_peers(group, to), to.size_bytes); };
+  const auto cost = [&](const Holder& to) { return std::tuple(to.full, to.groups.size(), new_peers(group, to), to.size_bytes); };
   while (groups_[group].size() < width_) {
     Holder* best = nullptr;
     for (auto& [id, holder] : holders_) {
-      if (best != nullptr && holder.groups.size() > best->groups.size()) continue;
+      if (best != nullptr && !best->full && holder.groups.size() > best->groups.size()) continue;
       if (fits(group, holder) && (best == nullptr || cost(holder) < cost(*best))) best = &holder;
     }
     TH_CHECK(best != nullptr);  // most_in_zone_ leaves room for width_ replicas.
@@ -119,7 +116,7 @@ void Balancer::even_counts() {
     std::ranges::sort(fullest_first, {}, [](const Holder* one) { return std::pair(~one->groups.size(), one->id); });
     moved = false;
     for (auto to = fullest_first.rbegin(); to != fullest_first.rend() && !moved; ++to) {
-      if (stuck.contains((*to)->id)) continue;
+      if ((*to)->full || stuck.contains((*to)->id)) continue;
       moved = take_one(**to, fullest_first);
       if (!moved) stuck.insert((*to)->id);
     }
@@ -161,6 +158,7 @@ bool Balancer::swap_for_size() {
   if (heavy.size_bytes <= total_bytes / holders_.size() * 6 / 5 + kSizeSlackBytes) return false;
 
   for (Holder* light : lightest_first) {
+    if (light->full || heavy.full) continue;
     const std::uint64_t gap = heavy.size_bytes - light->size_bytes;
     std::uint64_t best_miss = gap / 2 - gap / 100;  // A trade must be worth its two moves.
     std::optional<std::pair<std::size_t, std::size_t>> best;

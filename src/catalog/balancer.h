@@ -12,8 +12,9 @@ namespace th {
 class Balancer {
  public:
   // Edits `groups` in place. Each is to have `width` replicas, or one on every holder. `size_bytes` may be empty.
+  // A holder without room for groups of this `kind` keeps its own, and gets more only if no other can.
   Balancer(const Catalog& catalog, const std::vector<NodeId>& holders, std::span<std::vector<NodeId>> groups,
-           std::size_t width, std::span<const std::uint64_t> size_bytes);
+           GroupKind kind, std::size_t width, std::span<const std::uint64_t> size_bytes);
 
   void balance_replicas();
   // Puts one of these nodes first in each group that has one.
@@ -25,6 +26,7 @@ class Balancer {
   struct Holder {
     NodeId id;
     std::size_t zone = 0;
+    bool full = false;
     std::set<std::size_t> groups;
     std::map<NodeId, std::size_t> peers;  // How many groups it shares with each.
     std::uint64_t size_bytes = 0;
@@ -51,7 +53,7 @@ class Balancer {
   std::span<std::vector<NodeId>> groups_;
   std::span<const std::uint64_t> size_bytes_;
   std::size_t width_;
-  std::size_t most_in_zone_ = 0;
+  std::size_t most_in_zone_;
   std::map<NodeId, Holder> holders_;
 };
 

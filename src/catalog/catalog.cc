@@ -22,9 +22,34 @@ std::string_view to_string(NodeState state) {
   return "unknown";
 }
 
+bool Catalog::includes(Stamp stamp) const {
+  if (stamp.version > version) return false;
+  const std::uint64_t back = version - stamp.version;
+  if (stamp.hash == 0) return back >= lineage.size();
+  return back < lineage.size() && lineage[lineage.size() - 1 - back] == stamp.hash;
+}
+
+bool Catalog::is_closing(std::string_view table) const {
+  return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; });
+}
+
+bool Catalog::is_switching(std::string_view service) const {
+  return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.service == service; });
+}
+
 const KeyedChange* Catalog::find(const ChangeKey& key) const {
   const auto found = std::ranges::find(keyed_changes, key.id, [](const KeyedChange& one) { return one.key.id; });
   return found == keyed_changes.end() ? nullptr : &*found;
+}
+
+Result<const ServiceVersion*> Catalog::find(const std::string& service, std::uint32_t number) const {
+  const auto named = services.find(service);
+  if (named == services.end()) return fail(Code::not_found, "unknown_service", "there is no service {}", service);
+  const std::vector<ServiceVersion>& versions = named->second.versions;
+  const auto found = std::ranges::find(versions, number, &ServiceVersion::number);
+  if (found != versions.end()) return &*found;
+  return fail(Code::not_found, "unknown_version", "{} has no such earlier version; it keeps versions {} to {}", service,
+              versions.front().number, versions.back().number);
 }
 
 const NodeInfo* Catalog::find(NodeId node) const {
@@ -63,6 +88,29 @@ std::vector<NodeId> Catalog::holders(GroupId group) const {
     }
   }
   return all;
+}
+
+std::set<Digest> Catalog::artifacts() const {
+  std::set<Digest> listed;
+  const auto list = [&](const std::map<std::string, ServiceInfo>& named) {
+    for (const auto& [name, service] : named) {
+      for (const ServiceVersion& one : service.versions) listed.insert({one.artifact, one.native});
+    }
+  };
+  list(services);
+  if (restoring) list(restoring->services);
+  return listed;
+}
+
+std::size_t Catalog::zone_share(const std::vector<NodeId>& among, std::size_t width) const {
+  std::map<std::string_view, std::size_t> zone_sizes;
+  for (const NodeId id : among) ++zone_sizes[nodes.at(id).profile.zone];
+  std::size_t share = 0;
+  for (std::size_t room = 0; room < std::min(width, among.size());) {
+    ++share;
+    for (const auto& [zone, size] : zone_sizes) room += size >= share ? 1 : 0;
+  }
+  return share;
 }
 
 }  // namespace th

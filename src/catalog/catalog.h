@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ std::string_view to_string(NodeState state);
 constexpr bool expected_up(NodeState state) { return state == NodeState::active || state == NodeState::draining; }
 constexpr bool dismissed(NodeState state) { return state == NodeState::removed || state == NodeState::dead; }
 
+// What a node's disk still takes.
+enum class NodeRoom : std::uint8_t { ample, no_rows, no_results };
+
 // What a node says of itself.
 struct NodeProfile {
   std::string address;  // For peers: "host:port".
@@ -39,6 +43,17 @@ struct NodeInfo {
   NodeState state = NodeState::active;
   std::vector<Incarnation> former;  // The latest few.
   std::uint64_t dismissed_at = 0;   // The version that last made it dead or removed.
+  // The version that last gave its id to another disk or address. Both are cleared once no lease can be as old.
+  std::uint64_t replaced_at = 0;
+  std::int64_t silent_us = 0;  // For at least this long, the catalog's leaders have had no answer from it.
+  NodeRoom room = NodeRoom::ample;
+
+  // A draining node keeps that state when it falls silent.
+  bool up() const { return state == NodeState::active || (state == NodeState::draining && silent_us == 0); }
+  bool has_room(GroupKind kind) const {
+    return kind == GroupKind::catalog ||
+           room < (kind == GroupKind::partition ? NodeRoom::no_rows : NodeRoom::no_results);
+  }
 };
 
 struct TableInfo {
@@ -64,6 +79,7 @@ struct ServiceVersion {
 
 struct ServiceInfo {
   std::vector<ServiceVersion> versions;  // The latest few, oldest first. The last is live.
+  std::uint64_t changed_at = 0;          // The version of the catalog that made it so.
 };
 
 // Names of services or tables; "*" stands for all.
@@ -107,7 +123,28 @@ struct KeyedChange {
   ChangeKey key;
   std::uint64_t version = 0;
   Result<> outcome;
-  Bytes made;  // The encoded ServiceVersion of a deploy or rollback, or the TokenInfo of a new token.
+  Bytes made;             // The encoded ServiceVersion of a deploy or rollback, or the TokenInfo of a new token.
+  PrincipalId principal;  // Whose key it is.
+};
+
+// A change that takes two entries, and has had its first. See RequestChange.
+struct Intent {
+  std::string table;    // Takes no writes meanwhile. Or:
+  std::string service;  // Is not called meanwhile without a fresh catalog.
+};
+
+// The longest that any node may trust its copy of the tokens. It is the least `token_lease` among the nodes.
+struct LeaseTerm {
+  std::int64_t us = 45'000'000;  // For catalogs of format 3 or earlier, the default of those releases.
+  // A longer term, which copies from before the version `shortened_at` still go by. Zero once all such leases are over.
+  std::int64_t earlier_us = 0;
+  std::uint64_t shortened_at = 0;
+};
+
+// Names one version of one history of the catalog.
+struct Stamp {
+  std::uint64_t version = 0;
+  std::uint64_t hash = 0;  // Zero before the lineage has begun.
 };
 
 // A restore that has begun and not finished.
@@ -143,14 +180,31 @@ struct Catalog {
   std::string restored_from;
   Term restored_term;  // Added to the term of each new call id, which so comes after every restored one.
 
-  std::vector<KeyedChange> keyed_changes;  // The latest few thousand, oldest first.
+  std::vector<KeyedChange> keyed_changes;  // Each principal's latest few thousand, oldest first.
   std::uint64_t narrowed_at = 0;           // The version that last took a right or a token from any principal.
   std::int64_t time_us = 0;                // The time by which rows expire; see Timekeeper. Zero until it is first set.
   // For each listed .wasm, the partition column of each table that was dropped under it, as it first was.
   std::map<Digest, std::map<std::string, Column>> former_keys;
 
+  // For each of the latest versions, this one last, a hash of all the commands up to it. The rescue from a lost
+  // majority takes the catalog's group back in time, and then a number alone no longer names a version.
+  std::vector<std::uint64_t> lineage;
+  std::uint64_t last_edit = 0;  // The id of the latest request that changed a table, a service or a principal.
+  LeaseTerm lease;
+  std::map<std::uint64_t, Intent> intents;  // By the id of their request.
+  std::uint64_t service_removed_at = 0;     // The version that last removed any.
+
+  Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
+  // Whether this catalog is known to be that version, or to come from it.
+  bool includes(Stamp stamp) const;
+  // Whether an intent names the table, or the service.
+  bool is_closing(std::string_view table) const;
+  bool is_switching(std::string_view service) const;
+
   // Null if no change is remembered under the key's id.
   const KeyedChange* find(const ChangeKey& key) const;
+  // Code::not_found unless the service has such a version.
+  Result<const ServiceVersion*> find(const std::string& service, std::uint32_t number) const;
   // Null if there is no such node.
   const NodeInfo* find(NodeId node) const;
   // Those that have not been removed, whether or not they answer.
@@ -163,6 +217,10 @@ struct Catalog {
   std::vector<Member> voters(GroupId group) const;
   // Every node that may hold a replica of the group.
   std::vector<NodeId> holders(GroupId group) const;
+  // The .wasm and the native code of every version, also of those that a restore has brought so far.
+  std::set<Digest> artifacts() const;
+  // The most of a group's `width` replicas that one zone must hold, if they are spread over these nodes.
+  std::size_t zone_share(const std::vector<NodeId>& among, std::size_t width) const;
 };
 
 }  // namespace th

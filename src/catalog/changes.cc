@@ -90,6 +90,21 @@ Result<> run(Catalog& catalog, const RemoveTable& remove) {
 
 Result<> run(Catalog& catalog, const ActivateService& activate) {
   TH_TRY(check_room(catalog.services, activate.name, "services"));
+  if (activate.only_a_repeat) return key_forgotten();
+  if (const auto& wanted = activate.rolls_back_to) {
+    if (TH_TRY(catalog.find(activate.name, wanted->number))->deployed_us != wanted->deployed_us)
+      return fail(Code::not_found, "unknown_version", "{} was removed and deployed anew meanwhile", activate.name);
+  }
+  const auto service = catalog.services.find(activate.name);
+  const std::uint64_t changed_at =
+      service != catalog.services.end() ? service->second.changed_at : catalog.service_removed_at;
+  if (activate.unchanged_since && changed_at > *activate.unchanged_since)
+    return fail(Code::unavailable, "overtaken", "service {} may have been changed while this deploy ran",
+                activate.name);
+  if (!activate.stored_on.empty() &&
+      !std::ranges::is_permutation(activate.stored_on, catalog.placement[kCatalogGroup.value]))
+    return fail(Code::unavailable, "overtaken",
+                "the nodes that keep the services' files changed while this deploy ran");
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
   catalog.ever_deployed = true;
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;
@@ -121,7 +136,7 @@ Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
 
 bool takes_away(const Rights& before, const Rights& after) {
   if (after.admin) return false;
-  const auto loses = [&](std::vector<std::string> Rights::* names) {
+  const auto loses = [&](std::vector<std::string> Rights::*names) {
     return !contains(after.*names, "*") &&
            !std::ranges::all_of(before.*names, [&](const std::string& name) { return contains(after.*names, name); });
   };
@@ -145,6 +160,8 @@ Result<> run(Catalog& catalog, const RemovePrincipal& remove) {
   std::ignore = TH_TRY(find_principal(catalog, remove.name));
   TH_TRY(check_other_admin(catalog, remove.name));
   note_narrowing(catalog);
+  const PrincipalId id = catalog.principals.at(remove.name).id;
+  std::erase_if(catalog.keyed_changes, [id](const KeyedChange& change) { return id && change.principal == id; });
   catalog.principals.erase(remove.name);
   return {};
 }
@@ -215,9 +232,15 @@ Result<> run(Catalog& catalog, const AcceptTime& accept) {
 
 template <class Change>
 constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std::is_same_v<Change, DeclareLost> ||
-                                        requires(Change change) { change.backup; };
+                                        requires(Change change) {
+  change.backup;
+};
 
 }  // namespace
+
+std::unexpected<Error> key_forgotten() {
+  return fail(Code::unavailable, "key_forgotten", "the key has just been forgotten; sent again, this is a new request");
+}
 
 void set_state(Catalog& catalog, NodeId node, NodeState state) {
   NodeInfo& info = catalog.nodes.at(node);

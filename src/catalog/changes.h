@@ -21,6 +21,11 @@ struct RemoveTable {
 struct ActivateService {
   std::string name;
   ServiceVersion version;
+  std::optional<std::uint64_t>
+      unchanged_since;                          // Refused if the service was changed after this version of the catalog.
+  std::vector<NodeId> stored_on;                // Refused unless these are still the catalog's replicas.
+  std::optional<ServiceVersion> rolls_back_to;  // Refused unless this version is still listed.
+  bool only_a_repeat = false;                   // It has no version, and asks for the answer under its key.
 };
 struct RemoveService {
   std::string name;

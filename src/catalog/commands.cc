@@ -10,8 +10,12 @@ namespace th {
 namespace {
 
 constexpr std::size_t kOutcomesKept = 256;
-constexpr std::size_t kKeysKept =
-    4096;  // Each node stores them with every version: 120 KiB, or 600 if all are deploys.
+// Of one principal. Each node stores them with every version: 120 KiB, or 600 if all are deploys.
+constexpr std::size_t kKeysKept = 4096;
+// With this many in all, a principal's new key takes the place of its oldest, unless it has only a few.
+constexpr std::size_t kManyKeys = 8 * kKeysKept;
+constexpr std::size_t kFewKeys = 32;
+constexpr std::size_t kMostIntents = 256;
 constexpr std::size_t kFormerIncarnationsKept = 256;  // A disk that is forgotten can no longer be declared lost.
 
 Result<> run(Catalog& catalog, const FoundCatalog& found) {
@@ -19,12 +23,58 @@ Result<> run(Catalog& catalog, const FoundCatalog& found) {
   return {};
 }
 
-Result<> check_author(const Catalog& catalog, const Author& author) {
+Result<PrincipalId> identify(const Catalog& catalog, const Author& author) {
   for (const auto& [name, principal] : catalog.principals) {
     if (principal.rights == author.rights && std::ranges::count(principal.tokens, author.token, &TokenInfo::hash) > 0)
-      return {};
+      return principal.id;
   }
   return fail(Code::unavailable, "rights_changed", "the token or its rights changed while the request was under way");
+}
+
+// Nothing if the change needs no first step.
+std::optional<Intent> intent_of(const Catalog& catalog, const CatalogChange& change) {
+  if (const auto* remove = std::get_if<RemoveTable>(&change); remove && catalog.tables.contains(remove->name))
+    return Intent{.table = remove->name};
+  if (const auto* define = std::get_if<DefineTable>(&change); define && catalog.tables.contains(define->name)) {
+    const std::int64_t now_s = catalog.tables.at(define->name).schema.retention_s;
+    const std::int64_t next_s = define->schema.retention_s;
+    if (next_s > 0 && (now_s <= 0 || next_s < now_s)) return Intent{.table = define->name};
+  }
+  if (const auto* activate = std::get_if<ActivateService>(&change); activate && catalog.services.contains(activate->name))
+    return Intent{.service = activate->name};
+  if (const auto* remove = std::get_if<RemoveService>(&change); remove && catalog.services.contains(remove->name))
+    return Intent{.service = remove->name};
+  return std::nullopt;
+}
+
+// Succeeds if the change may go ahead now, if only to be refused.
+Result<> take_first_step(Catalog& catalog, const RequestChange& request, bool announced) {
+  std::optional<Intent> intent = request.guarded && !announced ? intent_of(catalog, request.change) : std::nullopt;
+  if (!intent) return {};
+  if (Catalog trial = catalog; !apply_change(trial, request.change)) return {};
+  if (catalog.intents.size() >= kMostIntents)
+    return fail(Code::unavailable, "catalog_busy", "too many other changes are under way");
+  catalog.intents[request.id] = *std::move(intent);
+  return fail(Code::unavailable, kAnnounced, "the change was announced, and not made");
+}
+
+void note_success(Catalog& catalog, const RequestChange& request) {
+  const CatalogChange& change = request.change;
+  if (const auto* activate = std::get_if<ActivateService>(&change))
+    catalog.services.at(activate->name).changed_at = catalog.version + 1;
+  if (std::holds_alternative<RemoveService>(change)) catalog.service_removed_at = catalog.version + 1;
+  if (!std::holds_alternative<DrainNode>(change) && !std::holds_alternative<DeclareLost>(change) &&
+      !std::holds_alternative<AcceptTime>(change)) {
+    catalog.last_edit = request.id;
+  }
+}
+
+// A key gives way only to later ones of its own principal.
+void remember(std::vector<KeyedChange>& changes, KeyedChange change) {
+  const std::size_t own = std::ranges::count(changes, change.principal, &KeyedChange::principal);
+  if (own >= (changes.size() < kManyKeys ? kKeysKept : kFewKeys))
+    changes.erase(std::ranges::find(changes, change.principal, &KeyedChange::principal));
+  changes.push_back(std::move(change));
 }
 
 // What the answer to a change that has just been made needs.
@@ -37,16 +87,18 @@ Bytes made_by(const Catalog& catalog, const CatalogChange& change) {
 
 // A final refusal is remembered too: a drop that found no table must not find one later.
 Result<> apply_once(Catalog& catalog, const RequestChange& request) {
+  const bool announced = catalog.intents.erase(request.intent) > 0;
   if (const KeyedChange* earlier = request.key ? catalog.find(*request.key) : nullptr) {
     if (earlier->key.fingerprint == request.key->fingerprint) return earlier->outcome;
     return fail(Code::key_reused, "key_reused", "this idempotency key was used for a different change");
   }
-  if (request.author) TH_TRY(check_author(catalog, *request.author));
+  const PrincipalId author = request.author ? TH_TRY(identify(catalog, *request.author)) : PrincipalId();
+  TH_TRY(take_first_step(catalog, request, announced));
   Result<> outcome = apply_change(catalog, request.change);
+  if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
-  catalog.keyed_changes.push_back(
-      {*request.key, catalog.version + 1, outcome, outcome ? made_by(catalog, request.change) : Bytes()});
-  if (catalog.keyed_changes.size() > kKeysKept) catalog.keyed_changes.erase(catalog.keyed_changes.begin());
+  remember(catalog.keyed_changes, {*request.key, catalog.version + 1, outcome, outcome ? made_by(catalog, request.change) : Bytes(),
+                                   request.guarded ? author : PrincipalId()});
   return outcome;
 }
 
@@ -73,6 +125,8 @@ void replace_incarnation(NodeInfo& node, Incarnation incarnation) {
   if (node.incarnation) node.former.push_back(node.incarnation);
   if (node.former.size() > kFormerIncarnationsKept) node.former.erase(node.former.begin());
   node.incarnation = incarnation;
+  node.silent_us = 0;
+  node.room = NodeRoom::ample;
   if (node.state != NodeState::draining) node.state = NodeState::active;
 }
 
@@ -87,6 +141,9 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
     return fail(Code::conflict, "role_changed", "drain node {} before giving it another role", join.member.node);
   }
   NodeInfo& node = catalog.nodes[join.member.node];
+  // The process that had the id may run on, and honour its tokens. A dismissed one gets no new lease.
+  if (known != nullptr && (!same_disk || known->profile.address != join.profile.address))
+    node.replaced_at = dismissed(node.state) ? std::max(node.replaced_at, node.dismissed_at) : catalog.version + 1;
   if (!same_disk) replace_incarnation(node, join.member.incarnation);
   node.profile = join.profile;
   std::erase_if(catalog.lost, [&](const Member& lost) {
@@ -98,6 +155,11 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
 
 Result<> run(Catalog& catalog, const Govern& govern) {
   if (govern.seen_version != catalog.version) return fail(Code::conflict, "stale", "the catalog has changed since");
+  for (const NodeId node : govern.lapsed) catalog.nodes.at(node).dismissed_at = catalog.nodes.at(node).replaced_at = 0;
+  for (const auto& [node, silent_us] : govern.silences_us) catalog.nodes.at(node).silent_us = silent_us;
+  for (const auto& [node, room] : govern.rooms) catalog.nodes.at(node).room = room;
+  for (const std::uint64_t intent : govern.abandoned) catalog.intents.erase(intent);
+  if (govern.lease) catalog.lease = *govern.lease;
   for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
   if (govern.time_us) catalog.time_us = *govern.time_us;
   for (const GroupId group : govern.settled) catalog.moving.erase(group);
@@ -107,6 +169,12 @@ Result<> run(Catalog& catalog, const Govern& govern) {
     placed = nodes;
   }
   ++catalog.version;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const ReplaceCatalog& replace) {
+  if (replace.seen_version != catalog.version) return fail(Code::conflict, "stale", "the catalog has changed since");
+  catalog = replace.catalog;
   return {};
 }
 

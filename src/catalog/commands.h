@@ -11,13 +11,23 @@ struct FoundCatalog {
 };
 
 // A user's change, applied at most once.
+//
+// An entry may commit long after it was proposed, and nodes act on their copies meanwhile. So a change that erases rows
+// or switches a service's code takes two. The first only records an Intent, and is refused with kAnnounced. Once the
+// nodes have heard of that, and only within the deadline, the asker sends the second, which names it. However late
+// that commits, no row has been acknowledged since, and no call has run on an old copy.
 struct RequestChange {
   std::uint64_t id = 0;
   std::uint64_t seen_version = 0;  // A version from before the request was first sent.
   CatalogChange change;
   std::optional<ChangeKey> key;  // The id tells a node's own resends, and this the client's, through any node.
   std::optional<Author> author;
+  // False in the entries of format 3 and earlier, which must still apply as they did: in one step, and with the keys of
+  // all principals in one list.
+  bool guarded = false;
+  std::uint64_t intent = 0;  // The id of the first entry.
 };
+inline constexpr const char* kAnnounced = "announced";
 
 // Records a new node, a new disk or a new profile.
 struct JoinNode {
@@ -35,8 +45,24 @@ struct Govern {
   std::vector<GroupId> settled;
   Moves placed;
   std::optional<std::int64_t> time_us;
+  std::uint64_t lineage_seed = 0;  // Begins the lineage of a catalog that has none.
+  std::map<NodeId, std::int64_t> silences_us;
+  std::map<NodeId, NodeRoom> rooms;
+  std::vector<NodeId> lapsed;  // No lease is as old as their dismissal or replacement.
+  std::optional<LeaseTerm> lease;
+  std::vector<std::uint64_t> abandoned;  // Intents.
 
   bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
+  bool changes_anything() const {
+    return concerns_nodes() || time_us || lineage_seed != 0 || !silences_us.empty() || !rooms.empty() ||
+           !lapsed.empty() || lease || !abandoned.empty();
+  }
+};
+
+// Takes the catalog past a copy of another history. See reconcile().
+struct ReplaceCatalog {
+  std::uint64_t seen_version = 0;
+  Catalog catalog;
 };
 
 // Every partition has this job in its log.
@@ -45,13 +71,16 @@ struct FinishTableJob {
   TableJob job;
 };
 
-using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob>;
+using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog>;
 
-// Raises the catalog's version by one if it changes anything. The same on every node.
+// Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
+// every node.
 Result<> apply_command(Catalog& catalog, const CatalogCommand& command);
 
 // Leaves the catalog as it was if it fails.
 Result<> apply_change(Catalog& catalog, const CatalogChange& change);
+
+std::unexpected<Error> key_forgotten();
 
 // For a command that is about to raise the version.
 void set_state(Catalog& catalog, NodeId node, NodeState state);

@@ -12,6 +12,9 @@ struct CatalogUpdate {
   std::uint64_t version = 0;
   std::vector<Bytes> commands;  // One a version, ending at `version`.
   std::optional<Catalog> whole;
+  std::uint64_t hash = 0;
+
+  Stamp stamp() const { return {version, hash}; }
 };
 
 // A catalog and the last few commands that led to it. One thread at a time.
@@ -25,7 +28,7 @@ class CatalogHistory {
   void reset(Catalog catalog);
 
   CatalogUpdate since(std::uint64_t version) const;
-  // Takes what is new in the update. False if the copy is still behind it.
+  // Takes what is new in the update. False if the copy is still behind it, or is of another history.
   bool absorb(CatalogUpdate update);
 
  private:

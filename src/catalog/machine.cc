@@ -51,6 +51,11 @@ Fn<Result<Checkpoint>()> CatalogMachine::freeze(Purpose /*purpose*/) {
   };
 }
 
+std::shared_ptr<const Catalog> CatalogMachine::catalog() const {
+  const std::lock_guard lock(mutex_);
+  return history_.catalog();
+}
+
 CatalogUpdate CatalogMachine::since(std::uint64_t version) const {
   const std::lock_guard lock(mutex_);
   return history_.since(version);

@@ -18,7 +18,8 @@ class CatalogMachine final : public StateMachine {
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
 
-  // Safe from any thread.
+  // Both are safe from any thread.
+  std::shared_ptr<const Catalog> catalog() const;
   CatalogUpdate since(std::uint64_t version) const;
 
  private:

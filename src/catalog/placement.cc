@@ -32,6 +32,11 @@ std::set<NodeId> members_of(Groups groups) {
   return members;
 }
 
+Nodes without(Nodes nodes, const Nodes& others) {
+  std::erase_if(nodes, [&](NodeId id) { return contains(others, id); });
+  return nodes;
+}
+
 // A node that is dead or leaving keeps its place while nobody can take it: a smaller group would be no safer.
 Nodes data_holders(const Catalog& catalog, Groups partitions) {
   Nodes holders = nodes_in(catalog, NodeRole::data, {NodeState::active, NodeState::absent});
@@ -91,7 +96,7 @@ Nodes choose(const Catalog& catalog, Nodes chosen, std::size_t count, const Node
     const auto cost = [&](NodeId id) {
       const NodeInfo& node = catalog.nodes.at(id);
       const bool newcomer = !incumbents.contains(id);
-      return std::tuple(contains(chosen, id), in_zone[node.profile.zone], newcomer, node.state != NodeState::active,
+      return std::tuple(contains(chosen, id), in_zone[node.profile.zone], newcomer, !node.has_room(GroupKind::results), node.state != NodeState::active,
                         shared[id], checksum(encode(id)));
     };
     const auto best = std::ranges::min_element(candidates, {}, cost);
@@ -121,9 +126,15 @@ Nodes plan_results(const Catalog& catalog, const PlanOptions& options, const Nod
   count = std::min<std::size_t>(count, kResultGroups);
 
   const Nodes coordinators = choose(catalog, {}, count, gateways.empty() ? data : gateways, leading, partitions);
-  const Nodes holders = choose(catalog, coordinators, catalog.replicas, data, members_of(results), partitions);
+  Nodes holders = choose(catalog, coordinators, catalog.replicas, data, members_of(results), partitions);
+  // Coordinators that are in too few zones are joined by data nodes of the others.
+  Nodes all = without(data, coordinators);
+  all.insert(all.end(), coordinators.begin(), coordinators.end());
+  while (catalog.zone_share(holders, catalog.replicas) > catalog.zone_share(all, catalog.replicas)) {
+    holders = choose(catalog, holders, holders.size() + 1, data, members_of(results), partitions);
+  }
   if (leading.empty()) deal_around(ring_of(catalog, holders), catalog.replicas, results);
-  Balancer balancer(catalog, holders, results, catalog.replicas, {});
+  Balancer balancer(catalog, holders, results, GroupKind::results, catalog.replicas, {});
   balancer.balance_replicas();
   balancer.balance_leaders(coordinators);
   return coordinators;
@@ -131,13 +142,14 @@ Nodes plan_results(const Catalog& catalog, const PlanOptions& options, const Nod
 
 bool has_quorum(const Catalog& catalog, const Nodes& group) {
   const std::size_t up =
-      std::ranges::count_if(group, [&](NodeId id) { return expected_up(catalog.nodes.at(id).state); });
+      std::ranges::count_if(group, [&](NodeId id) { return catalog.nodes.at(id).up(); });
   return up * 2 > group.size();
 }
 
-Nodes without(Nodes nodes, const Nodes& others) {
-  std::erase_if(nodes, [&](NodeId id) { return contains(others, id); });
-  return nodes;
+// Whether a replica that is sent there would never arrive, or have to leave again.
+bool is_dead_end(const Catalog& catalog, GroupId group, NodeId id) {
+  const NodeInfo& node = catalog.nodes.at(id);
+  return dismissed(node.state) || node.state == NodeState::draining || !node.has_room(kind_of(group));
 }
 
 Nodes leaders_among(const Nodes& data, const Nodes& coordinators) {
@@ -160,7 +172,7 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   if (data.empty()) return placement;
 
   if (catalog.placement.empty()) deal_around(ring_of(catalog, data), catalog.replicas, partitions);
-  Balancer balancer(catalog, data, partitions, catalog.replicas, options.size_bytes);
+  Balancer balancer(catalog, data, partitions, GroupKind::partition, catalog.replicas, options.size_bytes);
   balancer.balance_replicas();
   const Groups results = Groups(placement).subspan(result_group(0).value, kResultGroups);
   const Nodes coordinators = plan_results(catalog, options, data, results, partitions);
@@ -177,13 +189,30 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   const Groups own = Groups(placement).first(1);
   const std::size_t width = std::max<std::size_t>(catalog.replicas, kLeastCatalogReplicas);
   const Nodes holders = choose(catalog, {}, width, data, members_of(own), {});
-  Balancer(catalog, holders, own, width, {}).balance_replicas();
+  Balancer(catalog, holders, own, GroupKind::catalog, width, {}).balance_replicas();
   return placement;
+}
+
+Moves moves_to_take_back(const Catalog& catalog, const Moves& voters) {
+  Moves moves;
+  for (const auto& [group, present] : voters) {
+    if (!catalog.moving.contains(group)) continue;
+    const Nodes& placed = catalog.placement[group.value];
+    Nodes members = placed;
+    std::erase_if(members, [&](NodeId id) { return !contains(present, id) && is_dead_end(catalog, group, id); });
+    if (members == placed) continue;
+    Nodes leaving = without(present, placed);
+    std::ranges::sort(leaving, {}, [&](NodeId id) { return std::pair(!catalog.nodes.at(id).up(), id); });
+    leaving.resize(std::min(leaving.size(), placed.size() - members.size()));
+    members.insert(members.end(), leaving.begin(), leaving.end());
+    moves[group] = std::move(members);
+  }
+  return moves;
 }
 
 bool moves_under_way(const Catalog& catalog) {
   return std::ranges::any_of(catalog.moving, [&](const auto& move) {
-    const auto is_up = [&](NodeId id) { return expected_up(catalog.nodes.at(id).state); };
+    const auto is_up = [&](NodeId id) { return catalog.nodes.at(id).up(); };
     const auto& [group, before] = move;
     return has_quorum(catalog, before) && std::ranges::all_of(without(catalog.placement[group.value], before), is_up);
   });
@@ -191,7 +220,7 @@ bool moves_under_way(const Catalog& catalog) {
 
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
                  std::size_t most_per_node, const std::map<NodeId, std::size_t>& room) {
-  const auto is_down = [&](NodeId id) { return !expected_up(catalog.nodes.at(id).state); };
+  const auto is_down = [&](NodeId id) { return !catalog.nodes.at(id).up(); };
   std::map<NodeId, std::size_t> arriving;
   std::map<NodeId, std::size_t> engaged;
   const auto begin_move = [&](NodeId leader, const Nodes& newcomers) {
@@ -214,7 +243,9 @@ Moves next_moves(const Catalog& catalog, const Placement& target, const std::vec
       if (now == target[index] || std::ranges::any_of(now, is_down) != repairs) continue;
       if (!repairs && catalog.moving.contains(GroupId(index))) continue;
       const Nodes newcomers = without(target[index], now);
-      const auto cannot_take = [&](NodeId id) { return is_down(id) || arriving[id] >= most_per_node; };
+      const auto cannot_take = [&](NodeId id) {
+        return is_down(id) || is_dead_end(catalog, GroupId(index), id) || arriving[id] >= most_per_node;
+      };
       if (std::ranges::any_of(newcomers, cannot_take) || !has_quorum(catalog, now)) continue;
       if (!repairs && !newcomers.empty() && (is_taxed(now.front()) || std::ranges::any_of(newcomers, is_taxed)))
         continue;

@@ -26,6 +26,10 @@ std::vector<NodeId> partition_leaders(const Catalog& catalog, const Placement& p
 Moves next_moves(const Catalog& catalog, const Placement& target, const std::vector<GroupId>& settled,
                  std::size_t most_per_node, const std::map<NodeId, std::size_t>& room = {});
 
+// Gives up the moves to nodes that are dead, draining or full, and keeps in their place the voters that were to leave.
+// `voters` has those of moving groups, as their leaders report them. A move that is only slow goes on.
+Moves moves_to_take_back(const Catalog& catalog, const Moves& voters);
+
 // Whether some group is on the move and has the nodes that it needs to arrive.
 bool moves_under_way(const Catalog& catalog);
 

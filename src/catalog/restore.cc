@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+
 namespace th {
 namespace {
 
@@ -22,6 +24,16 @@ void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens) {
   PrincipalInfo& admin = catalog.principals[name];
   if (!admin.id) admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
   admin.tokens.insert(admin.tokens.end(), tokens.begin(), tokens.end());
+}
+
+// A repeat under such a key must not hand out a token that does not work.
+void disown_tokens_left_out(Catalog& catalog) {
+  for (KeyedChange& change : catalog.keyed_changes) {
+    const Result<TokenInfo> token = decode<TokenInfo>(change.made);
+    if (!token || has_token(catalog, token->hash)) continue;
+    change.outcome = fail(Code::conflict, "token_not_restored", "this key's token was not restored; use a new key");
+    change.made.clear();
+  }
 }
 
 }  // namespace
@@ -77,6 +89,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
   for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
   keep_admin_tokens(catalog, tokens);
+  disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;

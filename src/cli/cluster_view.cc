@@ -14,9 +14,10 @@ ClusterView parse(const Json& json) {
   std::map<std::uint32_t, ClusterView::Node> tallies;
   const auto leader_of = [&](const Json& group) -> std::uint32_t {
     view.displaced += group.at("leader") == group.at("preferred") ? 0 : 1;
-    if (!group.at("leader").is_null()) return group.at("leader");
-    ++view.leaderless;
-    return 0;
+    const bool led = !group.at("leader").is_null();
+    view.leaderless += led ? 0 : 1;
+    view.out_of_service += group.value("serving", led) ? 0 : 1;
+    return led ? group.at("leader").get<std::uint32_t>() : 0;
   };
   leader_of(json.at("catalog"));
   for (const Json& group : json.at("result_groups")) ++tallies[leader_of(group)].coordinates;

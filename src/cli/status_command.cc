@@ -81,8 +81,8 @@ Result<> status(const Arguments& arguments) {
   } else {
     print(view);
   }
-  if (view.leaderless == 0) return {};
-  return fail(Code::unavailable, "no_leader", "{} groups have no leader", view.leaderless);
+  if (view.out_of_service == 0) return {};
+  return fail(Code::unavailable, "no_leader", "{} groups have no leader that can serve", view.out_of_service);
 }
 
 }  // namespace

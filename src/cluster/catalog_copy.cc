@@ -39,16 +39,23 @@ Result<> CatalogCopy::load() {
   }
   if (std::optional<Catalog> catalog = TH_TRY(std::move(stored))) {
     stored_version_ = catalog->version;
-    absorb({.version = stored_version_, .whole = std::move(catalog)});
+    absorb(*std::move(catalog));
   }
   return {};
+}
+
+void CatalogCopy::absorb(Catalog catalog) {
+  const Stamp stamp = catalog.stamp();
+  absorb({.version = stamp.version, .whole = std::move(catalog), .hash = stamp.hash});
 }
 
 void CatalogCopy::absorb(CatalogUpdate update) {
   const std::shared_ptr<const Catalog> before = shared();
   if (before->cluster && update.whole && update.whole->cluster != before->cluster) return;
   diverged_ = !history_.absorb(std::move(update));
-  if (shared() == before) return;
+  if (shared()->version == before->version) return;
+  // A copy of another history may lack a revocation that the last one had.
+  if (!shared()->includes(before->stamp())) confirmed_.reset();
 
   if (!before->cluster) env_.network.set_cluster(shared()->cluster);
   for (const auto& [id, node] : shared()->nodes) {
@@ -59,6 +66,11 @@ void CatalogCopy::absorb(CatalogUpdate update) {
   }
   store();
   for (Task& listener : listeners_) listener();
+}
+
+std::shared_ptr<const Catalog> CatalogCopy::replicated() const {
+  const auto machine = std::static_pointer_cast<CatalogMachine>(replicas_.machine(kCatalogGroup));
+  return machine ? machine->catalog() : nullptr;
 }
 
 std::uint64_t CatalogCopy::absorb_local() {
@@ -78,11 +90,16 @@ void CatalogCopy::fetch(NodeId from, bool fence, Duration timeout, Done<Fetched>
 FetchCatalog CatalogCopy::request(bool fence) const { return {diverged_ ? 0 : shared()->version, fence}; }
 
 Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
-  return [this, asked = env_.loop.now(), done = std::move(done)](Result<Fetched> fetched) mutable {
+  return [this, asked = env_.loop.now(), had = shared()->version, done = std::move(done)](Result<Fetched> fetched) mutable {
     if (!fetched) return done(std::move(fetched));
+    const Stamp offered = fetched->update.stamp();
     absorb(std::exchange(fetched->update, {}));
-    fetched->fenced = fetched->fenced && !diverged_;
-    if (fetched->confirmed_ago_us && !diverged_) confirm(asked - Duration(*fetched->confirmed_ago_us));
+    // What a fence lacks of the copy that was here before it, the catalog's group has lost.
+    if (!shared()->includes(offered) || (fetched->fenced && offered.version < had)) {
+      fetched->fenced = false;
+      fetched->confirmed_ago_us.reset();
+    }
+    if (fetched->confirmed_ago_us) confirm(asked - Duration(*fetched->confirmed_ago_us));
     when_stored([done = std::move(done), fetched = *std::move(fetched)]() mutable { done(std::move(fetched)); });
   };
 }
@@ -98,7 +115,10 @@ void CatalogCopy::serve(FetchCatalog request, Done<Fetched> reply) {
   replicas_.fence({kCatalogGroup}, kFencePatience,
                   [this, request, reply = std::move(reply)](const std::vector<Fenced>& fences) mutable {
                     absorb_local();
-                    const bool passed = fences[0].passed && formed() && replicas_.machine(kCatalogGroup);
+                    // Until the group has its genesis, that is all that any node can have.
+                    const auto group = replicated();
+                    const bool passed = fences[0].passed && formed() && group &&
+                                        (group->version == 0 || (!diverged_ && group->includes(shared()->stamp())));
                     Fetched fetched = offer(request.version);
                     fetched.fenced = passed;
                     fetched.hint = fences[0].hint;

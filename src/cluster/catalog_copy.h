@@ -24,6 +24,9 @@ class CatalogCopy {
   void confirm(Instant time) { confirmed_ = std::max(confirmed_.value_or(time), time); }
 
   void absorb(CatalogUpdate update);
+  void absorb(Catalog catalog);
+  // What the local replica of the catalog has applied. Null if there is none.
+  std::shared_ptr<const Catalog> replicated() const;
   // Takes what the local replica of the catalog has applied, and returns that replica's version.
   std::uint64_t absorb_local();
   // Takes what another node has. `done` runs once that is on disk, or could not be stored.

@@ -39,8 +39,8 @@ std::uint64_t narrowed_at(const Catalog& catalog, const CatalogChange& change, c
 
 }  // namespace
 
-void submit_command(Proposer& proposer, const CatalogCommand& command, Duration timeout, Done<> done) {
-  proposer.submit({{kCatalogGroup, encode(command)}}, timeout,
+void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done) {
+  proposer.submit({{kCatalogGroup, encode(command)}}, deadline,
                   [done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
                     done([&]() -> Result<> { return TH_TRY(decode<Result<>>(TH_TRY(outcomes[0]))); }());
                   });
@@ -78,11 +78,20 @@ void Changer::spread_loss(JobPtr job) {
 }
 
 void Changer::commit(JobPtr job) {
-  const RequestChange request{context_.env.loop.random(), context_.catalog->version, job->change, job->origin.key,
-                              job->origin.author};
-  const Duration timeout = time_left(*job);
-  submit_command(proposer_, request, timeout, [this, job = std::move(job)](Result<> outcome) mutable {
+  const RequestChange request{.id = context_.env.loop.random() | 1U,
+                              .seen_version = context_.catalog->version,
+                              .change = job->change,
+                              .key = job->origin.key,
+                              .author = job->origin.author,
+                              .guarded = true,
+                              .intent = job->intent};
+  const Instant deadline = job->deadline;
+  submit_command(proposer_, request, deadline, [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
+    if (!outcome && outcome.error().reason == kAnnounced) {
+      job->intent = id;
+      return announce(std::move(job));
+    }
     // "Not found" may answer the repeat of a removal that was cut short, and so is as good as an acknowledgement.
     const bool removes = affects_calls(job->change) || affects_rights(job->change);
     if (outcome || (outcome.error().code == Code::not_found && removes)) {
@@ -91,6 +100,22 @@ void Changer::commit(JobPtr job) {
     if (outcome.error().reason != "forming" || time_left(*job) == 0ms)
       return job->done(std::unexpected(outcome.error()));
     context_.env.loop.start_timer(kPollGap, [this, job = std::move(job)]() mutable { commit(std::move(job)); });
+  });
+}
+
+// A node that has not heard of a switch may still coordinate calls, so for a service the result groups must know too.
+void Changer::announce(JobPtr job) {
+  const Duration timeout = time_left(*job);
+  refresher_.refresh(timeout, [this, job = std::move(job)](Result<> refreshed) mutable {
+    if (!refreshed) return job->done(std::unexpected(refreshed.error()));
+    sweeper_.spread(context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& /*unheard*/) mutable {
+      if (table_of(job->change) != nullptr) return commit(std::move(job));
+      const Duration left = time_left(*job);
+      raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
+        if (missed == 0) return commit(std::move(job));
+        job->done(fail(Code::unavailable, "not_everywhere", "the change was not made, as {} of {} result groups did not answer; send it again", missed, kResultGroups));
+      });
+    });
   });
 }
 
@@ -113,7 +138,7 @@ void Changer::await_effect(JobPtr job) {
     sweeper_.spread(context_.catalog->current_nodes(),
                     [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
                       if (!affects_calls(job->change)) return job->done(std::move(unheard));
-                      raise_floors(std::move(job), version, std::move(unheard));
+                      await_floors(std::move(job), version, std::move(unheard));
                     });
   });
 }
@@ -124,33 +149,38 @@ void Changer::outlast_leases(JobPtr job) {
   const std::vector<NodeId> holders = lease_.holders();
   sweeper_.spread(holders, [this, version, asked = holders.size(), job = std::move(job)](Unheard unheard) mutable {
     const Duration left = lease_.left_before(version);
-    if (version == 0 || unheard.empty() || (left == 0us && 2 * unheard.size() < asked))
-      return job->end(std::move(unheard));
+    const bool most_heard = 2 * unheard.size() < asked;
+    for (const NodeId id : left > 0us ? lease_.lately_replaced() : std::vector<NodeId>()) {
+      if (!contains(unheard, id)) unheard.push_back(id);
+    }
+    if (version == 0 || unheard.empty() || (left == 0us && most_heard)) return job->end(std::move(unheard));
     job->done(
         fail(Code::unavailable, "not_everywhere",
-             "the change is recorded, but the nodes [{}] have not heard of it, and may use the earlier rights for "
+             "the change is recorded, but the nodes [{}], or machines that they have just replaced, have not heard of it, and may use the earlier rights for "
              "up to {} s more; send it again",
              fmt::join(unheard, ", "), std::chrono::ceil<std::chrono::seconds>(left).count()));
   });
 }
 
-void Changer::raise_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
+void Changer::await_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
+  const Duration timeout = std::max(time_left(*job), kLeastFloorTime);
+  raise_floors(version, timeout, [job = std::move(job), unheard = std::move(unheard)](std::size_t missed) {
+    if (missed == 0) return job->end(unheard);
+    job->done(fail(Code::unavailable, "not_everywhere",
+                   "the change is recorded, but {} of {} result groups did not confirm it, so some calls may "
+                   "not see it yet; send it again",
+                   missed, kResultGroups));
+  });
+}
+
+void Changer::raise_floors(std::uint64_t version, Duration timeout, Fn<void(std::size_t missed)> done) {
   const Bytes command = encode(ResultCommand(RaiseFloor{planted(PlantedFault::no_floor) ? 0 : version}));
   std::vector<Proposal> proposals;
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal)
     proposals.push_back({result_group(ordinal), command, /*from_reserve=*/true});
-  const Duration timeout = std::max(time_left(*job), kLeastFloorTime);
-  proposer_.submit(
-      std::move(proposals), timeout, [job = std::move(job), unheard = std::move(unheard)](const auto& outcomes) {
-        if (const auto missed = std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; })) {
-          return job->done(
-              fail(Code::unavailable, "not_everywhere",
-                   "the change is recorded, but {} of {} result groups did not confirm it, so some calls may "
-                   "not see it yet; send it again",
-                   missed, outcomes.size()));
-        }
-        job->end(unheard);
-      });
+  proposer_.submit(std::move(proposals), timeout, [done = std::move(done)](const auto& outcomes) mutable {
+    done(std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; }));
+  });
 }
 
 }  // namespace th::cluster

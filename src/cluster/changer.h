@@ -10,7 +10,7 @@ namespace th::cluster {
 // Cluster::change(), on the node that was asked: commit, wait for a table's job, sweep, then raise the result groups'
 // floors. The sweep comes first, so that a coordinator seldom meets a floor above its own catalog. A change
 // of rights waits for the nodes' leases instead of floors. A repeat under a key takes every step again, though the
-// catalog changes nothing. Loop thread only.
+// catalog changes nothing. Some changes are announced first: see RequestChange. Loop thread only.
 class Changer {
  public:
   Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper, const Lease& lease);
@@ -24,6 +24,7 @@ class Changer {
     Instant deadline;
     Done<Unheard> done;
     Result<> outcome;
+    std::uint64_t intent = 0;
 
     void end(Unheard unheard) { outcome ? done(std::move(unheard)) : done(std::unexpected(outcome.error())); }
   };
@@ -31,9 +32,11 @@ class Changer {
 
   void spread_loss(JobPtr job);
   void commit(JobPtr job);
+  void announce(JobPtr job);
   void await_effect(JobPtr job);
   void outlast_leases(JobPtr job);
-  void raise_floors(JobPtr job, std::uint64_t version, Unheard unheard);
+  void await_floors(JobPtr job, std::uint64_t version, Unheard unheard);
+  void raise_floors(std::uint64_t version, Duration timeout, Fn<void(std::size_t missed)> done);
   Duration time_left(const Job& job) const { return std::max(job.deadline - context_.env.loop.now(), Duration(0)); }
 
   Context context_;
@@ -44,6 +47,6 @@ class Changer {
 };
 
 // Commits one command to the catalog's group, and gives its outcome.
-void submit_command(Proposer& proposer, const CatalogCommand& command, Duration timeout, Done<> done);
+void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done);
 
 }  // namespace th::cluster

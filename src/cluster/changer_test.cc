@@ -43,9 +43,11 @@ TEST(Changes, ReachANodeThatOnlyTheCatalogsLeaderCannotReach) {
   const std::uint32_t leader = bed.leader_of(kCatalogGroup);
   std::uint32_t apart = 1;
   while (contains(bed.catalog().placement[kCatalogGroup.value], NodeId(apart))) ++apart;
-  bed.world.net().cut(NodeId(leader), NodeId(apart));
+  bed.world.net().isolate(NodeId(apart));
   bed.world.run_for(2 * bed.world.limits().absent_after);
   ASSERT_EQ(bed.catalog(leader).find(NodeId(apart))->state, NodeState::absent);
+  bed.world.net().heal();
+  bed.world.net().cut(NodeId(leader), NodeId(apart));
   ASSERT_TRUE(bed.change(leader, ActivateService{"s"}));
   EXPECT_TRUE(bed.catalog(apart).services.contains("s"));
 }

@@ -30,14 +30,16 @@ struct Cluster::Parts {
       contact.note_sweep();
     }
     lease.hear(news);
-    return steward.hear(news);
+    cluster::Beat beat = steward.hear(news);
+    beat.follows = lease.on_record() && catalog->includes(news.stamp);
+    return beat;
   }
 
   ClusterOptions options;
   cluster::CatalogCopy catalog;
   cluster::Context context;
   cluster::Inquirer inquirer{context, options};
-  cluster::Lease lease{context};
+  cluster::Lease lease{context, options.profile.address};
   Router router{context};
   Proposer proposer{context, router};
   cluster::ProposalHost proposal_host{context};
@@ -51,10 +53,10 @@ struct Cluster::Parts {
   cluster::Steward steward{context, refresher, meter};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
-  cluster::Governor governor{context, sweeper, steward};
+  cluster::Governor governor{context, sweeper, steward, lease};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper, lease};
-  cluster::Reporter reporter{context, joiner, steward, meter};
+  cluster::Reporter reporter{context, joiner, steward, meter, lease, contact};
 };
 
 Result<std::unique_ptr<Cluster>> Cluster::open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options) {
@@ -90,6 +92,7 @@ bool Cluster::ready() const { return parts_->reporter.ready(); }
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::set_stocked(bool stocked) { parts_->reporter.set_stocked(stocked); }
+void Cluster::on_stocktaking(std::function<Stock()> take) { parts_->steward.on_stocktaking(std::move(take)); }
 void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
   parts_->steward.on_leader_notice(std::move(prepare));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "catalog/changes.h"
@@ -51,7 +52,8 @@ class Cluster {
   Proposer& proposer();
   LoadMeter& meter();
 
-  // Whether this node has joined, is warm, and its replicas have caught up since it started. False once it is leaving.
+  // Whether this node has joined, is warm, and its replicas have caught up since it started. False while one of them
+  // waits for a repair, and once the node is leaving.
   bool ready() const;
   // Whether this node has lost touch with most of the cluster. It knows within two seconds.
   bool cut_off() const;
@@ -59,6 +61,8 @@ class Cluster {
   void set_warm(bool warm);
   // Whether this node has stored the artifacts that others count on it to keep. It does not become ready before.
   void set_stocked(bool stocked);
+  // `take` is asked with every sweep and report. A draining node is not removed while it has what others lack.
+  void on_stocktaking(std::function<Stock()> take);
   // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
   // a while if it returns true.
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);

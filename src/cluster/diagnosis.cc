@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/contains.h"
@@ -15,6 +16,7 @@ constexpr std::uint64_t kLowDiskBytes = 1_GiB;  // Above the reserve.
 constexpr Duration kMostSkew = 30s;             // Far more than the second or two over which a report reads the clocks.
 constexpr Duration kMostExpiryLag = 1h;         // Each stop of the whole cluster adds its length, and up to a minute.
 constexpr std::uint32_t kFewFailures = 2;       // As one failover may cause.
+constexpr Duration kCertificateNotice = 30 * 24h;  // As in the shipped alert.
 
 std::string roughly(Duration span) {
   if (span >= 48h) return fmt::format("{} days", (span + 12h) / 24h);
@@ -55,11 +57,16 @@ class Examiner {
           "Requests are refused until it is. If it was cut short, run tallyhost restore again.");
     }
     leaderless();
+    unsound();
+    artifacts();
+    certificates();
     failing_calls();
     unreachable();
+    links();
     strained();
     clocks();
     thin();
+    zones();
     demoted();
     in_progress();
     std::ranges::stable_partition(problems_, [](const Problem& problem) { return problem.severity == "critical"; });
@@ -83,6 +90,25 @@ class Examiner {
     if (!nodes.empty()) add(severity, fmt::format("{}: {}", what, listed("node", nodes)), std::move(advice));
   }
 
+  template <class Test>
+  void about_groups(std::string_view severity, std::string_view what, std::string advice, Test test) {
+    std::vector<GroupId> groups;
+    for (GroupId id; id.value < report_.groups.size(); id = id.next()) {
+      if (test(id, report_.groups[id.value])) groups.push_back(id);
+    }
+    if (!groups.empty()) add(severity, fmt::format("{} for {}", what, name_groups(groups)), std::move(advice));
+  }
+
+  // Those that the plan counts on, and that may hold a group of this kind.
+  std::vector<NodeId> eligible(GroupKind kind) const {
+    std::vector<NodeId> nodes;
+    for (const auto& [id, node] : catalog_.nodes) {
+      const bool stays = node.state == NodeState::active || node.state == NodeState::absent;
+      if (stays && (node.profile.role == NodeRole::data || kind == GroupKind::results)) nodes.push_back(id);
+    }
+    return nodes;
+  }
+
   void add(std::string_view severity, std::string what, std::string advice) {
     problems_.push_back({std::string(severity), std::move(what), std::move(advice)});
   }
@@ -91,6 +117,7 @@ class Examiner {
     const std::vector<NodeId> away = nodes_where([](const NodeReport& node, NodeState) { return !node.reachable; });
     std::vector<GroupId> minority;
     std::vector<GroupId> in_doubt;
+    std::vector<GroupId> diskless;
     std::vector<GroupId> other;
     std::set<NodeId> needed;
     std::set<NodeId> awaited;
@@ -102,6 +129,8 @@ class Examiner {
       if (missing.size() * 2 >= group.replicas.size()) {
         minority.push_back(id);
         needed.insert(missing.begin(), missing.end());
+      } else if (group.awaited.empty() && group.replaced.size() * 2 >= group.replicas.size()) {
+        diskless.push_back(id);
       } else {
         (group.awaited.empty() ? other : in_doubt).push_back(id);
         awaited.insert(group.awaited.begin(), group.awaited.end());
@@ -117,11 +146,109 @@ class Examiner {
                       "tallyhost declare-lost {}",
                       listed("node", awaited), *awaited.begin()));
     }
+    if (!diskless.empty()) {
+      add("critical", "Most replicas have lost their disks, for " + name_groups(diskless),
+          "Start those nodes on their earlier data folders, or see \"A lost majority\" in operations.md.");
+    }
     if (!other.empty()) {
       add("critical", "No leader for " + name_groups(other),
           "An election takes under a second. If this lasts, check the network between the replicas, and that most of "
           "them still have their data folders.");
     }
+  }
+
+  void unsound() {
+    const auto ruined = [](const GroupReport& group) { return !group.damaged.empty() && group.sound.empty(); };
+    about_groups(
+        "critical", "No running replica can read its files",
+        "Start any node that has another replica. The nodes' logs name the files: put them back, or restore a backup.",
+        [&](GroupId, const GroupReport& group) { return ruined(group); });
+    about_groups("critical", "The leader cannot commit or apply",
+                 "Check the logs and the free disk of its replicas' nodes, and the network between them.",
+                 [&](GroupId, const GroupReport& group) { return group.stalled && !ruined(group); });
+    std::set<NodeId> nodes;
+    std::set<NodeId> aside;
+    std::set<NodeId> unseeded;
+    for (const GroupReport& group : report_.groups) {
+      aside.insert(group.set_aside.begin(), group.set_aside.end());
+      unseeded.insert(group.unseeded.begin(), group.unseeded.end());
+      if (!ruined(group)) nodes.insert(group.damaged.begin(), group.damaged.end());
+    }
+    about_groups("critical", fmt::format("A replica on {} contradicts its leader, and is set aside", listed("node", aside)),
+                 "It may hold acknowledged writes that the others lack. Stop the node, keep its data folder, and start it on an empty one.",
+                 [](GroupId, const GroupReport& group) { return !group.set_aside.empty(); });
+    about_nodes("warning", "Too few other nodes have answered to tell whether the disk is an old one",
+                "Start the other nodes, and check that its seeds are right.",
+                [&](const NodeReport& node, NodeState) { return unseeded.contains(node.id); });
+    about_groups("warning", fmt::format("A replica on {} is damaged", listed("node", nodes)),
+                 "It is copied again from a peer. Stop no other node until it is, and check that disk.",
+                 [&](GroupId, const GroupReport& group) { return !group.damaged.empty() && !ruined(group); });
+  }
+
+  void artifacts() {
+    const std::vector<NodeId>& keepers = catalog_.placement.at(kCatalogGroup.value);
+    std::map<Digest, std::vector<NodeId>> lacking;
+    std::map<Digest, std::vector<NodeId>> failing;
+    for (const NodeReport& node : report_.nodes) {
+      for (const Digest& native : node.unloadable) failing[native].push_back(node.id);
+      if (!contains(keepers, node.id)) continue;
+      for (const Digest& artifact : node.stock.missing) lacking[artifact].push_back(node.id);
+    }
+    for (const auto& [name, service] : catalog_.services) {
+      if (const std::vector<NodeId>& nodes = failing[service.versions.back().native]; !nodes.empty()) {
+        add("critical", fmt::format("Service {} cannot be loaded on {}", name, listed("node", nodes)),
+            "Their logs have the cause. If its files are lost, deploy it again.");
+      }
+      std::set<std::uint32_t> numbers;
+      std::set<NodeId> nodes;
+      for (const ServiceVersion& version : service.versions) {
+        for (const Digest& artifact : {version.artifact, version.native}) {
+          if (!lacking[artifact].empty()) numbers.insert(version.number);
+          nodes.insert(lacking[artifact].begin(), lacking[artifact].end());
+        }
+      }
+      if (nodes.empty()) continue;
+      add("warning",
+          fmt::format("Files of service {}, {}, are missing on {}", name, listed("version", numbers),
+                      listed("node", nodes)),
+          "They are fetched from any running node that has them, a removed one included. If none has, backups and "
+          "rollbacks fail: deploy the same .wasm again, or remove the service and deploy it anew. A silent node that "
+          "is draining is not removed meanwhile, unless it is declared lost.");
+    }
+  }
+
+  void certificates() {
+    const auto ends_within = [](const NodeReport& node, Duration span) {
+      return node.certificate_ends_s && *node.certificate_ends_s <= (Duration(node.wall_us) + span) / 1s;
+    };
+    about_nodes("critical", "The certificate, or its authority's, has expired",
+                "New connections are refused. Renew it and restart the node, before you restart any other.",
+                [&](const NodeReport& node, NodeState) { return ends_within(node, 0s); });
+    about_nodes("warning",
+                fmt::format("The certificate, or its authority's, expires within {}", roughly(kCertificateNotice)),
+                "Renew it and restart the node.", [&](const NodeReport& node, NodeState) {
+                  return ends_within(node, kCertificateNotice) && !ends_within(node, 0s);
+                });
+  }
+
+  void links() {
+    const std::vector<NodeId> running = nodes_where([](const NodeReport& node, NodeState) { return node.reachable; });
+    std::map<NodeId, std::set<NodeId>> failing;
+    for (const NodeReport& node : report_.nodes) {
+      for (const NodeId peer : node.unreached) {
+        if (contains(running, peer)) failing[peer].insert(node.id);
+      }
+    }
+    for (const auto& [peer, nodes] : failing | std::views::take(kMostListed)) {
+      add("warning", fmt::format("Node {} is running, but {} cannot connect to it", peer, listed("node", nodes)),
+          "Check its advertised address, the certificates, and the network between them. Requests take other ways "
+          "meanwhile.");
+    }
+    if (!report_.groups.at(kCatalogGroup.value).hint.leader) return;
+    about_nodes(
+        "warning", "Running, but out of touch with the catalog's leader",
+        "If this lasts, check the network between it and the other nodes.",
+        [](const NodeReport& node, NodeState state) { return node.ready && (!node.in_touch || !expected_up(state)); });
   }
 
   // A route is named once a tenth of its latest calls have failed.
@@ -207,14 +334,38 @@ class Examiner {
       add("warning", fmt::format("Each partition has {} of {} replicas", data_nodes, catalog_.replicas),
           "Add nodes. Until then, one lost disk loses data or stops the cluster.");
     }
-    std::vector<GroupId> behind;
-    for (GroupId id; id.value < report_.groups.size(); id = id.next()) {
-      if (!report_.groups[id.value].lagging.empty() && !catalog_.moving.contains(id)) behind.push_back(id);
-    }
-    if (!behind.empty()) {
-      add("warning", "A replica is missing or behind for " + name_groups(behind),
-          "Running nodes catch up by themselves. Stop no other node until they have.");
-    }
+    // A moving group may have learners, and a new voter that is still settling in, beside a full set of sound ones.
+    const std::size_t width = std::min<std::size_t>(catalog_.replicas, eligible(GroupKind::partition).size());
+    about_groups("warning", "A replica is missing or behind",
+                 "Running nodes catch up by themselves, if their disks have room. Stop no other node until they have.",
+                 [&](GroupId id, const GroupReport& group) {
+                   if (!group.hint.leader) return false;
+                   if (group.sound.size() < std::max(width, catalog_.placement[id.value].size())) return true;
+                   const auto votes = [&](NodeId node) { return contains(group.replicas, node); };
+                   return catalog_.moving.contains(id) ? std::ranges::any_of(group.lagging, votes)
+                                                       : !group.lagging.empty();
+                 });
+  }
+
+  // Groups that are moving are named as such.
+  void zones() {
+    std::map<std::pair<GroupKind, std::size_t>, std::size_t> shares;
+    about_groups("warning", "One zone holds more replicas than it must",
+                 "They move by themselves to nodes of the other zones, if those are running and have room.",
+                 [&](GroupId id, const GroupReport& group) {
+                   if (!group.hint.leader || catalog_.moving.contains(id)) return false;
+                   const std::size_t width = group.replicas.size();
+                   const auto [share, added] = shares.try_emplace({kind_of(id), width});
+                   if (added) {
+                     const std::vector<NodeId> nodes = eligible(kind_of(id));
+                     share->second = nodes.size() < width ? width : catalog_.zone_share(nodes, width);
+                   }
+                   std::map<std::string_view, std::size_t> in_zone;
+                   return std::ranges::any_of(group.replicas, [&](NodeId voter) {
+                     const NodeInfo* node = catalog_.find(voter);
+                     return node != nullptr && ++in_zone[node->profile.zone] > share->second;
+                   });
+                 });
   }
 
   void demoted() {

@@ -43,7 +43,7 @@ Result<> Enrolment::load() {
     log::warn("the cluster's genesis is damaged; this node does without it");
   } else if (std::optional<Catalog> genesis = TH_TRY(std::move(stored))) {
     genesis_ = std::make_shared<Catalog>(*genesis);
-    context_.catalog.absorb({.version = genesis_->version, .whole = std::move(genesis)});
+    context_.catalog.absorb(*std::move(genesis));
     found_groups();
   }
   keep_announcing(kFirstGap);
@@ -178,8 +178,7 @@ void Enrolment::adopt(Welcome welcome, Done<> done) {
         announced_.clear();
         genesis_ = genesis;
         log::info("entered cluster {:016x}", latest.cluster.value);
-        const std::uint64_t version = latest.version;
-        context_.catalog.absorb({.version = version, .whole = std::move(latest)});
+        context_.catalog.absorb(std::move(latest));
         if (genesis_) found_groups();
         done({});
       });

@@ -3,12 +3,15 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "catalog/placement.h"
+#include "catalog/reconcile.h"
 #include "catalog/stages.h"
+#include "cluster/departures.h"
 
 namespace th::cluster {
 namespace {
 
 constexpr Duration kFencePatience = 1s;
+constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kLeastGap = 20ms;
 constexpr Duration kMovingGap = 250ms;
 constexpr Duration kReplanInterval = 10min;  // Sizes drift.
@@ -33,27 +36,19 @@ Bytes roster_of(const Catalog& catalog) {
     writer.put(node.state == NodeState::absent ? NodeState::active : node.state);
     writer.put(node.profile.zone);
     writer.put(node.profile.role);
+    writer.put(node.room);
+    writer.put(node.state == NodeState::draining && node.up());
   }
   return roster;
 }
 
-std::vector<NodeId> drained_nodes(const Catalog& catalog) {
-  std::set<NodeId> idle;
-  for (const auto& [id, node] : catalog.nodes) {
-    if (node.state == NodeState::draining) idle.insert(id);
-  }
-  for (GroupId group; !idle.empty() && group.value < catalog.placement.size(); group = group.next()) {
-    for (const NodeId id : catalog.holders(group)) idle.erase(id);
-  }
-  return {idle.begin(), idle.end()};
-}
-
 }  // namespace
 
-Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward)
+Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward, const Lease& lease)
     : context_(context),
       sweeper_(sweeper),
       steward_(steward),
+      lease_(lease),
       liveness_(context.env.limits),
       timekeeper_(context),
       leader_planner_(context.env.limits),
@@ -80,12 +75,37 @@ void Governor::start_round() {
       leader_planner_ = LeaderPlanner(context_.env.limits);
       notice_ = {};
       roster_.clear();
+      intents_seen_.clear();
+      const auto group = context_.catalog.replicated();
+      // Their askers have lost a leader, and will most likely never come back. One that does starts again.
+      for (const auto& [id, intent] : group ? group->intents : context_.catalog->intents) intents_seen_[id] = Instant::min();
     }
     const bool founded = context_.catalog.absorb_local() > 0;
     woken_ = !founded;
-    if (founded) return sweep();
-    commit(FoundCatalog{*context_.catalog});
+    if (!founded) return commit(FoundCatalog{*context_.catalog});
+    if (!overtake(*context_.catalog)) sweep();
   });
+}
+
+// If this node was deposed and the copy is simply newer, the command finds another version, and does nothing.
+bool Governor::overtake(const Catalog& copy) {
+  const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
+  if (!group || !overshadows(copy, *group)) return false;
+  log::warn("a copy of the catalog has version {}, which the catalog's replicas lack; going past it", copy.version);
+  commit(ReplaceCatalog{group->version, reconcile(*group, copy, context_.env.loop.random())});
+  return true;
+}
+
+// Returns whether the round goes on with a look at some node's copy.
+bool Governor::look_into_strangers(const std::vector<Beat>& beats) {
+  const auto stranger = std::ranges::find_if(beats, [&](const Beat& beat) {
+    return beat.version >= context_.catalog->version && !context_.catalog->includes({beat.version, beat.hash});
+  });
+  if (stranger == beats.end()) return false;
+  context_.bus.ask(stranger->member.node, FetchCatalog{}, kFetchTimeout, [this](const Result<Fetched>& fetched) {
+    if (!fetched || !fetched->update.whole || !overtake(*fetched->update.whole)) end_round();
+  });
+  return true;
 }
 
 bool Governor::plan_due() {
@@ -107,7 +127,8 @@ void Governor::sweep() {
                           .wants_samples = wants_samples,
                           .to_lead = notice_.to_lead(),
                           .round = ++round_,
-                          .missed = liveness_.missed()};
+                          .missed = liveness_.missed(),
+.detoured = sweeper_.detoured()};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
                    swept(*before, beats, wants_samples);
@@ -117,6 +138,7 @@ void Governor::sweep() {
 void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  if (look_into_strangers(beats)) return;
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
   advance();
@@ -124,7 +146,10 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(),
                     context_.env.limits.slicing_patience);
   govern.time_us = timekeeper_.next(liveness_.wall_us());
-  if (!govern.concerns_nodes() && !govern.time_us) return end_round();
+  if (context_.catalog->lineage.empty()) govern.lineage_seed = context_.env.loop.random() | 1U;
+  lease_.govern(govern, beats);
+  govern.abandoned = abandoned_intents();
+  if (!govern.changes_anything()) return end_round();
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
@@ -182,10 +207,12 @@ void Governor::advance() {
   stages_.pop_front();
 }
 
-Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) const {
+Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) {
   const Catalog& catalog = *context_.catalog;
-  Govern govern{.seen_version = catalog.version, .states = liveness_.verdicts(catalog, context_.env.loop.now())};
-  for (const NodeId id : drained_nodes(catalog)) govern.states[id] = NodeState::removed;
+  Govern govern{.seen_version = catalog.version};
+  liveness_.govern(govern, catalog, context_.env.loop.now());
+  Moves voters;
+  for (const NodeId id : drained_nodes(catalog, before, beats)) govern.states[id] = NodeState::removed;
   for (const Beat& beat : beats) {
     if (beat.version < before.version) continue;
     for (const GroupId group : beat.settled) {
@@ -193,6 +220,18 @@ Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) c
       if (before.moving.contains(group) && before.voters(group) == catalog.voters(group))
         govern.settled.push_back(group);
     }
+    for (const auto& [group, present] : beat.voters) {
+      if (before.voters(group) == catalog.voters(group)) voters[group] = present;
+    }
+  }
+  for (const GroupId group : govern.settled) voters.erase(group);
+  // No node is removed that a group is given back to, as `moving` still names it.
+  if (govern.placed = moves_to_take_back(catalog, voters); !govern.placed.empty()) {
+    TH_PROBE("cluster.move_taken_back");
+    roster_.clear();  // The plan counted on those moves.
+    stages_.clear();
+    ++plan_serial_;
+    return govern;
   }
   if (govern.states.empty() && !stages_.empty() && stages_.front() != catalog.placement) {
     std::map<NodeId, std::size_t> room;
@@ -200,6 +239,17 @@ Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) c
     govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, room);
   }
   return govern;
+}
+
+std::vector<std::uint64_t> Governor::abandoned_intents() {
+  const Instant now = context_.env.loop.now();
+  std::erase_if(intents_seen_, [&](const auto& seen) { return !context_.catalog->intents.contains(seen.first); });
+  std::vector<std::uint64_t> abandoned;
+  for (const auto& [id, intent] : context_.catalog->intents) {
+    if (intents_seen_.try_emplace(id, now).first->second + context_.env.limits.catalog_change_deadline <= now)
+      abandoned.push_back(id);
+  }
+  return abandoned;
 }
 
 void Governor::commit(const CatalogCommand& command) {

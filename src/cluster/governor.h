@@ -3,6 +3,7 @@
 #include "catalog/commands.h"
 #include "cluster/leader_notice.h"
 #include "cluster/leader_planner.h"
+#include "cluster/lease.h"
 #include "cluster/liveness.h"
 #include "cluster/steward.h"
 #include "cluster/sweeper.h"
@@ -14,17 +15,20 @@ namespace th::cluster {
 // nothing that its successor needs. Loop thread only.
 class Governor {
  public:
-  Governor(Context context, Sweeper& sweeper, const Steward& steward);
+  Governor(Context context, Sweeper& sweeper, const Steward& steward, const Lease& lease);
 
  private:
   void wake();
   void start_round();
+  bool overtake(const Catalog& copy);
+  bool look_into_strangers(const std::vector<Beat>& beats);
   void sweep();
   void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples);
   void weigh(const std::vector<Beat>& beats);
   void plan();
   void advance();
-  Govern decide(const Catalog& before, const std::vector<Beat>& beats) const;
+  Govern decide(const Catalog& before, const std::vector<Beat>& beats);
+  std::vector<std::uint64_t> abandoned_intents();
   void commit(const CatalogCommand& command);
   void end_round();
   bool plan_due();
@@ -32,11 +36,13 @@ class Governor {
   Context context_;
   Sweeper& sweeper_;
   const Steward& steward_;
+  const Lease& lease_;
   Liveness liveness_;
   Timekeeper timekeeper_;
   std::uint64_t round_ = 0;
   LeaderPlanner leader_planner_;
   LeaderNotice notice_;
+  std::map<std::uint64_t, Instant> intents_seen_;
   Instant sample_at_;
   Term term_;
   bool in_round_ = false;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kStepTimeout = 2s;
 constexpr Duration kRetryGap = 500ms;
+constexpr Duration kWatchGap = 10s;
 constexpr int kQuietSweeps = 3;
 
 }  // namespace
@@ -20,7 +21,9 @@ Joiner::Joiner(Context context, NodeProfile profile, Enrolment& enrolment, Propo
       enrolment_(enrolment),
       proposer_(proposer),
       refresher_(refresher),
-      timer_(context.env.loop) {
+      timer_(context.env.loop),
+      watch_timer_(context.env.loop) {
+  watch_timer_.start(0ms, [this] { watch_own_address(); });
   context.catalog.on_change([this] {
     if (!busy_ && (!joined() || !timer_.pending())) timer_.start(0ms, [this] { check(); });
   });
@@ -35,21 +38,37 @@ bool Joiner::joined() const {
 void Joiner::check() {
   if (std::exchange(swept_, false) && joined()) return rest();
   busy_ = true;
+  unless_twin([this] { refresh(); });
+}
+
+void Joiner::unless_twin(Task next) {
   const NodeInfo* known = context_.catalog->find(context_.env.self);
-  if (known == nullptr || known->profile.address == profile_.address) return refresh();
-  // Two running nodes with one id would replace each other's replicas for ever.
-  context_.env.network.find_twin(known->profile.address, [this, address = known->profile.address](bool found) {
-    if (!found) return refresh();
+  if (known == nullptr || joined()) return next();
+  stop_if_twin_at(known->profile.address, std::move(next));
+}
+
+// Two running nodes with one id would replace each other's replicas for ever.
+void Joiner::stop_if_twin_at(const std::string& address, Task otherwise) {
+  context_.env.network.find_twin(address, [this, address, otherwise = std::move(otherwise)](bool found) mutable {
+    if (!found) return otherwise();
     context_.env.halt(
         {Code::conflict, "id_in_use", fmt::format("node {} is already running at {}", context_.env.self, address)});
   });
+}
+
+// A copy of a node's settings and folder looks to the catalog just like the original. But only one of the two answers
+// at the address.
+void Joiner::watch_own_address() {
+  stop_if_twin_at(profile_.address, [this] { watch_timer_.start(kWatchGap, [this] { watch_own_address(); }); });
 }
 
 void Joiner::refresh() {
   refresher_.refresh(kStepTimeout, [this](const Result<>& refreshed) {
     if (!refreshed) search();
     if (!refreshed || joined()) return rest();
-    join();
+    // The fresh catalog may show a successor. The join replaces only the disk whose address was tried.
+    const NodeInfo* known = context_.catalog->find(context_.env.self);
+    unless_twin([this, replaces = known != nullptr ? known->incarnation : Incarnation()] { join(replaces); });
   });
 }
 
@@ -63,10 +82,9 @@ void Joiner::search() {
   enrolment_.greet_seeds();
 }
 
-void Joiner::join() {
-  const NodeInfo* known = context_.catalog->find(context_.env.self);
-  const JoinNode command{context_.replicas.self(), profile_, known != nullptr ? known->incarnation : Incarnation()};
-  submit_command(proposer_, command, kStepTimeout, [this](const Result<>& outcome) {
+void Joiner::join(Incarnation replaces) {
+  const JoinNode command{context_.replicas.self(), profile_, replaces};
+  submit_command(proposer_, command, context_.env.loop.now() + kStepTimeout, [this](const Result<>& outcome) {
     if (!outcome && outcome.error().reason == "role_changed") return context_.env.halt(outcome.error());
     if (!outcome) log::warn("cannot join the cluster yet: {}", outcome.error().detail);
     refresher_.refresh(kStepTimeout, [this](const Result<>& /*refreshed*/) { rest(); });

@@ -6,7 +6,7 @@
 namespace th::cluster {
 
 // Keeps this node's disk and profile on record in the catalog, and looks for a newer catalog when no sweep has come
-// for a while. Loop thread only.
+// for a while. It halts the node if another process rightly has its id. Loop thread only.
 class Joiner {
  public:
   Joiner(Context context, NodeProfile profile, Enrolment& enrolment, Proposer& proposer, Refresher& refresher);
@@ -17,9 +17,12 @@ class Joiner {
 
  private:
   void check();
+  void unless_twin(Task next);
+  void stop_if_twin_at(const std::string& address, Task otherwise);
+  void watch_own_address();
   void refresh();
   void search();
-  void join();
+  void join(Incarnation replaces);
   void rest();
 
   Context context_;
@@ -30,6 +33,7 @@ class Joiner {
   bool busy_ = false;
   bool swept_ = false;
   Timer timer_;
+  Timer watch_timer_;
 };
 
 }  // namespace th::cluster

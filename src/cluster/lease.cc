@@ -20,17 +20,24 @@ bool may_hold_lease(const Catalog& catalog, NodeId node) {
 
 }  // namespace
 
-Lease::Lease(Context context) : context_(context), timer_(context.env.loop) {
+Lease::Lease(Context context, std::string address) : context_(context), address_(std::move(address)), timer_(context.env.loop) {
   context.catalog.on_change([this] { note_version(); });
   timer_.start(0ms, [this] { borrow(); });
 }
 
-bool Lease::recent() const {
-  const std::optional<Instant> confirmed = context_.catalog.confirmed();
-  return confirmed && context_.env.loop.now() - *confirmed < context_.env.limits.token_lease;
+Duration Lease::term() const { return std::min(context_.env.limits.token_lease, Duration(context_.catalog->lease.us)); }
+
+bool Lease::on_record() const {
+  const Catalog& catalog = *context_.catalog;
+  return catalog.names(context_.replicas.self()) && catalog.find(context_.env.self)->profile.address == address_;
 }
 
-bool Lease::held() const { return recent() && may_hold_lease(*context_.catalog, context_.env.self); }
+bool Lease::recent() const {
+  const std::optional<Instant> confirmed = context_.catalog.confirmed();
+  return confirmed && context_.env.loop.now() - *confirmed < term();
+}
+
+bool Lease::held() const { return recent() && on_record() && may_hold_lease(*context_.catalog, context_.env.self); }
 
 // A sweep may have been under way for any time. But if the leader got this node's answer to the round before, it began
 // this round's fence after that answer.
@@ -40,7 +47,7 @@ void Lease::hear(const News& news) {
   const Answered now{bulletin.leader.term, bulletin.round, context_.env.loop.now()};
   if (answered_ && std::pair(now.term, now.round) <= std::pair(answered_->term, answered_->round)) return;
   if (answered_ && answered_->term == now.term && answered_->round + 1 == now.round &&
-      !contains(bulletin.missed, context_.env.self) && context_.catalog->version >= news.version) {
+      !contains(bulletin.missed, context_.env.self) && context_.catalog->includes(news.stamp)) {
     context_.catalog.confirm(answered_->at);
   }
   answered_ = now;
@@ -72,7 +79,7 @@ void Lease::consult(Fn<void(bool)> done) {
 
 void Lease::stand_in(Fn<void(bool)> done) {
   const auto holds_lease = [this](NodeId node, const Fetched& fetched) {
-    return fetched.confirmed_ago_us && Duration(*fetched.confirmed_ago_us) < context_.env.limits.token_lease &&
+    return fetched.confirmed_ago_us && Duration(*fetched.confirmed_ago_us) < term() &&
            may_hold_lease(*context_.catalog, node);
   };
   poll(recent() ? lenders() : std::vector<NodeId>(), 1, holds_lease, std::move(done));
@@ -99,7 +106,8 @@ void Lease::poll(const std::vector<NodeId>& nodes, std::size_t needed, Fn<bool(N
 
 // The drift counts twice, as a lease may have been passed on.
 Duration Lease::longest() const {
-  return context_.env.limits.token_lease + 2 * most_drift(context_.env.limits.token_lease);
+  const Duration most(std::max(context_.catalog->lease.us, context_.catalog->lease.earlier_us));
+  return most + 2 * most_drift(most);
 }
 
 void Lease::note_version() {
@@ -121,6 +129,38 @@ std::vector<NodeId> Lease::holders() const {
     if (!dismissed(node.state) || left_before(node.dismissed_at) > 0us) nodes.push_back(id);
   }
   return nodes;
+}
+
+std::vector<NodeId> Lease::lately_replaced() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : context_.catalog->nodes) {
+    if (left_before(node.replaced_at) > 0us) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+void Lease::govern(Govern& govern, const std::vector<Beat>& beats) const {
+  const Catalog& catalog = *context_.catalog;
+  for (const auto& [id, node] : catalog.nodes) {
+    const std::uint64_t latest = std::max(node.dismissed_at, node.replaced_at);
+    if (latest != 0 && left_before(latest) == 0us) govern.lapsed.push_back(id);
+  }
+  std::int64_t least_us = context_.env.limits.token_lease.count();
+  std::set<NodeId> heard;
+  for (const Beat& beat : beats) {
+    if (!may_hold_lease(catalog, beat.member.node)) continue;
+    least_us = std::min(least_us, beat.token_lease_us);
+    heard.insert(beat.member.node);
+  }
+  const bool all_heard = std::ranges::all_of(catalog.nodes, [&](const auto& node) { return !node.second.up() || heard.contains(node.first); });
+  const LeaseTerm& now = catalog.lease;
+  if (least_us < now.us) {
+    govern.lease = {least_us, std::max(now.us, now.earlier_us), catalog.version + 1};
+  } else if (least_us > now.us && all_heard) {
+    govern.lease = {least_us, now.earlier_us, now.shortened_at};
+  } else if (now.earlier_us != 0 && left_before(now.shortened_at) == 0us) {
+    govern.lease = {now.us};
+  }
 }
 
 }  // namespace th::cluster

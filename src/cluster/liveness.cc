@@ -10,6 +10,10 @@ namespace {
 
 // Time alone is not enough, as the leader itself may have been paused.
 constexpr unsigned kLeastMissedSweeps = 3;
+constexpr unsigned kSweepsToBelieveRoom = 3;  // A disk near its reserve goes back and forth.
+// A change of leader loses at most one step of a node's silence, and each step is a new catalog for every node.
+constexpr int kSilenceSteps = 20;
+constexpr Duration kLongestSilenceStep = 5s;
 
 // A lagging beat raises a node's score and a good one lowers it by one. The node is slow from the top of the scale
 // until it is back at zero: after about 4 bad sweeps, for at least 30 good ones.
@@ -36,8 +40,15 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
   for (const auto& [id, node] : catalog.nodes) {
     expected += expected_up(node.state) ? 1 : 0;
     Record& record = records_[id];
-    if (record.missed == 0) record.silent_since = now;
+    // Earlier leaders have counted a part, unless the catalog has yet to hear that the node answered since.
+    if (record.missed == 0) record.silent_since = now - Duration(record.heard ? 0 : node.silent_us);
+    record.heard = record.heard || heard.contains(id);
     record.missed = heard.contains(id) ? 0 : record.missed + 1;
+  }
+  for (const Beat& beat : beats) {
+    if (!heard.contains(beat.member.node)) continue;
+    Record& record = records_[beat.member.node];
+    record.sweeps_with_room = std::exchange(record.room, beat.room) == beat.room ? record.sweeps_with_room + 1 : 1;
   }
   judge_time(catalog, beats);
   if (beats.size() * 2 <= expected) return;
@@ -53,7 +64,8 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
 void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
   std::map<NodeId, std::int64_t> shown_us;
   for (const Beat& beat : beats) shown_us[beat.member.node] = beat.wall_us;
-  const std::vector<NodeId> nodes = catalog.current_nodes();
+  std::vector<NodeId> nodes = catalog.current_nodes();
+  std::erase_if(nodes, [&](NodeId id) { return catalog.nodes.at(id).state == NodeState::dead; });
   std::vector<std::int64_t> clocks_us;
   for (const NodeId id : nodes) {
     if (shown_us.contains(id)) clocks_us.push_back(shown_us[id]);
@@ -96,19 +108,24 @@ void Liveness::start_over(const std::vector<NodeId>& slow) {
   wall_us_.reset();
 }
 
-std::map<NodeId, NodeState> Liveness::verdicts(const Catalog& catalog, Instant now) const {
-  std::map<NodeId, NodeState> states;
+void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {
+  const Duration step = std::min(limits_.replace_absent_after / kSilenceSteps, kLongestSilenceStep);
   for (const auto& [id, record] : records_) {
     const NodeInfo* node = catalog.find(id);
-    if (node == nullptr || node->state == NodeState::draining || node->state == NodeState::removed) continue;
+    if (node == nullptr || node->state == NodeState::removed) continue;
     const Duration silence = record.missed >= kLeastMissedSweeps ? now - record.silent_since : Duration::min();
+    const Duration recorded(node->silent_us);
+    const bool counting = recorded == 0us || (node->state != NodeState::dead && recorded < limits_.replace_absent_after);
+    if (record.missed == 0 && recorded != 0us) govern.silences_us[id] = 0;
+    if (counting && silence > 0us && (recorded == 0us || silence >= recorded + step)) govern.silences_us[id] = silence.count();
+    if (record.sweeps_with_room >= kSweepsToBelieveRoom && record.room != node->room) govern.rooms[id] = record.room;
+    if (node->state == NodeState::draining) continue;
     NodeState state = node->state;
     if (record.missed == 0 && !contains(catalog.lost, Member{id, node->incarnation})) state = NodeState::active;
     if (silence >= limits_.absent_after && state == NodeState::active) state = NodeState::absent;
     if (silence >= limits_.replace_absent_after) state = NodeState::dead;
-    if (state != node->state) states[id] = state;
+    if (state != node->state) govern.states[id] = state;
   }
-  return states;
 }
 
 std::vector<NodeId> Liveness::missed() const {

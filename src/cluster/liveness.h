@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/limits.h"
+#include "catalog/commands.h"
 #include "cluster/protocol.h"
 
 namespace th::cluster {
@@ -14,12 +15,13 @@ class Liveness {
   // For a new term, with the nodes that the last leader held to be slow.
   void start_over(const std::vector<NodeId>& slow);
 
-  // The states that should change.
-  std::map<NodeId, NodeState> verdicts(const Catalog& catalog, Instant now) const;
+  // Adds the states, silences and rooms that should change.
+  void govern(Govern& govern, const Catalog& catalog, Instant now) const;
   std::vector<NodeId> slow() const;
   // Those that the last sweep did not hear.
   std::vector<NodeId> missed() const;
-  // The latest time that the clocks of more than half of the nodes have reached. A silent node's has reached none.
+  // The latest time that the clocks of more than half of the nodes have reached. A silent node's has reached
+  // none, and a dead one does not count.
   std::optional<std::int64_t> wall_us() const { return wall_us_; }
 
  private:
@@ -28,6 +30,9 @@ class Liveness {
     Instant silent_since;
     unsigned lag_score = 0;
     bool slow = false;
+    bool heard = false;  // In this term.
+    NodeRoom room = NodeRoom::ample;
+    unsigned sweeps_with_room = 0;  // In a row, with that much.
   };
 
   void judge_time(const Catalog& catalog, const std::vector<Beat>& beats);

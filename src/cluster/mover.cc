@@ -69,12 +69,19 @@ void Mover::tick() {
   }
 }
 
-std::vector<GroupId> Mover::settled() const {
-  std::vector<GroupId> groups;
+void Mover::report(Beat& beat) const {
   for (const auto& [group, before] : context_.catalog->moving) {
-    if (context_.replicas.leads(group) && in_place(group)) groups.push_back(group);
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (!status || !context_.replicas.leads(group)) continue;
+    if (in_place(group)) {
+      beat.settled.push_back(group);
+      continue;
+    }
+    std::vector<NodeId>& voters = beat.voters[group];
+    for (const Member& voter : status->members.voters) {
+      if (context_.catalog->find(voter.node) != nullptr && !contains(voters, voter.node)) voters.push_back(voter.node);
+    }
   }
-  return groups;
 }
 
 }  // namespace th::cluster

@@ -14,8 +14,8 @@ class Mover {
 
   // Call it only while the copy of the catalog is known to be recent: an old one would undo later moves.
   void tick();
-  // The moving groups led here whose members are as the catalog wants.
-  std::vector<GroupId> settled() const;
+  // Says which of the moving groups led here have arrived, and who votes in the others.
+  void report(Beat& beat) const;
 
  private:
   bool in_place(GroupId group) const;

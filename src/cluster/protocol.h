@@ -2,6 +2,7 @@
 
 #include "catalog/history.h"
 #include "cluster/report.h"
+#include "raft/types.h"
 #include "wire/bus.h"
 
 namespace th::cluster {
@@ -85,10 +86,11 @@ struct Bulletin {
   std::map<NodeId, std::vector<GroupId>> to_lead;  // The placement will say so once these nodes have warmed up.
   std::uint64_t round = 0;     // Counts the leader's sweeps. Each has its own fence, begun after the last one ended.
   std::vector<NodeId> missed;  // Those whose beats the last round did not bring.
+  std::vector<NodeId> detoured;  // Those whose beats it brought only through a third node.
 };
 
 struct News {
-  std::uint64_t version = 0;
+  Stamp stamp;  // Of the sender's catalog.
   std::optional<Bulletin> bulletin;
   std::vector<Member> lost;  // Declared, though perhaps not yet in the catalog.
 };
@@ -121,6 +123,12 @@ struct Beat {
   bool warming = false;              // For Bulletin::to_lead.
   std::optional<HostSample> sample;  // If wanted.
   std::int64_t trip_us = 0;          // Its share of the round trip, filled in by the asker.
+  Stock stock;
+  std::uint64_t hash = 0;  // With `version`, the stamp of its catalog.
+  bool follows = false;    // That includes the news, and names this process's disk and address.
+  std::map<GroupId, std::vector<NodeId>> voters;  // Of the other moving groups that it leads.
+  NodeRoom room = NodeRoom::ample;
+  std::int64_t token_lease_us = 0;  // Its own limit.
 };
 
 struct Swept {
@@ -205,9 +213,28 @@ struct AskTime {
 
 // ---- Reports
 
+// How one replica is.
+struct ReplicaReport {
+  LeaderHint hint;  // Empty unless it leads.
+  Membership members;
+  LogIndex committed;
+  std::vector<NodeId> behind;  // See GroupStatus, as for the next four.
+  std::vector<NodeId> awaited;
+  bool damaged = false;
+  bool set_aside = false;
+  bool awaits_seeds = false;
+  bool current = false;  // It has caught up, or had a moment ago.
+  bool stalled = false;
+  std::uint64_t rows = 0;  // See GroupReport, as for the rest.
+  std::uint64_t size_bytes = 0;
+  bool counted = false;
+  std::uint64_t run_us = 0;
+};
+
 struct Inspection {
   NodeReport node;
-  std::map<GroupId, GroupReport> groups;  // Its replicas. Those that do not lead give no term.
+  Incarnation incarnation;
+  std::map<GroupId, ReplicaReport> groups;
 };
 
 struct Inspect {

@@ -1,24 +1,41 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/contains.h"
 #include "base/hash.h"
 #include "base/ids.h"
 
 namespace th {
 
 struct GroupReport {
-  LeaderHint hint;  // No leader if none is known.
-  std::vector<NodeId> replicas;
-  std::vector<NodeId> lagging;  // Silent, far behind, or still learning.
-  std::vector<NodeId> awaited;  // Voters that a replica in doubt has not heard from.
+  LeaderHint hint;               // No leader if none is known.
+  std::vector<NodeId> replicas;  // The voters, as the leader has them or else the replica that knows most.
+  std::vector<NodeId> lagging;   // Silent, far behind, or still learning.
+  std::vector<NodeId> awaited;   // Voters that a replica in doubt has not heard from.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   NodeId preferred;          // Who should lead.
   bool counted = false;      // Some replica gave the rows and size. Without a leader they may lack the latest writes.
   std::uint64_t run_us = 0;  // All the time that functions have run over it on its leader's node.
+  // The voters that could stand in for any other now: running on their disks, undamaged, and up to date.
+  std::vector<NodeId> sound;
+  std::vector<NodeId> damaged;   // Voters that cannot read their files.
+  std::vector<NodeId> replaced;  // Voters whose nodes now run on other disks.
+  std::vector<NodeId> set_aside;  // Nodes whose replica a leader has contradicted.
+  std::vector<NodeId> unseeded;   // Nodes whose replica is in doubt until they have seen another node's catalog.
+  bool stalled = false;          // The leader has entries that it has not been able to commit or apply for seconds.
+
+  bool serving() const { return hint.leader && !stalled && !contains(damaged, hint.leader); }
+};
+
+// What a node lacks of the artifacts that the catalog lists. Only the catalog's replicas and draining nodes look.
+struct Stock {
+  bool checked = true;  // False while it has yet to look for some.
+  std::vector<Digest> missing;
 };
 
 // A stage that a host runs plainly, because its shortcuts gave another result. See shard/reuse_audit.h.
@@ -43,6 +60,11 @@ struct NodeReport {
   std::vector<DemotedStage> demoted;
   std::int64_t wall_us = 0;
   std::map<std::string, RecentCalls> calls;  // By service and route.
+  bool in_touch = false;                     // It reaches most of the cluster, and its copy of the catalog is recent.
+  Stock stock;
+  std::vector<Digest> unloadable;                  // The native code of live versions that it has failed to load.
+  std::optional<std::int64_t> certificate_ends_s;  // Since the Unix epoch.
+  std::vector<NodeId> unreached;                   // Running nodes to which it cannot connect.
 };
 
 struct ClusterReport {

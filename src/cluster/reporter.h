@@ -1,16 +1,19 @@
 #pragma once
 
-#include "cluster/ask_all.h"
+#include "cluster/contact.h"
 #include "cluster/joiner.h"
+#include "cluster/lease.h"
 #include "cluster/load_meter.h"
 #include "cluster/steward.h"
+#include "cluster/survey.h"
 
 namespace th::cluster {
 
 // Says how this node is, and asks all the others when an operator wants to know. Loop thread only.
 class Reporter {
  public:
-  Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter);
+  Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter, const Lease& lease,
+           const Contact& contact);
 
   bool ready();
   void set_stocked(bool stocked) { stocked_ = stocked; }
@@ -19,18 +22,31 @@ class Reporter {
   void on_inspection(Fn<void(NodeReport&)> fill_in) { fill_in_ = std::move(fill_in); }
 
  private:
+  // Of one replica, counted in looks and not in time, so that a pause of this process does not count against it.
+  struct Progress {
+    LogIndex applied;
+    unsigned looks_stalled = 0;
+    std::optional<unsigned> looks_since_caught_up;
+  };
+
   void measure_disk();
+  void watch_progress();
   Inspection inspect();
+  ReplicaReport inspect(const GroupStatus& status);
   void ask_nodes();
-  void ask_again(Replies<Inspect> first);
+  void ask_again(Inspections first, const std::vector<NodeId>& silent);
+  void conclude(const Inspections& first, Inspections second, Inspections relayed);
   void deliver(const ClusterReport& report);
-  ClusterReport assemble(const Replies<Inspect>& inspections) const;
 
   Context context_;
   const Joiner& joiner_;
   Steward& steward_;
   const LoadMeter& meter_;
-  bool caught_up_ = false;  // It stays true, so that an election does not take the node out of a load balancer.
+  const Lease& lease_;
+  const Contact& contact_;
+  std::map<GroupId, Progress> progress_;
+  bool awaits_repair_ = false;  // Some replica here is damaged, and another node leads its group.
+  bool caught_up_ = false;      // It stays true, so that an election does not take the node out of a load balancer.
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;
   std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
@@ -38,6 +54,7 @@ class Reporter {
   bool asking_ = false;
   bool stocked_ = true;
   Timer disk_timer_;
+  Timer progress_timer_;
 };
 
 }  // namespace th::cluster

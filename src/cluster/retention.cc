@@ -27,7 +27,7 @@ void Retention::expire() {
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
   const std::int64_t now_s =
-      std::min({context_.catalog->time_us, *bulletin->wall_us, context_.env.loop.wall_us()}) / kMicrosASecond;
+      std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;

@@ -4,8 +4,8 @@
 
 namespace th::cluster {
 
-// Now and then proposes ExpireRows to the partitions that this node leads. It goes by the earliest of its own clock,
-// that of most nodes, and the catalog's paced time. Loop thread only.
+// Now and then proposes ExpireRows to the partitions that this node leads. It goes by the earlier of most nodes'
+// clocks and the catalog's paced time. Loop thread only.
 class Retention {
  public:
   Retention(Context context, const Steward& steward);

@@ -31,6 +31,11 @@ bool all_placed_here(const Context& context, Test holds) {
   return true;
 }
 
+NodeRoom room_of(const Replicas& replicas) {
+  if (replicas.has_room(GroupKind::partition)) return NodeRoom::ample;
+  return replicas.has_room(GroupKind::results) ? NodeRoom::no_rows : NodeRoom::no_results;
+}
+
 void publish(const Catalog& catalog, Metrics& metrics) {
   metrics.gauge("catalog_version", "The version of this node's copy of the catalog.")
       .Set(static_cast<double>(catalog.version));
@@ -71,12 +76,19 @@ Beat Steward::hear(const News& news) {
             .version = context_.catalog->version,
             .wall_us = loop.wall_us(),
             .lag_us = (loop_lag_ + log_lag_).count(),
-            .slack_percent = static_cast<std::uint32_t>(100 * std::max(kTick - work_a_tick_, 0us) / kTick)};
-  if (!news.bulletin || beat.version < news.version) return beat;
+            .slack_percent = static_cast<std::uint32_t>(100 * std::max(kTick - work_a_tick_, 0us) / kTick),
+            .hash = context_.catalog->stamp().hash,
+            .room = room_of(context_.replicas),
+            .token_lease_us = context_.env.limits.token_lease.count()};
+  if (!news.bulletin || !context_.catalog->includes(news.stamp)) {
+    beat.stock.checked = false;
+    return beat;
+  }
 
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
-  beat.settled = mover_.settled();
+  mover_.report(beat);
+  beat.stock = stock();
   check_strays();
   beat.warming = prepare_to_lead(bulletin_->to_lead);
   if (bulletin_->wants_samples) beat.sample = meter_.take();
@@ -111,6 +123,14 @@ bool Steward::slow() const { return bulletin() != nullptr && contains(bulletin()
 bool Steward::holds_its_groups() const {
   return all_placed_here(context_, [this](const GroupStatus& status) {
     return status.caught_up && contains(status.members.voters, context_.replicas.self());
+  });
+}
+
+bool Steward::is_missed_nowhere() const {
+  return std::ranges::all_of(context_.catalog->moving, [this](const auto& move) {
+    if (!contains(move.second, context_.env.self)) return true;
+    const std::optional<GroupStatus> status = context_.replicas.status(move.first);
+    return status && status->caught_up && contains(status->members.voters, context_.replicas.self());
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/heat_keeper.h"
 #include "cluster/load_meter.h"
 #include "cluster/mover.h"
@@ -22,6 +24,11 @@ class Steward {
   bool warm() { return warm_ && !heat_keeper_.rewarm(); }
   // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
   bool holds_its_groups() const;
+  // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new
+  // disk, so it is whole again only once it has arrived.
+  bool is_missed_nowhere() const;
+  Stock stock() const { return stock_ ? stock_() : Stock(); }
+  void on_stocktaking(std::function<Stock()> take) { stock_ = std::move(take); }
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
@@ -46,6 +53,7 @@ class Steward {
   HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
   Fn<bool(std::vector<PartitionId>)> prepare_;
+  std::function<Stock()> stock_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/contains.h"
 
 namespace th::cluster {
 namespace {
@@ -13,11 +14,27 @@ constexpr std::size_t kSecondRelays = 2;
 constexpr Duration kLeafTimeout = 500ms;
 constexpr Duration kRelayTimeout = 1200ms;
 
-std::vector<NodeId> still_behind(std::vector<NodeId> nodes, const Sweeper::Beats& beats, std::uint64_t version) {
+std::vector<NodeId> still_behind(std::vector<NodeId> nodes, const Sweeper::Beats& beats) {
   for (const Beat& beat : beats) {
-    if (beat.version >= version) std::erase(nodes, beat.member.node);
+    if (beat.follows) std::erase(nodes, beat.member.node);
   }
   return nodes;
+}
+
+// A node that was asked two ways gives its sample to the first, so that beat is the one to keep.
+Sweeper::Beats one_for_each(Sweeper::Beats beats) {
+  const auto span_us = [](const Beat& beat) { return beat.sample ? beat.sample->span_us : 0; };
+  std::map<NodeId, std::size_t> positions;
+  Sweeper::Beats kept;
+  for (Beat& beat : beats) {
+    const auto [position, first] = positions.try_emplace(beat.member.node, kept.size());
+    if (first) {
+      kept.push_back(std::move(beat));
+    } else if (span_us(beat) > span_us(kept[position->second])) {
+      kept[position->second] = std::move(beat);
+    }
+  }
+  return kept;
 }
 
 }  // namespace
@@ -29,6 +46,7 @@ struct Sweeper::Round {
   std::size_t open = 1;  // Counts the starter too.
   Beats beats;
   std::vector<std::pair<std::size_t, std::int64_t>> trips_us;  // By position in `beats`, for those asked directly.
+  std::set<NodeId> answered;  // The same nodes.
 
   // The quickest round trip may be the asker's fault, and so is charged to the asker. The rest is the answerer's.
   void close_one() {
@@ -48,24 +66,37 @@ Sweeper::Sweeper(Context context, Enrolment& enrolment, Listener listener)
 }
 
 void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)> done) {
-  news.version = context_.catalog->version;
+  news.stamp = context_.catalog->stamp();
   const auto round = std::make_shared<Round>(std::move(news));
-  round->done = [this, nodes, done = std::move(done)](Beats beats, std::int64_t quickest_us) mutable {
+  // A node that has gone silent is tried both directly and through the bridge, in case only one link is cut.
+  std::vector<NodeId> suspects = nodes;
+  std::erase_if(suspects, [&](NodeId id) {
+    const bool long_gone = nodes.size() > kMostDirect && !expected_up(context_.catalog->nodes.at(id).state);
+    return !silent_.contains(id) || id == context_.env.self || long_gone;
+  });
+  const NodeId bridge = suspects.empty() ? NodeId() : choose_bridge(nodes);
+  round->done = [this, weak = std::weak_ptr(round), nodes, suspects, done = std::move(done)](Beats beats, std::int64_t quickest_us) mutable {
     silent_.insert(nodes.begin(), nodes.end());
+    for (const NodeId id : nodes) detoured_.erase(id);
     for (Beat& beat : beats) {
-      silent_.erase(beat.member.node);
-      if (beat.member.node == context_.env.self) beat.trip_us = quickest_us;
+      const NodeId id = beat.member.node;
+      if (contains(suspects, id) && !weak.lock()->answered.contains(id)) {
+        detoured_.insert(id);
+      } else {
+        silent_.erase(id);
+      }
+      if (id == context_.env.self) beat.trip_us = quickest_us;
     }
-    done(std::move(beats));
+    done(one_for_each(std::move(beats)));
   };
 
+  if (bridge) visit(round, bridge, suspects);
   const auto squad_size = static_cast<std::size_t>(std::ceil(std::sqrt(nodes.size())));
   for (std::size_t start = 0; start < nodes.size(); start += squad_size) {
     std::vector<NodeId> squad;
     for (std::size_t i = start; i < std::min(start + squad_size, nodes.size()); ++i) {
-      // A node that has just gone silent is tried directly, in case only its relay cannot reach it.
-      const bool suspect = silent_.contains(nodes[i]) && expected_up(context_.catalog->nodes.at(nodes[i]).state);
-      if (nodes.size() <= kMostDirect || suspect || nodes[i] == context_.env.self) {
+      if (nodes[i] == bridge) continue;
+      if (nodes.size() <= kMostDirect || contains(suspects, nodes[i]) || nodes[i] == context_.env.self) {
         visit(round, nodes[i], {});
       } else {
         squad.push_back(nodes[i]);
@@ -80,14 +111,22 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
   round->close_one();
 }
 
+// The same as last time while that reaches some node, and otherwise the next in turn.
+NodeId Sweeper::choose_bridge(std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId id) { return silent_.contains(id) || id == context_.env.self; });
+  if (nodes.empty()) return {};
+  if (!detoured_.empty() && contains(nodes, bridge_)) return bridge_;
+  const auto next = std::ranges::upper_bound(nodes, bridge_);
+  return bridge_ = next == nodes.end() ? nodes.front() : *next;
+}
+
 void Sweeper::spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done) {
-  const std::uint64_t version = context_.catalog->version;
-  sweep({}, nodes, [this, nodes, version, done = std::move(done)](const Beats& beats) mutable {
-    const std::vector<NodeId> missing = still_behind(nodes, beats, version);
+  sweep({}, nodes, [this, nodes, stamp = context_.catalog->stamp(), done = std::move(done)](const Beats& beats) mutable {
+    const std::vector<NodeId> missing = still_behind(nodes, beats);
     if (missing.empty()) return done({});
-    const auto round = std::make_shared<Round>(News{.version = version});
-    round->done = [missing, version, done = std::move(done)](const Beats& more, std::int64_t /*quickest_us*/) mutable {
-      done(still_behind(missing, more, version));
+    const auto round = std::make_shared<Round>(News{.stamp = stamp});
+    round->done = [missing, done = std::move(done)](const Beats& more, std::int64_t /*quickest_us*/) mutable {
+      done(still_behind(missing, more));
     };
     std::size_t relays = 0;
     for (const Beat& beat : beats) {
@@ -107,6 +146,7 @@ void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vecto
         if (swept && !swept->beats.empty()) {
           const std::int64_t trip_us = (context_.env.loop.now() - sent).count() - swept->held_us;
           if (node != context_.env.self) round->trips_us.emplace_back(round->beats.size(), trip_us);
+          round->answered.insert(node);
           std::ranges::move(swept->beats, std::back_inserter(round->beats));
         } else if (!onward.empty()) {
           TH_PROBE("cluster.relay_failed");
@@ -117,7 +157,7 @@ void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vecto
 }
 
 void Sweeper::serve(NodeId from, Sweep sweep, Done<Swept> reply) {
-  const std::uint64_t version = sweep.news.version;
+  const std::uint64_t version = sweep.news.stamp.version;
   catch_up(from, version,
            [this, sweep = std::move(sweep), reply = std::move(reply), came = context_.env.loop.now()]() mutable {
              if (!context_.catalog.formed())

@@ -14,15 +14,18 @@ class Sweeper {
 
   Sweeper(Context context, Enrolment& enrolment, Listener listener);
 
-  // Fills in the news's version. Ends within two seconds.
+  // Fills in the news's stamp. Ends within two seconds.
   void sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)> done);
   // Brings the nodes up to this one's catalog. Those that it cannot reach are tried through two that it can.
   // Gives those that did not confirm it.
   void spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done);
+  // The nodes that the last sweep reached only through a third.
+  std::vector<NodeId> detoured() const { return {detoured_.begin(), detoured_.end()}; }
 
  private:
   struct Round;
 
+  NodeId choose_bridge(std::vector<NodeId> nodes);
   void visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward);
   void serve(NodeId from, Sweep sweep, Done<Swept> reply);
   void catch_up(NodeId from, std::uint64_t version, Task done);
@@ -30,7 +33,9 @@ class Sweeper {
   Context context_;
   Enrolment& enrolment_;
   Listener listener_;
-  std::set<NodeId> silent_;  // In the last sweep that included them.
+  std::set<NodeId> silent_;  // In the last sweep that included them, unless through the bridge.
+  std::set<NodeId> detoured_;
+  NodeId bridge_;
 };
 
 }  // namespace th::cluster

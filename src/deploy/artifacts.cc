@@ -102,6 +102,16 @@ void Artifacts::load_live() {
   report_warmth();
 }
 
+std::vector<Digest> Artifacts::unloadable() const {
+  std::vector<Digest> natives;
+  for (const Digest& native : live_natives(*cluster_.catalog())) {
+    const auto found = entries_.find(native);
+    if (found != entries_.end() && !found->second.program && found->second.failures >= kFailuresWhileCold)
+      natives.push_back(native);
+  }
+  return natives;
+}
+
 void Artifacts::report_warmth() {
   cluster_.set_warm(std::ranges::all_of(live_natives(*cluster_.catalog()), [this](const Digest& native) {
     const auto found = entries_.find(native);

@@ -28,6 +28,9 @@ class Artifacts {
   using Successor = Fn<void(const Digest& live, const Digest& next, Task done)>;
   void on_successor(Successor prepare) { prepare_ = std::move(prepare); }
 
+  // The live versions' native code that has failed to load several times, and is still tried.
+  std::vector<Digest> unloadable() const;
+
   deploy::Blobs& blobs() { return blobs_; }
 
  private:

@@ -16,10 +16,6 @@ Result<Bytes> BlobFiles::read(const Digest& hash) {
   return blob;
 }
 
-bool BlobFiles::has(const Digest& hash) {
-  return disk_.open(path_of(to_hex(hash)), FileSystem::Mode::read).has_value();
-}
-
 Result<> BlobFiles::write(std::string_view blob) {
   const Digest hash = sha256(blob);
   const std::lock_guard lock(changing_);

@@ -16,7 +16,6 @@ class BlobFiles {
 
   // Code::corrupt unless the content matches its name.
   Result<Bytes> read(const Digest& hash);
-  bool has(const Digest& hash);
   // Durable on success. Repairs a damaged copy.
   Result<> write(std::string_view blob);
 

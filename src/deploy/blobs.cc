@@ -17,20 +17,9 @@ constexpr Duration kRecentFor = 10s;
 constexpr Duration kFirstSweepAfter = 5s;
 constexpr Duration kSweepInterval = 1min;
 constexpr Duration kRefreshTimeout = 5s;
+constexpr Duration kRestockAfter = 2s;
 
 Blob share(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
-
-std::set<Digest> listed_blobs(const Catalog& catalog) {
-  std::set<Digest> listed;
-  const auto list = [&](const std::map<std::string, ServiceInfo>& services) {
-    for (const auto& [name, service] : services) {
-      for (const ServiceVersion& version : service.versions) listed.insert({version.artifact, version.native});
-    }
-  };
-  list(catalog.services);
-  if (catalog.restoring) list(catalog.restoring->services);
-  return listed;
-}
 
 }  // namespace
 
@@ -40,7 +29,13 @@ const std::vector<NodeId>& keepers(const Catalog& catalog) {
 }
 
 Blobs::Blobs(Env& env, Bus& bus, Cluster& cluster)
-    : env_(env), bus_(bus), cluster_(cluster), files_(env.disk), forget_recent_(env.loop), next_sweep_(env.loop) {
+    : env_(env),
+      bus_(bus),
+      cluster_(cluster),
+      files_(env.disk),
+      forget_recent_(env.loop),
+      next_restock_(env.loop),
+      next_sweep_(env.loop) {
   bus.serve<Fetch>([this](NodeId /*from*/, const Fetch& request, Done<Bytes> done) {
     get_local(request.blob, [done = std::move(done)](const Result<Blob>& blob) mutable {
       if (!blob) return done(std::unexpected(blob.error()));
@@ -50,6 +45,7 @@ Blobs::Blobs(Env& env, Bus& bus, Cluster& cluster)
   bus.serve<Keep>(
       [this](NodeId /*from*/, const Keep& request, Done<Keep::Reply> done) { keep(request, std::move(done)); });
   cluster.on_catalog([this] { stock(); });
+  cluster.on_stocktaking([this] { return take_stock(); });
   stock();
   next_sweep_.start(kFirstSweepAfter, [this] { sweep(); });
 }
@@ -103,13 +99,15 @@ std::vector<NodeId> Blobs::peers_to_ask(NodeId source) {
       nodes.pop_back();
     }
   };
-  std::vector<NodeId> others;
-  for (const auto& [node, info] : catalog.nodes) {
-    if (info.state == NodeState::active) others.push_back(node);
-  }
+  std::map<NodeState, std::vector<NodeId>> in_state;
+  for (const auto& [node, info] : catalog.nodes) in_state[info.state].push_back(node);
   add_some({source}, 1);
-  add_some(keepers(catalog), SIZE_MAX);
-  add_some(others, kOtherPeersAsked);
+  if (!catalog.placement.empty()) add_some(catalog.holders(kCatalogGroup), SIZE_MAX);
+  // Any node may have been a keeper once. Those that are keepers now leave none out.
+  const std::size_t most = is_keeper() ? SIZE_MAX : kOtherPeersAsked;
+  add_some(in_state[NodeState::draining], most);
+  add_some(in_state[NodeState::active], most);
+  if (is_keeper()) add_some(in_state[NodeState::removed], kOtherPeersAsked);
   std::ranges::reverse(peers);
   return peers;
 }
@@ -157,31 +155,66 @@ void Blobs::keep(const Keep& request, Done<Keep::Reply> done) {
   offload(env_, Pool::storage, std::move(write), std::move(done));
 }
 
+bool Blobs::is_keeper() const { return contains(keepers(*cluster_.catalog()), env_.self); }
+
 void Blobs::stock() {
   const Catalog& catalog = *cluster_.catalog();
-  const bool keeper = std::ranges::count(keepers(catalog), env_.self) > 0;
-  const std::set<Digest> before = std::exchange(to_keep_, keeper ? listed_blobs(catalog) : std::set<Digest>());
-  for (const Digest& hash : to_keep_) {
-    if (!before.contains(hash)) stock(hash);
+  const NodeInfo* self = catalog.find(env_.self);
+  const bool counts = is_keeper() || (self != nullptr && self->state == NodeState::draining);
+  std::map<Digest, Shelved> before = std::exchange(shelf_, {});
+  for (const Digest& hash : counts ? catalog.artifacts() : std::set<Digest>()) {
+    const Shelved state = shelf_[hash] = before[hash];
+    if (state == Shelved::unknown && !looking_.contains(hash)) look_for(hash);
+  }
+  report_stocked();
+}
+
+void Blobs::look_for(const Digest& hash) {
+  looking_.insert(hash);
+  const auto store = [this, hash](const Result<Blob>& blob) {
+    if (!blob) return end_look(hash, Shelved::missing);
+    // get() stores it too, and reports a failure, but does not wait for the disk.
+    offload(
+        env_, Pool::storage, [this, blob = *blob] { return files_.write(*blob); },
+        [this, hash](const Result<>& written) { end_look(hash, written ? Shelved::held : Shelved::missing); });
+  };
+  offload(
+      env_, Pool::storage, [this, hash] { return files_.read(hash).has_value(); },
+      [this, hash, store](bool held) {
+        if (held || !is_keeper()) return end_look(hash, held ? Shelved::held : Shelved::missing);
+        get(hash, NodeId(), store);
+      });
+}
+
+void Blobs::end_look(const Digest& hash, Shelved state) {
+  looking_.erase(hash);
+  if (const auto shelved = shelf_.find(hash); shelved != shelf_.end()) shelved->second = state;
+  if (state == Shelved::missing && !next_restock_.pending()) next_restock_.start(kRestockAfter, [this] { restock(); });
+  report_stocked();
+}
+
+void Blobs::restock() {
+  for (const auto& [hash, state] : shelf_) {
+    if (state == Shelved::missing && !looking_.contains(hash)) look_for(hash);
   }
 }
 
-// A blob that cannot be had now is left to the sweeps: it must not keep the node from serving.
-void Blobs::stock(const Digest& hash) {
-  ++stocking_;
-  cluster_.set_stocked(false);
-  const auto store = [this](const Result<Blob>& blob) {
-    if (!blob) return end_stocking();
-    // get() stores it too, and reports a failure, but does not wait for the disk.
-    offload(
-        env_, Pool::storage, [this, blob = *blob] { std::ignore = files_.write(*blob); }, [this] { end_stocking(); });
-  };
-  offload(
-      env_, Pool::storage, [this, hash] { return files_.has(hash); },
-      [this, hash, store](bool stored) { stored ? end_stocking() : get(hash, NodeId(), store); });
+// A blob that cannot be had now must not keep the node from serving.
+void Blobs::report_stocked() {
+  cluster_.set_stocked(!std::ranges::any_of(looking_, [this](const Digest& hash) {
+    const auto shelved = shelf_.find(hash);
+    return shelved != shelf_.end() && shelved->second == Shelved::unknown;
+  }));
 }
 
-void Blobs::end_stocking() { cluster_.set_stocked(--stocking_ == 0); }
+Stock Blobs::take_stock() const {
+  Stock stock;
+  for (const auto& [hash, state] : shelf_) {
+    stock.checked = stock.checked && state != Shelved::unknown;
+    if (state == Shelved::missing) stock.missing.push_back(hash);
+  }
+  return stock;
+}
 
 void Blobs::sweep() {
   offload(
@@ -193,7 +226,7 @@ void Blobs::sweep() {
 }
 
 void Blobs::reconcile(const std::vector<BlobFiles::Listed>& stored) {
-  std::set<Digest> missing = listed_blobs(*cluster_.catalog());
+  std::set<Digest> missing = cluster_.catalog()->artifacts();
   std::map<Digest, Instant> unlisted;
   bool any_expired = false;
   for (const auto& [hash, written] : stored) {
@@ -205,8 +238,12 @@ void Blobs::reconcile(const std::vector<BlobFiles::Listed>& stored) {
   }
   unlisted_since_ = std::move(unlisted);
 
-  if (std::ranges::count(keepers(*cluster_.catalog()), env_.self) > 0) {
-    for (const Digest& hash : missing) get(hash, NodeId(), [](const Result<Blob>& /*blob*/) {});
+  // Besides those that have gone, one a sweep is read through, in turn.
+  auto next = shelf_.upper_bound(last_read_);
+  if (next == shelf_.end()) next = shelf_.begin();
+  if (next != shelf_.end()) missing.insert(last_read_ = next->first);
+  for (const Digest& hash : missing) {
+    if (shelf_.contains(hash) && !looking_.contains(hash)) look_for(hash);
   }
   // A stale copy of the catalog must never be the reason to delete a blob.
   if (!any_expired) return;
@@ -216,7 +253,7 @@ void Blobs::reconcile(const std::vector<BlobFiles::Listed>& stored) {
 }
 
 void Blobs::remove_expired() {
-  const std::set<Digest> listed = listed_blobs(*cluster_.catalog());
+  const std::set<Digest> listed = cluster_.catalog()->artifacts();
   for (const auto& [hash, since] : unlisted_since_) {
     if (listed.contains(hash) || env_.loop.now() - since < env_.limits.unlisted_artifact_life) continue;
     env_.executor.post(Pool::storage, [this, hash] { std::ignore = files_.remove(hash); });

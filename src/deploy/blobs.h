@@ -16,8 +16,8 @@ using Blob = std::shared_ptr<const Bytes>;
 const std::vector<NodeId>& keepers(const Catalog& catalog);
 
 // This node's blobs. It fetches them from peers and serves them. A keeper fetches each as soon as the catalog lists it,
-// and the node is not ready before, as the operator may then take the next keeper's disk away. Once a minute it deletes
-// those that no version lists and, on a keeper, fetches those that are still missing. Loop thread only.
+// and the node is not ready before, as the operator may then take the next keeper's disk away. It keeps looking for
+// those that it lacks. Once a minute it deletes those that no version lists. Loop thread only.
 class Blobs {
  public:
   Blobs(Env& env, Bus& bus, Cluster& cluster);
@@ -38,6 +38,8 @@ class Blobs {
     std::vector<Done<Blob>> waiters;
   };
 
+  enum class Shelved : std::uint8_t { unknown, held, missing };
+
   void get_local(const Digest& hash, Done<Blob> done);
   std::vector<NodeId> peers_to_ask(NodeId source);
   void ask_next(const Digest& hash);
@@ -45,9 +47,13 @@ class Blobs {
   void finish(const Digest& hash, const Result<Blob>& blob);
   void keep(const Keep& request, Done<Keep::Reply> done);
 
+  bool is_keeper() const;
   void stock();
-  void stock(const Digest& hash);
-  void end_stocking();
+  void look_for(const Digest& hash);
+  void end_look(const Digest& hash, Shelved state);
+  void restock();
+  void report_stocked();
+  Stock take_stock() const;
 
   void sweep();
   void reconcile(const std::vector<BlobFiles::Listed>& stored);
@@ -60,8 +66,10 @@ class Blobs {
   std::map<Digest, Blob> recent_;
   Timer forget_recent_;
   std::map<Digest, std::shared_ptr<Search>> searches_;
-  std::set<Digest> to_keep_;  // As of the last catalog.
-  std::size_t stocking_ = 0;  // Blobs that are being looked for, fetched or written.
+  std::map<Digest, Shelved> shelf_;  // On a keeper or a draining node, all that the catalog lists.
+  std::set<Digest> looking_;         // Being read, fetched or written.
+  Digest last_read_{};
+  Timer next_restock_;
   std::map<Digest, Instant> unlisted_since_;
   Timer next_sweep_;
 };

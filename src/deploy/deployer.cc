@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "catalog/commands.h"
 #include "deploy/manifest_check.h"
 #include "deploy/spread.h"
 
@@ -27,26 +28,11 @@ const ServiceVersion* find_compiled(const Catalog& catalog, const Digest& artifa
   return latest;
 }
 
-Result<ServiceVersion> earlier_version(const Catalog& catalog, const std::string& name, std::uint32_t number) {
-  const auto service = catalog.services.find(name);
-  if (service == catalog.services.end())
-    return fail(Code::not_found, "unknown_service", "there is no service {}", name);
-  const std::vector<ServiceVersion>& versions = service->second.versions;
-  const auto found = std::ranges::find(versions, number, &ServiceVersion::number);
-  if (found != versions.end()) return *found;
-  return fail(Code::not_found, "unknown_version", "{} has no such earlier version; it keeps versions {} to {}", name,
-              versions.front().number, versions.back().number);
-}
-
-Bytes history_of(const Catalog& catalog, const std::string& name) {
-  const auto service = catalog.services.find(name);
-  return service == catalog.services.end() ? Bytes() : encode(service->second);
-}
-
 // The catalog gives the number. Under a key, it may be an earlier try that made the version.
 Result<ServiceVersion> as_listed(const Catalog& catalog, const std::string& name, const std::optional<ChangeKey>& key,
                                  ServiceVersion version) {
   if (const KeyedChange* first = key ? catalog.find(*key) : nullptr) return decode<ServiceVersion>(first->made);
+  if (version.native == Digest{}) return key_forgotten();
   if (const auto service = catalog.services.find(name); service != catalog.services.end()) {
     for (const ServiceVersion& listed : service->second.versions) {
       if (listed.native == version.native && listed.deployed_us == version.deployed_us) version.number = listed.number;
@@ -62,7 +48,10 @@ struct Deployer::Job {
   std::vector<std::string> grantable_tables;
   std::optional<RestoreVersion> restored;
   ChangeOrigin origin;
-  Bytes history;  // Of the service, when the job began.
+  std::uint64_t catalog_version = 0;  // When the job began.
+  bool slow = false;
+  std::optional<ServiceVersion> rolls_back_to;
+  std::vector<NodeId> keepers;  // Those that were asked to store it.
   Done<ServiceVersion> done;
   ServiceVersion version;
   Blob wasm;
@@ -101,6 +90,7 @@ Deployer::JobPtr Deployer::admit(Deployment deployment, Done<ServiceVersion> don
                                    .grantable_tables = std::move(deployment.grantable_tables),
                                    .restored = std::move(deployment.restored),
                                    .origin = std::move(deployment.origin),
+                                   .catalog_version = cluster_.catalog()->version,
                                    .done = std::move(done),
                                    .version = {.deployed_by = std::move(deployment.principal)},
                                    .wasm = std::make_shared<const Bytes>(std::move(deployment.wasm)),
@@ -130,7 +120,6 @@ void Deployer::roll_back(Deployment deployment, std::uint32_t number, Done<Servi
 
 // A repeat under a key skips the checks, which might fail by now. The catalog gives it the first outcome.
 void Deployer::begin(const JobPtr& job, Fn<void(const JobPtr&)> next) {
-  job->history = history_of(*cluster_.catalog(), job->service);
   cluster_.refresh(kRefreshTimeout, step(job, [this, next = std::move(next)](const JobPtr& fresh) mutable {
                      const std::optional<ChangeKey>& key = fresh->origin.key;
                      key&& cluster_.catalog()->find(*key) != nullptr ? switch_catalog(fresh) : next(fresh);
@@ -138,10 +127,11 @@ void Deployer::begin(const JobPtr& job, Fn<void(const JobPtr&)> next) {
 }
 
 void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
-  const Result<ServiceVersion> earlier = earlier_version(*cluster_.catalog(), job->service, number);
-  if (!earlier) return finish(job, earlier);
-  job->version.artifact = earlier->artifact;
-  artifacts_.blobs().get(earlier->artifact, NodeId(), step<Blob>(job, [this](const JobPtr& found, Blob wasm) {
+  const Result<const ServiceVersion*> earlier = cluster_.catalog()->find(job->service, number);
+  if (!earlier) return finish(job, std::unexpected(earlier.error()));
+  job->rolls_back_to = **earlier;
+  job->version.artifact = (*earlier)->artifact;
+  artifacts_.blobs().get(job->version.artifact, NodeId(), step<Blob>(job, [this](const JobPtr& found, Blob wasm) {
                            found->wasm = std::move(wasm);
                            reuse_or_compile(found);
                          }));
@@ -204,7 +194,8 @@ void Deployer::store(const JobPtr& job) {
   job->version.tables = *std::move(tables);
   job->storing_began = env_.loop.now();
   artifacts_.blobs().add(job->version.native, job->native);
-  deploy::keep_on_majority(bus_, deploy::keepers(catalog), {job->wasm, job->native},
+  job->keepers = deploy::keepers(catalog);
+  deploy::keep_on_majority(bus_, job->keepers, {job->wasm, job->native},
                            step(job, [this](const JobPtr& stored) { warm(stored); }));
 }
 
@@ -236,19 +227,27 @@ void Deployer::activate(const JobPtr& job) {
     }));
   }
   if (env_.loop.now() - job->began < env_.limits.catalog_change_deadline / 2) return switch_catalog(job);
+  const Instant now = env_.loop.now();
+  if (now - job->origin.arrived.value_or(job->began) >
+      env_.limits.compile_timeout + env_.limits.catalog_change_deadline) {
+    return finish(job, fail(Code::unavailable, "stalled", "the deploy took too long, and was not made"));
+  }
   // Compiling may take longer than any deadline. Such a deploy starts a new one, unless that would undo a later change.
-  job->origin.arrived = env_.loop.now();
-  cluster_.refresh(kRefreshTimeout, step(job, [this](const JobPtr& slow) {
-                     if (history_of(*cluster_.catalog(), slow->service) == slow->history) return switch_catalog(slow);
-                     finish(slow, fail(Code::unavailable, "overtaken", "service {} was changed while this deploy ran",
-                                       slow->service));
-                   }));
+  job->origin.arrived = now;
+  job->slow = true;
+  switch_catalog(job);
 }
 
 void Deployer::switch_catalog(const JobPtr& job) {
   job->version.deployed_us = env_.loop.wall_us();
+  const ActivateService activate{.name = job->service,
+                                 .version = job->version,
+                                 .unchanged_since = job->slow ? std::optional(job->catalog_version) : std::nullopt,
+                                 .stored_on = job->keepers,
+                                 .rolls_back_to = job->rolls_back_to,
+                                 .only_a_repeat = job->program == nullptr};
   cluster_.change(
-      ActivateService{job->service, job->version},
+      activate,
       step<Unheard>(job,
                     [this](const JobPtr& live, const Unheard& /*unheard*/) {
                       finish(live, as_listed(*cluster_.catalog(), live->service, live->origin.key, live->version));

@@ -104,6 +104,10 @@ void Ingest::look_up(const JobPtr& job) {
   const std::string& name = job->write.request().table;
   const auto table = job->catalog->tables.find(name);
   if (table == job->catalog->tables.end()) return doubt_catalog(job, no_such_table(name).error());
+  if (job->catalog->is_closing(name)) {
+    return finish(job, fail(Code::unavailable, "table_closing",
+                            "table {} is about to be dropped or to get a shorter retention", name));
+  }
   // A key is no guard here, as it is scoped to the table that the write was meant for.
   if (const auto known = known_since_.find(table->second.id);
       known != known_since_.end() && known->second > job->start + kLongestCatchUp) {

@@ -48,6 +48,7 @@ struct Node::Parts {
   Env& env;
   std::unique_ptr<Store> store;
   ApiOptions api_options;
+  std::function<void(NodeReport&)> inspect_machine;
 
   Bus& bus = store->bus;
   Replicas& replicas = *store->replicas;
@@ -74,7 +75,8 @@ struct Node::Parts {
 
 Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
   auto store = TH_TRY(open_store(env, std::move(options.cluster)));
-  return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(new Parts{env, std::move(store), options.api})));
+  return std::unique_ptr<Node>(
+      new Node(std::unique_ptr<Parts>(new Parts{env, std::move(store), options.api, options.inspect_machine})));
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
@@ -84,6 +86,8 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.demoted = parts_->shard_host.audit().demoted();
     report.calls = parts_->api.recent_calls();
+    report.unloadable = parts_->artifacts.unloadable();
+    if (parts_->inspect_machine) parts_->inspect_machine(report);
   });
 }
 Node::~Node() = default;

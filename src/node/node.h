@@ -9,6 +9,7 @@ namespace th {
 struct NodeOptions {
   ClusterOptions cluster;
   ApiOptions api;
+  std::function<void(NodeReport&)> inspect_machine;  // Adds what only the real Env knows. May be empty.
 };
 
 // One whole node on an Env. Made and used on the loop thread, and destroyed once the loop and pools have stopped.

@@ -1,6 +1,7 @@
 #include "os/peer_network.h"
 
 #include <algorithm>
+#include <variant>
 
 #include "base/codec.h"
 #include "base/log.h"
@@ -11,14 +12,28 @@ namespace {
 constexpr std::array<const char*, 3> kLaneNames{"consensus", "calls", "bulk"};
 constexpr Duration kShortestRedial = 5ms;
 constexpr Duration kLongestRedial = 100ms;
+constexpr Duration kProbeGap = 1s;
 constexpr std::uint64_t kWorthAWriteBytes = 256_KiB;
 
 const char* name_of(Lane lane) { return kLaneNames[std::to_underlying(lane)]; }
 
-// The only control frame. A peer that had no cluster when it connected may since have joined another.
+// A peer that had no cluster when it connected may since have joined another.
 struct JoinedCluster {
   ClusterId cluster;
 };
+
+// The sender cannot open this lane, so the receiver should.
+struct DialBack {
+  Lane lane = Lane::consensus;
+};
+
+using Control = std::variant<JoinedCluster, DialBack>;
+
+void send_control(Link& link, const Control& control) {
+  frames::Outbox outbox;
+  outbox.add(encode(control), /*control=*/true);
+  link.send(outbox);
+}
 
 }  // namespace
 
@@ -79,10 +94,7 @@ void PeerNetwork::set_cluster(ClusterId cluster) {
 }
 
 void PeerNetwork::announce_cluster(Channel& channel) {
-  if (!channel.link || !cluster_) return;
-  frames::Outbox outbox;
-  outbox.add(encode(JoinedCluster{cluster_}), /*control=*/true);
-  channel.link->send(outbox);
+  if (channel.link && cluster_) send_control(*channel.link, JoinedCluster{cluster_});
 }
 
 void PeerNetwork::drop_if_foreign(Peer& peer) {
@@ -173,7 +185,10 @@ void PeerNetwork::dial_soon(Channel& channel) {
 
 void PeerNetwork::dial(Channel& channel) {
   channel.dialled_at = loop_.now();
-  const std::string address = peer(channel.peer).address;
+  // The address that was heard last may be that of a process which had no right to the id, so both take turns.
+  const Peer& known = peer(channel.peer);
+  const std::string address =
+      channel.failures % 2 == 1 && !known.told_address.empty() ? known.told_address : known.address;
   greeter_.dial(address, hello(channel.lane), [this, &channel, address](Result<Greeted> greeted) {
     channel.dialling = false;
     const Result<> admitted = admit(greeted, channel.peer, address);
@@ -182,9 +197,40 @@ void PeerNetwork::dial(Channel& channel) {
     if (channel.failures++ == 0) {
       log::debug("cannot reach node {} at {}: {}", channel.peer, address, admitted.error().detail);
     }
+    // Only for messages of its own, or two nodes that cannot dial each other would ask each other for ever.
+    const bool had_messages = channel.outbox.size_bytes() > 0;
     channel.outbox.take();
     report_reset(channel);
+    if (Link* const open = peer(channel.peer).any_link(); open != nullptr && had_messages) {
+      send_control(*open, DialBack{channel.lane});
+      if (!std::exchange(peer(channel.peer).probing, true)) probe(channel.peer);
+    }
   });
+}
+
+// Dials again and again, for as long as that fails while the peer's own connections stay open.
+void PeerNetwork::probe(NodeId node) {
+  loop_.start_timer(kProbeGap, [this, node] {
+    greeter_.dial(peer(node).address, hello(std::nullopt), [this, node](const Result<Greeted>& greeted) {
+      Peer& known = peer(node);
+      const bool reached = greeted && greeted->peer.node == node;
+      known.probing = known.undialable = !reached && known.any_link() != nullptr;
+      if (known.probing) probe(node);
+    });
+  });
+}
+
+std::vector<NodeId> PeerNetwork::undialable() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, known] : peers_) {
+    if (known.undialable) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Link* PeerNetwork::Peer::any_link() const {
+  const auto open = std::ranges::find_if(channels, [](const Channel& channel) { return channel.link != nullptr; });
+  return open == channels.end() ? nullptr : open->link.get();
 }
 
 void PeerNetwork::accept(Descriptor socket) {
@@ -214,7 +260,8 @@ void PeerNetwork::identify(const std::string& address, Fn<void(NodeId)> done) {
 
 void PeerNetwork::find_twin(const std::string& address, Fn<void(bool)> done) {
   greeter_.dial(address, hello(std::nullopt), [this, done = std::move(done)](const Result<Greeted>& greeted) mutable {
-    done(greeted && greeted->peer.node == self_ && greeted->peer.run != run_);
+    const bool foreign = greeted && cluster_ && greeted->peer.cluster && greeted->peer.cluster != cluster_;
+    done(greeted && !foreign && greeted->peer.node == self_ && greeted->peer.run != run_);
   });
 }
 
@@ -246,6 +293,7 @@ Result<> PeerNetwork::admit(const Result<Greeted>& greeted, NodeId expected, con
   known.address = greeted->peer.address;
   known.cluster = greeted->peer.cluster;
   if (std::exchange(known.run, greeted->peer.run) != greeted->peer.run) {
+    known.undialable = false;
     // If its machine lost power, nothing has told us that the connections to its last run are dead.
     for (Channel& channel : known.channels) {
       if (channel.link) report_reset(channel);
@@ -304,9 +352,15 @@ void PeerNetwork::on_frame(Link& link, frames::Header header, std::string_view b
     metrics(facts.lane).received_messages->Increment();
     metrics(facts.lane).received_bytes->Increment(static_cast<double>(body.size()));
     receiver_->on_message(facts.peer, body);
-  } else if (const auto joined = decode<JoinedCluster>(body)) {
+    return;
+  }
+  const Result<Control> control = decode<Control>(body);
+  if (!control) return;
+  if (const auto* joined = std::get_if<JoinedCluster>(&*control)) {
     peer(facts.peer).cluster = joined->cluster;
     drop_if_foreign(peer(facts.peer));
+  } else if (const Lane lane = std::get<DialBack>(*control).lane; std::to_underlying(lane) < kLanes) {
+    if (Channel& wanted = channel(facts.peer, lane); !wanted.link) dial_soon(wanted);
   }
 }
 

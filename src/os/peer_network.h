@@ -35,6 +35,9 @@ class PeerNetwork final : public Network, Link::User {
   void find_twin(const std::string& address, Fn<void(bool)> done) override;
   void set_cluster(ClusterId cluster) override;
 
+  // The peers that have connected to this node, but that it cannot dial. They are asked to open each lane themselves.
+  std::vector<NodeId> undialable() const;
+
  private:
   static constexpr std::size_t kLanes = 3;
 
@@ -58,6 +61,10 @@ class PeerNetwork final : public Network, Link::User {
     std::uint64_t run = 0;
     ClusterId cluster;
     std::array<Channel, kLanes> channels;
+    bool probing = false;
+    bool undialable = false;
+
+    Link* any_link() const;
   };
 
   struct Flushes {
@@ -85,6 +92,7 @@ class PeerNetwork final : public Network, Link::User {
   void write(Channel& channel);
   void dial_soon(Channel& channel);
   void dial(Channel& channel);
+  void probe(NodeId node);
   void accept(Descriptor socket);
   Result<> admit(const Result<Greeted>& greeted, NodeId expected, const std::string& where);
   Result<> check(const Hello& hello, NodeId expected) const;

@@ -226,6 +226,17 @@ TEST_P(Peers, AnEndedPeerResetsTheConnectionAndItsSuccessorIsReached) {
   EXPECT_THAT(b->heard(), ElementsAre("second"));
 }
 
+TEST_P(Peers, ANodeIsReachedAgainAfterATwinOfItHasComeAndGone) {
+  const auto a = start(1);
+  const auto b = start(2);
+  a->know(*b);
+  EXPECT_EQ(start(2)->identify(a->address()), a->id);
+  EXPECT_TRUE(eventually([&] {
+    a->send(b->id, "still there?");
+    return !b->heard().empty();
+  }));
+}
+
 TEST_P(Peers, AConnectionThatIsSilentlyCutIsReplacedInBothDirections) {
   limits.peer_silence = 300ms;
   const auto a = start(1);

@@ -100,10 +100,11 @@ class Runtime {
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
     if (resources.credentials.tls) {
+      certificate_ends_s_ = resources.credentials.tls->expires_at_s();
       metrics_
           .gauge("certificate_expiry_time_seconds",
                  "When this node's certificate or an authority's first expires, since the Unix epoch.")
-          .Set(static_cast<double>(resources.credentials.tls->expires_at_s()));
+          .Set(static_cast<double>(*certificate_ends_s_));
     }
   }
 
@@ -116,9 +117,13 @@ class Runtime {
     loop_.drop_tasks();
   }
 
-  Result<> run(const NodeOptions& options, std::uint64_t memory_bytes) {
+  Result<> run(NodeOptions options, std::uint64_t memory_bytes) {
     const MemoryWatch memory(memory_bytes, metrics_);
     const StopSignal signal(loop_, [this] { stop(); });
+    options.inspect_machine = [this](NodeReport& report) {
+      report.certificate_ends_s = certificate_ends_s_;
+      report.unreached = network_.undialable();
+    };
     node_ = TH_TRY(Node::open(env_, options));
     // A full disk must not keep a node from starting. Its log still tells whose the folder is.
     if (const Result<> marked = mark_data_folder(disk_, env_.self); !marked) log::warn("{}", marked.error().detail);
@@ -150,6 +155,7 @@ class Runtime {
   PeerNetwork network_;
   HttpServer server_;
   Env env_;
+  std::optional<std::int64_t> certificate_ends_s_;
   std::unique_ptr<Node> node_;
 };
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "catalog/catalog.h"
+
+namespace th {
+
+// Whether nodes that hold `copy` would ignore the versions that follow `group`, the state of the catalog's group. That
+// happens when the group has gone on from a disk that had missed some changes.
+bool overshadows(const Catalog& copy, const Catalog& group);
+
+// A catalog that is later than both, and begins a lineage from `seed`. Its nodes and placement are the group's. Its
+// tables, services and principals are the copy's, which had been acknowledged, unless the group has changed its own
+// since the two parted.
+Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed);
+
+}  // namespace th

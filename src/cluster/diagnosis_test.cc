@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::string told(TestBed& bed, std::uint32_t at) {
+  std::string text;
+  for (const Problem& problem : bed.problems(at)) text += problem.severity + ": " + problem.what + "\n";
+  return text;
+}
+
+TEST(Diagnosis, AMovingGroupThatLacksAReplicaIsNamedAndKeepsItsNodeUnready) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 24));
+  bed.boot(4);
+  ASSERT_TRUE(bed.world.run_until([&] { return !bed.catalog().moving.empty(); }));
+  bed.host(4).pause();
+  bed.world.run_for(3s);
+  EXPECT_THAT(told(bed, 1), Not(HasSubstr("missing or behind")));
+
+  const Catalog catalog = bed.catalog();
+  const auto& [group, before] = *catalog.moving.begin();
+  const NodeId leaver = *std::ranges::find_if(before, [&](NodeId id) { return !contains(catalog.placement[group.value], id); });
+  bed.host(leaver.value).crash();
+  bed.host(leaver.value).disk().wipe();
+  bed.boot(leaver.value);
+  bed.world.run_for(40s);
+  EXPECT_THAT(told(bed, 1), HasSubstr("warning: A replica is missing or behind"));
+  EXPECT_FALSE(bed.cluster(leaver.value).ready());
+
+  bed.host(4).resume();
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(told(bed, 1), "");
+}
+
+TEST(Diagnosis, AReplicaThatCannotApplyIsNamed) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, 6));
+  bed.host(2).stall(Pool::apply);
+  std::ignore = bed.write_everywhere(4, "x");
+  bed.world.run_for(8s);
+  const std::string text = told(bed, 4);
+  EXPECT_THAT(text, HasSubstr("critical: The leader cannot commit or apply"));
+  EXPECT_THAT(text, HasSubstr("warning: A replica is missing or behind"));
+  bed.host(2).stall(Pool::apply, false);
+  EXPECT_TRUE(bed.eventually([&] { return told(bed, 4).empty(); }));
+}
+
+TEST(Diagnosis, AGroupThatIsCrowdedIntoOneZoneIsNamedUntilItHasSpread) {
+  TestBed bed;
+  bed.zones = 3;
+  bed.boot(1, 2);
+  bed.boot(4);
+  ASSERT_TRUE(bed.form(1, {3, 6, 3}));
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(told(bed, 1), "");
+  bed.boot(3);
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.catalog().find(NodeId(3)) != nullptr; }));
+  EXPECT_THAT(told(bed, 1), HasSubstr("warning: One zone holds more replicas than it must"));
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(told(bed, 1), "");
+}
+
+TEST(Diagnosis, ACutLinkIsNamedAndEvictsNobody) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(7, 7));
+  const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+  std::uint32_t apart = 1;
+  while (contains(bed.catalog().placement[kCatalogGroup.value], NodeId(apart))) ++apart;
+  bed.world.net().cut(NodeId(leader), NodeId(apart));
+  bed.world.run_for(60s);
+  EXPECT_EQ(bed.catalog(leader).find(NodeId(apart))->state, NodeState::active);
+  EXPECT_TRUE(bed.cluster(apart).holds_lease());
+  for (const std::uint32_t id : bed.running()) {
+    const std::string text = told(bed, id);
+    EXPECT_THAT(text, HasSubstr(fmt::format("Node {} is running, but node {} cannot connect", apart, leader))) << id;
+    EXPECT_THAT(text, Not(HasSubstr("critical"))) << id;
+  }
+}
+
+}  // namespace
+}  // namespace th::cluster

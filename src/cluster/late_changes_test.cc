@@ -1,0 +1,86 @@
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+const Schema kSchema{.columns = {{ColumnId(1), "id"}}, .partition_by = ColumnId(1), .primary_key = {ColumnId(1)}};
+
+std::string refusal(const Result<>& outcome) { return outcome ? "" : outcome.error().reason; }
+
+// The catalog's followers freeze at every moment of a drop in turn, and return long after its deadline.
+TEST(LateChanges, ADropErasesNoTableThatTookWritesAfterItsDeadline) {
+  int refused = 0;
+  for (int moment = 0; moment < 24; ++moment) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(5, 2));
+    ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+    const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+    std::vector<NodeId> followers = bed.catalog().placement[kCatalogGroup.value];
+    std::erase(followers, NodeId(leader));
+    bed.world.after(Duration(moment * moment * 60), [&] {
+      for (const NodeId id : followers) bed.world.net().isolate(id);
+    });
+    refused += bed.change(leader, RemoveTable{"t"}) ? 0 : 1;
+    bed.world.run_for(5s);
+    bool took_writes = false;
+    for (const std::uint32_t id : bed.running()) {
+      const Catalog& copy = bed.catalog(id);
+      took_writes |= !contains(followers, NodeId(id)) && copy.tables.contains("t") && !copy.is_closing("t");
+    }
+    bed.world.net().heal(NodeId(leader), followers[0]);
+    bed.world.run_for(3s);
+    bed.world.net().heal();
+    ASSERT_TRUE(bed.settle());
+    if (took_writes) EXPECT_TRUE(bed.catalog().tables.contains("t")) << moment;
+    EXPECT_FALSE(bed.catalog().is_closing("t")) << moment;
+  }
+  EXPECT_GT(refused, 5);
+}
+
+TEST(LateChanges, ATableOpensAgainIfTheNodeThatWasDroppingItDies) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, 2));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+  bed.cluster(4).change(RemoveTable{"t"}, [](const Result<Unheard>& /*outcome*/) {});
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.catalog(4).is_closing("t"); }));
+  bed.host(4).crash();
+  bed.world.run_for(bed.world.limits().catalog_change_deadline + 5s);
+  EXPECT_TRUE(bed.catalog(1).tables.contains("t"));
+  EXPECT_FALSE(bed.catalog(1).is_closing("t"));
+}
+
+TEST(LateChanges, ASlowDeployDoesNotBringBackARemovedService) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 2));
+  const ActivateService slow{.name = "s", .unchanged_since = bed.catalog().version};
+  ASSERT_TRUE(bed.change(1, ActivateService{"s"}));
+  EXPECT_EQ(refusal(bed.change(2, slow)), "overtaken");
+  ASSERT_TRUE(bed.change(1, RemoveService{"s"}));
+  EXPECT_EQ(refusal(bed.change(2, slow)), "overtaken");
+  EXPECT_TRUE(bed.change(2, ActivateService{.name = "s", .unchanged_since = bed.catalog().version}));
+}
+
+TEST(LateChanges, ARollbackDoesNotBringBackARemovedService) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 2));
+  ASSERT_TRUE(bed.change(1, ActivateService{"s", {.deployed_us = 1}}));
+  const ActivateService rollback{.name = "s", .rolls_back_to = bed.catalog().services.at("s").versions[0]};
+  EXPECT_EQ(refusal(bed.change(2, rollback)), "");
+  ASSERT_TRUE(bed.change(1, RemoveService{"s"}));
+  EXPECT_EQ(refusal(bed.change(2, rollback)), "unknown_service");
+  ASSERT_TRUE(bed.change(1, ActivateService{"s", {.deployed_us = 2}}));
+  EXPECT_EQ(refusal(bed.change(2, rollback)), "unknown_version");
+}
+
+TEST(LateChanges, ADeployWhoseFilesAreOnFormerKeepersIsRefused) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 2));
+  const std::vector<NodeId> keepers = bed.catalog().placement[kCatalogGroup.value];
+  ASSERT_TRUE(bed.change(1, DrainNode{keepers.back()}));
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(refusal(bed.change(keepers[0].value, ActivateService{.name = "s", .stored_on = keepers})), "overtaken");
+}
+
+}  // namespace
+}  // namespace th::cluster

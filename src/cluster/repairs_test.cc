@@ -1,0 +1,102 @@
+// Repairs and moves must end, whatever becomes of their destinations and of the catalog's leader.
+
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+NodeState state_of(TestBed& bed, std::uint32_t id) { return bed.catalog().find(NodeId(id))->state; }
+
+std::size_t placed_on(TestBed& bed, std::uint32_t id) {
+  return std::ranges::count_if(bed.catalog().placement, [id](const auto& nodes) { return contains(nodes, NodeId(id)); });
+}
+
+// Starts the nodes, and takes their power as soon as replicas are sent to them.
+void lose_newcomers(TestBed& bed, std::uint32_t first, std::uint32_t last) {
+  bed.boot(first, last);
+  ASSERT_TRUE(bed.world.run_until([&] { return !bed.catalog().moving.empty(); }));
+  for (std::uint32_t id = first; id <= last; ++id) bed.host(id).power_loss();
+}
+
+TEST(Repairs, ADeadNodeIsReplacedThoughTheCatalogKeepsChangingItsLeader) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 40s;
+  ASSERT_TRUE(bed.start(5, 10));
+  std::uint32_t victim = 1;
+  while (contains(bed.catalog().placement[kCatalogGroup.value], NodeId(victim))) ++victim;
+  bed.host(victim).power_loss();
+  for (int round = 0; round < 8; ++round) {
+    bed.world.run_for(9s);
+    const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+    bed.host(leader).pause();
+    bed.world.run_for(1s);
+    bed.host(leader).resume();
+    if (round == 2) EXPECT_NE(state_of(bed, victim), NodeState::dead);
+  }
+  EXPECT_EQ(state_of(bed, victim), NodeState::dead);
+}
+
+TEST(Repairs, ANewcomerThatDiedCanBeDrained) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 24));
+  lose_newcomers(bed, 4, 4);
+  ASSERT_TRUE(bed.change(1, DrainNode{NodeId(4)}));
+  EXPECT_TRUE(bed.eventually([&] { return state_of(bed, 4) == NodeState::removed; }, 30s));
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Repairs, MovesAreTakenBackWhenSeveralDestinationsDie) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(3, 24));
+  lose_newcomers(bed, 4, 9);
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Repairs, GoToNodesThatHaveRoom) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(6, 36));
+  bed.host(5).disk().set_free_bytes(bed.world.limits().disk_reserve_bytes / 2);
+  bed.world.run_for(2s);
+  const std::size_t share = placed_on(bed, 5);
+  bed.host(6).power_loss();
+  ASSERT_TRUE(bed.eventually([&] { return placed_on(bed, 6) == 0 && bed.catalog().moving.empty(); }));
+  for (PartitionId id; id.value < 36; id = id.next()) {
+    const std::uint32_t leader = bed.leader_of(group_of(id));
+    EXPECT_EQ(bed.replicas(leader).status(group_of(id))->members.voters.size(), 3);
+  }
+  EXPECT_LE(placed_on(bed, 5), share + 1 + kResultGroups);
+}
+
+TEST(Repairs, AMoveToANodeThatFillsUpIsTakenBack) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 48));
+  ASSERT_TRUE(bed.write_everywhere(1, "x"));
+  bed.boot(4);
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.catalog().find(NodeId(4)) != nullptr; }));
+  bed.host(4).disk().set_free_bytes(bed.world.limits().disk_reserve_bytes / 16);
+  bed.world.run_for(30s);
+  EXPECT_TRUE(bed.catalog().moving.empty());
+
+  bed.host(4).disk().set_free_bytes(std::nullopt);
+  ASSERT_TRUE(bed.eventually([&] { return placed_on(bed, 4) >= 36; }));
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Repairs, GatewaysInTwoZonesLeaveNoZoneAResultGroupsMajority) {
+  TestBed bed;
+  bed.zones = 3;
+  bed.gateways = {4, 5, 7};
+  ASSERT_TRUE(bed.start(7, 6));
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
+    const std::vector<NodeId>& nodes = bed.catalog().placement[result_group(ordinal).value];
+    std::set<std::uint32_t> zones;
+    for (const NodeId node : nodes) zones.insert(node.value % 3);
+    EXPECT_EQ(zones.size(), 3);
+    EXPECT_TRUE(contains(bed.gateways, nodes.front().value));
+  }
+}
+
+}  // namespace
+}  // namespace th::cluster

@@ -1,0 +1,50 @@
+#include "cluster/testing/test_bed.h"
+#include "partition/commands.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::uint32_t kPartitions = 14;
+
+class Expiry : public testing::Test {
+ protected:
+  void SetUp() override {
+    bed.world.limits().expire_rows_interval = 2s;
+    ASSERT_TRUE(bed.start(7, kPartitions));
+    began_us = bed.catalog().principals.at("admin").tokens[0].created_us;
+    const Schema schema{.columns = {{ColumnId(1), "id"}, {ColumnId(2), "at", ColumnType::timestamp}},
+                        .partition_by = ColumnId(1),
+                        .order_by = ColumnId(2),
+                        .primary_key = {ColumnId(1)},
+                        .retention_s = 1};
+    ASSERT_TRUE(bed.change(1, DefineTable{"t", schema}));
+    while (contains(bed.catalog().placement[kCatalogGroup.value], NodeId(other))) ++other;
+  }
+
+  void expect_expiry_to_go_on() {
+    bed.world.run_for(60s);
+    for (PartitionId id; id.value < kPartitions; id = id.next()) {
+      const auto machine = bed.replicas(bed.leader_of(group_of(id))).machine(group_of(id));
+      const Bytes& last = static_cast<EchoMachine&>(*machine).commands.back();
+      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before, began_us + Duration(45s).count());
+    }
+  }
+
+  TestBed bed;
+  std::int64_t began_us = 0;
+  std::uint32_t other = 1;  // It holds no replica of the catalog.
+};
+
+TEST_F(Expiry, GoesOnWhereTheClockIsBehind) {
+  bed.host(other).step_wall_clock(-100h);
+  expect_expiry_to_go_on();
+}
+
+TEST_F(Expiry, GoesOnWhereTheCatalogsLeaderIsCutOff) {
+  bed.world.run_for(3s);
+  bed.world.net().cut(NodeId(bed.leader_of(kCatalogGroup)), NodeId(other));
+  expect_expiry_to_go_on();
+}
+
+}  // namespace
+}  // namespace th::cluster
