@@ -129,7 +129,9 @@ def test_status_names_certificates_that_end_soon(tmp_path, yard):
     yard.processes[1] = subprocess.Popen([str(TALLYHOST), "node", *map(str, flags)], stderr=subprocess.DEVNULL)
     client = ["--url", f"https://{listen}", "--ca", tls / "ca.pem"]
     eventually(lambda: send(f"https://{listen}", "GET", "/healthz", ca=str(tls / "ca.pem")).status == 200)
-    token = tallyhost("cluster", "init", *client, "--secret-file", tls / "secret", "--nodes", 1, "--partitions", 1).stdout
+    token = tallyhost(
+        "cluster", "init", *client, "--secret-file", tls / "secret", "--nodes", 1, "--partitions", 1
+    ).stdout
     (tmp_path / "token").touch(0o600)
     (tmp_path / "token").write_text(token)
     shown = tallyhost("status", *client, "--token-file", tmp_path / "token", check=False).stdout
@@ -167,3 +169,15 @@ def test_a_node_that_cannot_be_dialled_takes_writes_and_is_named(yard):
     for machine in range(1, 6):
         eventually(lambda machine=machine: yard.ask(machine, "POST", "/v1/tables/t/rows", rows).status == 200)
     eventually(lambda: any("Node 5 is running, but" in each["what"] for each in yard.status()["problems"]))
+
+
+def test_drain_does_not_believe_a_removal_from_before_it(start_cluster, scripted):
+    cluster = start_cluster(nodes=4)
+    version = int(cluster.retrying("POST", "/v1/nodes/4/drain").headers["tallyhost-catalog-version"])
+    view = eventually(lambda: (status := cluster.status())["nodes"][3]["state"] == "removed" and status)
+    assert view["version"] > version
+    headers = {"Content-Type": "application/json"}
+    scripted.script = [(200, {**headers, "Tallyhost-Catalog-Version": str(version)}, {})]
+    scripted.script += [(200, headers, {**view, "version": version - 1}), (200, headers, view)]
+    tallyhost("drain", 4, "--url", scripted.url, env={"TALLYHOST_TOKEN": cluster.token})
+    assert not scripted.script

@@ -244,7 +244,6 @@ def test_a_drain_takes_its_numbers_as_decimal_and_all_or_none(start_cluster):
     assert {node["state"] for node in cluster.status()["nodes"]} == {"active"}
 
 
-@pytest.mark.xfail(reason="the time is not compared with the nodes' clocks", raises=AssertionError, strict=True)
 def test_a_time_far_beyond_every_clock_is_not_accepted(start_cluster):
     ahead_us = int((time.time() + 365 * 86400) * 1e6)
     assert start_cluster(nodes=1, replicas=1).retrying("POST", "/v1/cluster/time", {"time_us": ahead_us}).status != 200

@@ -1,16 +1,17 @@
-# `accept-time` takes a time far beyond every node's clock
+# `accept-time` took a time far beyond every node's clock
 
-**Status** Open
+**Status:** Fixed.
 
-**Found by** the `usage` tester, at b4b186c
+**Found by:** the `usage` tester and the operations tester, at b4b186c.
 
-**How it showed** A time a year ahead got `200`. By reading, that turns off the guard against jumping clocks for a year.
+**How it showed:** A time a year ahead got `200`, and status named nothing. When the clocks later jumped a year, every row
+expired.
 
-**Cause** The time is compared with no clock.
+**Cause:** The time was compared with no clock.
 
-**Fix** None was tried. Comparing it with one node's clock would let one wrong clock refuse it, so the catalog's leader should compare it
-with the latest that any node reports.
+**Fix:** A time that is over 30 s ahead of every node's clock is refused. If only a few clocks have reached it, it is taken, and
+status warns until `accept-time` is run with a right one.
 
-**Test** `tests/test_misreadings.py`, `test_a_time_far_beyond_every_clock_is_not_accepted`, expected to fail
+**Test:** `test_a_time_far_beyond_every_clock_is_not_accepted`, `Diagnosis.ATimeThatWasAcceptedFromOneWrongClockIsNamed`.
 
-**Cost** None.
+**Cost:** One sweep for each `accept-time`.

@@ -123,7 +123,15 @@ Result<> accept_time(ApiParts& parts, Exchange& exchange) {
 
 Result<> drain_node(ApiParts& parts, Exchange& exchange) {
   const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
-  return change_catalog(parts, exchange, DrainNode{node});
+  // An id may have been removed before, so whoever waits for the removal must know which catalogs are too old.
+  const auto render = [&cluster = parts.cluster](const Unheard& unheard) {
+    HttpResponse response = render_unheard(unheard);
+    response.headers.emplace_back("Tallyhost-Catalog-Version", std::to_string(cluster.catalog()->version));
+    return response;
+  };
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  parts.cluster.change(DrainNode{node}, exchange.answer<Unheard>(render), std::move(origin));
+  return {};
 }
 
 Result<> lose_node(ApiParts& parts, Exchange& exchange) {

@@ -25,7 +25,8 @@ Balancer::Balancer(const Catalog& catalog, const std::vector<NodeId>& holders, s
   std::map<std::string_view, std::size_t> zones;
   for (const NodeId id : holders) {
     const NodeInfo& node = catalog.nodes.at(id);
-    holders_[id] = {.id = id, .zone = zones.emplace(node.profile.zone, zones.size()).first->second, .full = !node.has_room(kind)};
+    holders_[id] = {
+        .id = id, .zone = zones.emplace(node.profile.zone, zones.size()).first->second, .full = !node.has_room(kind)};
   }
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const NodeId id : std::exchange(groups_[group], {})) {
@@ -95,7 +96,9 @@ void Balancer::balance_replicas() {
 }
 
 void Balancer::fill(std::size_t group) {
-  const auto cost = [&](const Holder& to) { return std::tuple(to.full, to.groups.size(), new_peers(group, to), to.size_bytes); };
+  const auto cost = [&](const Holder& to) {
+    return std::tuple(to.full, to.groups.size(), new_peers(group, to), to.size_bytes);
+  };
   while (groups_[group].size() < width_) {
     Holder* best = nullptr;
     for (auto& [id, holder] : holders_) {

@@ -40,7 +40,8 @@ std::optional<Intent> intent_of(const Catalog& catalog, const CatalogChange& cha
     const std::int64_t next_s = define->schema.retention_s;
     if (next_s > 0 && (now_s <= 0 || next_s < now_s)) return Intent{.table = define->name};
   }
-  if (const auto* activate = std::get_if<ActivateService>(&change); activate && catalog.services.contains(activate->name))
+  if (const auto* activate = std::get_if<ActivateService>(&change);
+      activate && catalog.services.contains(activate->name))
     return Intent{.service = activate->name};
   if (const auto* remove = std::get_if<RemoveService>(&change); remove && catalog.services.contains(remove->name))
     return Intent{.service = remove->name};
@@ -97,8 +98,9 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
   Result<> outcome = apply_change(catalog, request.change);
   if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
-  remember(catalog.keyed_changes, {*request.key, catalog.version + 1, outcome, outcome ? made_by(catalog, request.change) : Bytes(),
-                                   request.guarded ? author : PrincipalId()});
+  remember(catalog.keyed_changes,
+           {*request.key, catalog.version + 1, outcome, outcome ? made_by(catalog, request.change) : Bytes(),
+            request.guarded ? author : PrincipalId()});
   return outcome;
 }
 

@@ -96,8 +96,8 @@ Nodes choose(const Catalog& catalog, Nodes chosen, std::size_t count, const Node
     const auto cost = [&](NodeId id) {
       const NodeInfo& node = catalog.nodes.at(id);
       const bool newcomer = !incumbents.contains(id);
-      return std::tuple(contains(chosen, id), in_zone[node.profile.zone], newcomer, !node.has_room(GroupKind::results), node.state != NodeState::active,
-                        shared[id], checksum(encode(id)));
+      return std::tuple(contains(chosen, id), in_zone[node.profile.zone], newcomer, !node.has_room(GroupKind::results),
+                        node.state != NodeState::active, shared[id], checksum(encode(id)));
     };
     const auto best = std::ranges::min_element(candidates, {}, cost);
     if (best == candidates.end() || contains(chosen, *best)) break;
@@ -141,8 +141,7 @@ Nodes plan_results(const Catalog& catalog, const PlanOptions& options, const Nod
 }
 
 bool has_quorum(const Catalog& catalog, const Nodes& group) {
-  const std::size_t up =
-      std::ranges::count_if(group, [&](NodeId id) { return catalog.nodes.at(id).up(); });
+  const std::size_t up = std::ranges::count_if(group, [&](NodeId id) { return catalog.nodes.at(id).up(); });
   return up * 2 > group.size();
 }
 

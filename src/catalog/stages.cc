@@ -21,8 +21,8 @@ void put_first(Nodes& members, NodeId leader) {
 
 // The wanted members, but with the present leader first. If it has to go, it keeps a newcomer's place for now.
 Nodes around_leader(const Catalog& catalog, const Nodes& now, Nodes wanted) {
-  const auto leader = std::ranges::find_if(
-      now, [&](NodeId id) { return contains(wanted, id) || catalog.nodes.at(id).up(); });
+  const auto leader =
+      std::ranges::find_if(now, [&](NodeId id) { return contains(wanted, id) || catalog.nodes.at(id).up(); });
   if (leader == now.end() || wanted.size() == 1) return wanted;
   if (!contains(wanted, *leader)) {
     const auto last_to_come = std::ranges::min_element(wanted, {}, [&](NodeId id) {

@@ -10,7 +10,8 @@ namespace {
 using Json = nlohmann::json;
 
 ClusterView parse(const Json& json) {
-  ClusterView view{.partitions = json.at("partitions").size(), .replicas = json.at("replicas")};
+  ClusterView view{
+      .version = json.at("version"), .partitions = json.at("partitions").size(), .replicas = json.at("replicas")};
   std::map<std::uint32_t, ClusterView::Node> tallies;
   const auto leader_of = [&](const Json& group) -> std::uint32_t {
     view.displaced += group.at("leader") == group.at("preferred") ? 0 : 1;

@@ -25,13 +25,14 @@ struct ClusterView {
     std::size_t coordinates = 0;  // Result groups that it leads.
   };
 
+  std::uint64_t version = 0;  // Of the catalog of the node that answered.
   std::vector<Node> nodes;
   std::size_t partitions = 0;
   std::size_t replicas = 0;
-  std::size_t leaderless = 0;  // Groups of any kind.
+  std::size_t leaderless = 0;      // Groups of any kind.
   std::size_t out_of_service = 0;  // Those, and the ones whose leader is damaged or stalled.
-  std::size_t displaced = 0;   // Groups that are not led by their preferred node.
-  std::size_t uncounted = 0;   // Partitions of which no replica answered.
+  std::size_t displaced = 0;       // Groups that are not led by their preferred node.
+  std::size_t uncounted = 0;       // Partitions of which no replica answered.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   std::vector<Problem> problems;

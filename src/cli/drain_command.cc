@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <set>
 #include <thread>
@@ -19,9 +21,10 @@ struct Arguments {
 };
 
 // Waits to be told of each removal: the node that answers may not even have heard of the drain.
-Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids) {
+Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids, std::uint64_t drained_at) {
   for (std::string shown;; std::this_thread::sleep_for(kPollGap)) {
     const ClusterView view = TH_TRY(view_cluster(client, kPatience));
+    if (view.version < drained_at) continue;
     std::size_t removed = 0;
     std::size_t replicas = 0;
     for (const ClusterView::Node& node : view.nodes) {
@@ -59,13 +62,19 @@ Result<> check_all(const ClusterView& view, const std::vector<std::uint32_t>& id
 Result<> drain(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   if (arguments.nodes.size() > 1) TH_TRY(check_all(TH_TRY(view_cluster(client, kPatience)), arguments.nodes));
+  std::uint64_t drained_at = 0;
   for (const std::uint32_t id : arguments.nodes) {
-    TH_TRY(client.change({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
+    const HttpResponse answer =
+        TH_TRY(client.send_retrying({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
+    TH_TRY(check_change(answer));
+    if (!absl::SimpleAtoi(std::string(header_value(answer.headers, "tallyhost-catalog-version").value_or("")),
+                          &drained_at))
+      return fail(Code::failed, "bad_answer", "{} did not say in which catalog node {} is draining", client.url(), id);
     fmt::print("node {} is draining\n", id);
   }
   if (arguments.no_wait) return {};
   std::fflush(stdout);
-  TH_TRY(await_removal(client, arguments.nodes));
+  TH_TRY(await_removal(client, arguments.nodes, drained_at));
   for (const std::uint32_t id : arguments.nodes) fmt::print("node {} is removed, and can be stopped\n", id);
   return {};
 }

@@ -90,7 +90,8 @@ void CatalogCopy::fetch(NodeId from, bool fence, Duration timeout, Done<Fetched>
 FetchCatalog CatalogCopy::request(bool fence) const { return {diverged_ ? 0 : shared()->version, fence}; }
 
 Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
-  return [this, asked = env_.loop.now(), had = shared()->version, done = std::move(done)](Result<Fetched> fetched) mutable {
+  return [this, asked = env_.loop.now(), had = shared()->version,
+          done = std::move(done)](Result<Fetched> fetched) mutable {
     if (!fetched) return done(std::move(fetched));
     const Stamp offered = fetched->update.stamp();
     absorb(std::exchange(fetched->update, {}));

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/planted.h"
+#include "cluster/drift.h"
 #include "results/commands.h"
 
 namespace th::cluster {
@@ -54,6 +55,7 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
       origin.arrived.value_or(context_.env.loop.now()) + context_.env.limits.catalog_change_deadline;
   const bool repeated = origin.key && context_.catalog->find(*origin.key) != nullptr;
   auto job = std::make_unique<Job>(std::move(change), std::move(origin), deadline, std::move(done));
+  if (std::holds_alternative<AcceptTime>(job->change) && !repeated) return check_clocks(std::move(job));
   auto* declared = std::get_if<DeclareLost>(&job->change);
   if (declared == nullptr || repeated || context_.catalog->find(declared->node) == nullptr)
     return commit(std::move(job));
@@ -65,6 +67,18 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   });
 }
 
+// A time that lies ahead would let the clocks jump there later, and take the rows with them.
+void Changer::check_clocks(JobPtr job) {
+  sweeper_.sweep(
+      {}, context_.catalog->current_nodes(), [this, job = std::move(job)](const Sweeper::Beats& beats) mutable {
+        std::int64_t latest_us = context_.env.loop.wall_us();
+        for (const Beat& beat : beats) latest_us = std::max(latest_us, beat.wall_us);
+        const Duration ahead(std::get<AcceptTime>(job->change).time_us - latest_us);
+        if (ahead <= kMostSkew) return commit(std::move(job));
+        job->done(fail(Code::conflict, "time_ahead", "that time is {} s ahead of every node's clock", ahead / 1s));
+      });
+}
+
 // The catalog's own replicas may be waiting for the lost node, so the word cannot wait to be committed.
 void Changer::spread_loss(JobPtr job) {
   const Catalog& catalog = *context_.catalog;
@@ -72,7 +86,8 @@ void Changer::spread_loss(JobPtr job) {
   if (time_left(*job) == 0ms || catalog.find(declared.node)->incarnation != declared.on_record)
     return commit(std::move(job));
   const auto lost = lost_members(catalog, declared);
-  if (!lost) return job->done(std::unexpected(lost.error()));
+  // Under a key the catalog must remember the refusal, or a late repeat could find the node stopped.
+  if (!lost) return job->origin.key ? commit(std::move(job)) : job->done(std::unexpected(lost.error()));
   sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
                  [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
 }
@@ -108,14 +123,17 @@ void Changer::announce(JobPtr job) {
   const Duration timeout = time_left(*job);
   refresher_.refresh(timeout, [this, job = std::move(job)](Result<> refreshed) mutable {
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
-    sweeper_.spread(context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& /*unheard*/) mutable {
-      if (table_of(job->change) != nullptr) return commit(std::move(job));
-      const Duration left = time_left(*job);
-      raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
-        if (missed == 0) return commit(std::move(job));
-        job->done(fail(Code::unavailable, "not_everywhere", "the change was not made, as {} of {} result groups did not answer; send it again", missed, kResultGroups));
-      });
-    });
+    sweeper_.spread(
+        context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& /*unheard*/) mutable {
+          if (table_of(job->change) != nullptr) return commit(std::move(job));
+          const Duration left = time_left(*job);
+          raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
+            if (missed == 0) return commit(std::move(job));
+            job->done(fail(Code::unavailable, "not_everywhere",
+                           "the change was not made, as {} of {} result groups did not answer; send it again", missed,
+                           kResultGroups));
+          });
+        });
   });
 }
 
@@ -154,11 +172,11 @@ void Changer::outlast_leases(JobPtr job) {
       if (!contains(unheard, id)) unheard.push_back(id);
     }
     if (version == 0 || unheard.empty() || (left == 0us && most_heard)) return job->end(std::move(unheard));
-    job->done(
-        fail(Code::unavailable, "not_everywhere",
-             "the change is recorded, but the nodes [{}], or machines that they have just replaced, have not heard of it, and may use the earlier rights for "
-             "up to {} s more; send it again",
-             fmt::join(unheard, ", "), std::chrono::ceil<std::chrono::seconds>(left).count()));
+    job->done(fail(Code::unavailable, "not_everywhere",
+                   "the change is recorded, but the nodes [{}], or machines that they have just replaced, have not "
+                   "heard of it, and may use the earlier rights for "
+                   "up to {} s more; send it again",
+                   fmt::join(unheard, ", "), std::chrono::ceil<std::chrono::seconds>(left).count()));
   });
 }
 

@@ -30,6 +30,7 @@ class Changer {
   };
   using JobPtr = std::unique_ptr<Job>;
 
+  void check_clocks(JobPtr job);
   void spread_loss(JobPtr job);
   void commit(JobPtr job);
   void announce(JobPtr job);

@@ -7,13 +7,13 @@
 #include <set>
 
 #include "base/contains.h"
+#include "cluster/drift.h"
 
 namespace th {
 namespace {
 
 constexpr std::size_t kMostListed = 10;
 constexpr std::uint64_t kLowDiskBytes = 1_GiB;  // Above the reserve.
-constexpr Duration kMostSkew = 30s;             // Far more than the second or two over which a report reads the clocks.
 constexpr Duration kMostExpiryLag = 1h;         // Each stop of the whole cluster adds its length, and up to a minute.
 constexpr std::uint32_t kFewFailures = 2;       // As one failover may cause.
 constexpr Duration kCertificateNotice = 30 * 24h;  // As in the shipped alert.
@@ -174,8 +174,10 @@ class Examiner {
       unseeded.insert(group.unseeded.begin(), group.unseeded.end());
       if (!ruined(group)) nodes.insert(group.damaged.begin(), group.damaged.end());
     }
-    about_groups("critical", fmt::format("A replica on {} contradicts its leader, and is set aside", listed("node", aside)),
-                 "It may hold acknowledged writes that the others lack. Stop the node, keep its data folder, and start it on an empty one.",
+    about_groups("critical",
+                 fmt::format("A replica on {} contradicts its leader, and is set aside", listed("node", aside)),
+                 "It may hold acknowledged writes that the others lack. Stop the node, keep its data folder, and start "
+                 "it on an empty one.",
                  [](GroupId, const GroupReport& group) { return !group.set_aside.empty(); });
     about_nodes("warning", "Too few other nodes have answered to tell whether the disk is an old one",
                 "Start the other nodes, and check that its seeds are right.",
@@ -310,12 +312,19 @@ class Examiner {
     std::map<std::string, std::vector<NodeId>> skewed;
     for (const NodeReport& node : running) {
       const Duration skew(node.wall_us - right.wall_us);
-      if (std::chrono::abs(skew) <= kMostSkew) continue;
+      if (std::chrono::abs(skew) <= cluster::kMostSkew) continue;
       skewed[roughly(std::chrono::abs(skew)) + (skew > 0us ? " ahead of" : " behind")].push_back(node.id);
     }
     for (const auto& [how, nodes] : skewed) {
       add("warning", fmt::format("Clock skew, {} node {}: {}", how, right.id, listed("node", nodes)),
           "Set the clocks right. Rows expire by the time that most nodes' clocks have reached.");
+    }
+    const auto is_before = [&](const NodeReport& node) {
+      return Duration(catalog_.time_us - node.wall_us) > cluster::kMostSkew;
+    };
+    if (2 * std::ranges::count_if(running, is_before) > std::ssize(running)) {
+      add("warning", "The time up to which rows may expire is ahead of most clocks",
+          "Clocks that jump ahead would expire rows. Set the clocks right, and run: tallyhost accept-time");
     }
     const Duration lag(right.wall_us - catalog_.time_us);
     const bool expiring =

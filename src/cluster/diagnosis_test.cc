@@ -25,7 +25,8 @@ TEST(Diagnosis, AMovingGroupThatLacksAReplicaIsNamedAndKeepsItsNodeUnready) {
 
   const Catalog catalog = bed.catalog();
   const auto& [group, before] = *catalog.moving.begin();
-  const NodeId leaver = *std::ranges::find_if(before, [&](NodeId id) { return !contains(catalog.placement[group.value], id); });
+  const NodeId leaver =
+      *std::ranges::find_if(before, [&](NodeId id) { return !contains(catalog.placement[group.value], id); });
   bed.host(leaver.value).crash();
   bed.host(leaver.value).disk().wipe();
   bed.boot(leaver.value);
@@ -65,6 +66,17 @@ TEST(Diagnosis, AGroupThatIsCrowdedIntoOneZoneIsNamedUntilItHasSpread) {
   EXPECT_THAT(told(bed, 1), HasSubstr("warning: One zone holds more replicas than it must"));
   ASSERT_TRUE(bed.settle());
   EXPECT_EQ(told(bed, 1), "");
+}
+
+TEST(Diagnosis, ATimeThatWasAcceptedFromOneWrongClockIsNamed) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 2));
+  const std::int64_t now_us = bed.catalog().time_us;
+  bed.host(1).step_wall_clock(200h);
+  ASSERT_TRUE(bed.change(1, AcceptTime{now_us + Duration(100h).count()}));
+  EXPECT_THAT(told(bed, 1), HasSubstr("is ahead of most clocks"));
+  ASSERT_TRUE(bed.change(1, AcceptTime{now_us}));
+  EXPECT_THAT(told(bed, 1), Not(HasSubstr("is ahead of most clocks")));
 }
 
 TEST(Diagnosis, ACutLinkIsNamedAndEvictsNobody) {

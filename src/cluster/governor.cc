@@ -78,7 +78,8 @@ void Governor::start_round() {
       intents_seen_.clear();
       const auto group = context_.catalog.replicated();
       // Their askers have lost a leader, and will most likely never come back. One that does starts again.
-      for (const auto& [id, intent] : group ? group->intents : context_.catalog->intents) intents_seen_[id] = Instant::min();
+      for (const auto& [id, intent] : group ? group->intents : context_.catalog->intents)
+        intents_seen_[id] = Instant::min();
     }
     const bool founded = context_.catalog.absorb_local() > 0;
     woken_ = !founded;
@@ -128,7 +129,7 @@ void Governor::sweep() {
                           .to_lead = notice_.to_lead(),
                           .round = ++round_,
                           .missed = liveness_.missed(),
-.detoured = sweeper_.detoured()};
+                          .detoured = sweeper_.detoured()};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
                    swept(*before, beats, wants_samples);

@@ -73,6 +73,20 @@ TEST(LateChanges, ARollbackDoesNotBringBackARemovedService) {
   EXPECT_EQ(refusal(bed.change(2, rollback)), "unknown_version");
 }
 
+TEST(LateChanges, ARefusedDeclarationStaysRefusedUnderItsKey) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 2));
+  const auto declare = [&] {
+    const auto outcome = bed.world.await<Result<Unheard>>(
+        [&](auto done) { bed.cluster(1).change(DeclareLost{NodeId(4)}, done, {.key = ChangeKey{{1}}}); });
+    return outcome ? "" : outcome.error().reason;
+  };
+  EXPECT_EQ(declare(), "node_running");
+  bed.host(4).crash();
+  EXPECT_EQ(declare(), "node_running");
+  EXPECT_TRUE(bed.catalog(1).lost.empty());
+}
+
 TEST(LateChanges, ADeployWhoseFilesAreOnFormerKeepersIsRefused) {
   TestBed bed;
   ASSERT_TRUE(bed.start(4, 2));

@@ -20,7 +20,8 @@ bool may_hold_lease(const Catalog& catalog, NodeId node) {
 
 }  // namespace
 
-Lease::Lease(Context context, std::string address) : context_(context), address_(std::move(address)), timer_(context.env.loop) {
+Lease::Lease(Context context, std::string address)
+    : context_(context), address_(std::move(address)), timer_(context.env.loop) {
   context.catalog.on_change([this] { note_version(); });
   timer_.start(0ms, [this] { borrow(); });
 }
@@ -152,7 +153,8 @@ void Lease::govern(Govern& govern, const std::vector<Beat>& beats) const {
     least_us = std::min(least_us, beat.token_lease_us);
     heard.insert(beat.member.node);
   }
-  const bool all_heard = std::ranges::all_of(catalog.nodes, [&](const auto& node) { return !node.second.up() || heard.contains(node.first); });
+  const bool all_heard = std::ranges::all_of(
+      catalog.nodes, [&](const auto& node) { return !node.second.up() || heard.contains(node.first); });
   const LeaseTerm& now = catalog.lease;
   if (least_us < now.us) {
     govern.lease = {least_us, std::max(now.us, now.earlier_us), catalog.version + 1};

@@ -84,8 +84,8 @@ struct Bulletin {
   std::optional<std::int64_t> wall_us;  // What most nodes' clocks had reached, a sweep ago.
   bool wants_samples = false;
   std::map<NodeId, std::vector<GroupId>> to_lead;  // The placement will say so once these nodes have warmed up.
-  std::uint64_t round = 0;     // Counts the leader's sweeps. Each has its own fence, begun after the last one ended.
-  std::vector<NodeId> missed;  // Those whose beats the last round did not bring.
+  std::uint64_t round = 0;       // Counts the leader's sweeps. Each has its own fence, begun after the last one ended.
+  std::vector<NodeId> missed;    // Those whose beats the last round did not bring.
   std::vector<NodeId> detoured;  // Those whose beats it brought only through a third node.
 };
 
@@ -124,8 +124,8 @@ struct Beat {
   std::optional<HostSample> sample;  // If wanted.
   std::int64_t trip_us = 0;          // Its share of the round trip, filled in by the asker.
   Stock stock;
-  std::uint64_t hash = 0;  // With `version`, the stamp of its catalog.
-  bool follows = false;    // That includes the news, and names this process's disk and address.
+  std::uint64_t hash = 0;                         // With `version`, the stamp of its catalog.
+  bool follows = false;                           // That includes the news, and names this process's disk and address.
   std::map<GroupId, std::vector<NodeId>> voters;  // Of the other moving groups that it leads.
   NodeRoom room = NodeRoom::ample;
   std::int64_t token_lease_us = 0;  // Its own limit.

@@ -8,7 +8,8 @@ namespace {
 NodeState state_of(TestBed& bed, std::uint32_t id) { return bed.catalog().find(NodeId(id))->state; }
 
 std::size_t placed_on(TestBed& bed, std::uint32_t id) {
-  return std::ranges::count_if(bed.catalog().placement, [id](const auto& nodes) { return contains(nodes, NodeId(id)); });
+  return std::ranges::count_if(bed.catalog().placement,
+                               [id](const auto& nodes) { return contains(nodes, NodeId(id)); });
 }
 
 // Starts the nodes, and takes their power as soon as replicas are sent to them.

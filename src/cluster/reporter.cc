@@ -103,8 +103,8 @@ ReplicaReport Reporter::inspect(const GroupStatus& status) {
       .behind = status.behind,
       .awaited = status.awaited,
       .damaged = status.damaged,
-.set_aside = status.set_aside,
-.awaits_seeds = status.awaits_seeds,
+      .set_aside = status.set_aside,
+      .awaits_seeds = status.awaits_seeds,
       .current = machine && progress.looks_since_caught_up && *progress.looks_since_caught_up <= kLooksUntilBehind,
       .stalled = progress.looks_stalled >= kLooksUntilStalled && progress.applied == status.applied};
   if (const auto partition = std::dynamic_pointer_cast<Partition>(machine)) {

@@ -46,7 +46,7 @@ struct Sweeper::Round {
   std::size_t open = 1;  // Counts the starter too.
   Beats beats;
   std::vector<std::pair<std::size_t, std::int64_t>> trips_us;  // By position in `beats`, for those asked directly.
-  std::set<NodeId> answered;  // The same nodes.
+  std::set<NodeId> answered;                                   // The same nodes.
 
   // The quickest round trip may be the asker's fault, and so is charged to the asker. The rest is the answerer's.
   void close_one() {
@@ -75,7 +75,8 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
     return !silent_.contains(id) || id == context_.env.self || long_gone;
   });
   const NodeId bridge = suspects.empty() ? NodeId() : choose_bridge(nodes);
-  round->done = [this, weak = std::weak_ptr(round), nodes, suspects, done = std::move(done)](Beats beats, std::int64_t quickest_us) mutable {
+  round->done = [this, weak = std::weak_ptr(round), nodes, suspects, done = std::move(done)](
+                    Beats beats, std::int64_t quickest_us) mutable {
     silent_.insert(nodes.begin(), nodes.end());
     for (const NodeId id : nodes) detoured_.erase(id);
     for (Beat& beat : beats) {
@@ -121,19 +122,21 @@ NodeId Sweeper::choose_bridge(std::vector<NodeId> nodes) {
 }
 
 void Sweeper::spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done) {
-  sweep({}, nodes, [this, nodes, stamp = context_.catalog->stamp(), done = std::move(done)](const Beats& beats) mutable {
-    const std::vector<NodeId> missing = still_behind(nodes, beats);
-    if (missing.empty()) return done({});
-    const auto round = std::make_shared<Round>(News{.stamp = stamp});
-    round->done = [missing, done = std::move(done)](const Beats& more, std::int64_t /*quickest_us*/) mutable {
-      done(still_behind(missing, more));
-    };
-    std::size_t relays = 0;
-    for (const Beat& beat : beats) {
-      if (beat.member.node != context_.env.self && relays++ < kSecondRelays) visit(round, beat.member.node, missing);
-    }
-    round->close_one();
-  });
+  sweep({}, nodes,
+        [this, nodes, stamp = context_.catalog->stamp(), done = std::move(done)](const Beats& beats) mutable {
+          const std::vector<NodeId> missing = still_behind(nodes, beats);
+          if (missing.empty()) return done({});
+          const auto round = std::make_shared<Round>(News{.stamp = stamp});
+          round->done = [missing, done = std::move(done)](const Beats& more, std::int64_t /*quickest_us*/) mutable {
+            done(still_behind(missing, more));
+          };
+          std::size_t relays = 0;
+          for (const Beat& beat : beats) {
+            if (beat.member.node != context_.env.self && relays++ < kSecondRelays)
+              visit(round, beat.member.node, missing);
+          }
+          round->close_one();
+        });
 }
 
 void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward) {

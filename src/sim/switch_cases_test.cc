@@ -44,7 +44,8 @@ TEST_P(Switching, NoCallRunsTheOldVersionAfterOneRanTheNewThoughTheDeployFails) 
 }
 
 TEST_P(Switching, NoCallRunsTheOldVersionAfterOneRanTheNewThoughACoordinatorHearsNoSweep) {
-  drop("sweeps", [deaf = gateway_without_catalog_lead()](const Packet& it) { return it.to == deaf && is<cluster::Sweep>(it); });
+  drop("sweeps",
+       [deaf = gateway_without_catalog_lead()](const Packet& it) { return it.to == deaf && is<cluster::Sweep>(it); });
   const std::string order = redeploy_and_call();
   EXPECT_TRUE(order.ends_with("NNN")) << order;
   EXPECT_FALSE(order.contains("No")) << order;
@@ -56,7 +57,8 @@ TEST_P(Switching, ATableTakesNoWritesWhileItsDropMayStillCommit) {
   cluster.change(RemoveTable{table}, [](const Result<Unheard>& /*outcome*/) {});
   ASSERT_TRUE(world.run_until([&] { return cluster.catalog()->is_closing(table); }));
   drop("second entry", [](const Packet& it) { return it.from == kEntry && is<cluster::Propose>(it); });
-  const auto refusal = bed.fetch(kEntry, {"POST", "/v1/tables/" + table + "/rows", {{"content-type", "application/json"}}, "[]"});
+  const auto refusal =
+      bed.fetch(kEntry, {"POST", "/v1/tables/" + table + "/rows", {{"content-type", "application/json"}}, "[]"});
   ASSERT_TRUE(refusal);
   EXPECT_THAT(*refusal, HasStatus(503));
   EXPECT_THAT(refusal->body, testing::HasSubstr("table_closing"));
