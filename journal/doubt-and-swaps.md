@@ -9,7 +9,7 @@ distrusts, and each hole was patched in the rule for commits. Here commits follo
 
 1. **A quorum is a majority of seats.** A voter and its successor in the same zone share one seat while they swap, and that seat agrees only if both do.
    This is joint consensus of `{a1, b, c}` and `{a2, b, c}`, and outlives any one zone. Only an even number of voters changes by adding or dropping one.
-2. **A learner gets only committed entries.** It votes when asked but never stands, so it must never have the best log.
+2. **A learner gets only committed entries.** It votes when asked but never stands, so it must never have the best log. For the same reason a new voter counts for a commit only once it holds its promotion.
 3. **Doubt awaits everyone who may hold a promise:** the voters *and learners* of the newest committed configuration in any answer and of any later one, and the
    nodes on which the catalog places the group. The node's copy of the catalog counts once it has been merged with those of `replicas / 2` other nodes, or of every seed and known node.
 4. **Doubt asks twice.** It ends on a round in which all whom it awaits have answered, and had answered an earlier round too.

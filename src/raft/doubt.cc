@@ -102,7 +102,7 @@ void Doubt::begin_round(std::uint64_t nonce) {
   nonce_ = nonce;
 }
 
-// A learner holds only committed entries, which some voter holds too.
+// No commit rests on a replica that takes itself for a learner.
 Position Doubt::longest_log() const {
   Position longest;
   for (const auto& [member, answer] : answers_) {

@@ -30,7 +30,7 @@ class Drawer {
   explicit Drawer(std::uint64_t seed) : random_(seed) {
     shape_.replicas = below(4) == 0 ? 5 : 3;
     shape_.founders = below(3) == 0 ? 1 + shape_.replicas / 2 + below(shape_.replicas / 2) : shape_.replicas;
-    if (below(4) == 0) shape_.append_bytes = 1;
+    if (below(2) == 0) shape_.append_bytes = 1;
   }
 
   Schedule draw() {

@@ -434,6 +434,22 @@ TEST(Doubt, LeavesAFloorThatBindsTheReplicaItself) {
   }
 }
 
+TEST(Raft, NoCommitRestsOnAVoterThatHasNotHeardOfItsPromotion) {
+  Group group({A, B});
+  group.add(D);
+  group.elect(A);
+  group[A].change_members({{A, B}, {D}});
+  group.beat();
+  group.only({A, D});
+  const LogIndex index = group[A].propose("x");
+  group[A].change_members({{A, B, D}});
+  group.append_bytes = 1;
+  group.drops = [&](Member, const Body& body) { return std::holds_alternative<Append>(body) && holds(group[D], "x"); };
+  group.beat();
+  ASSERT_EQ(group[A].follower(D)->match, index);
+  EXPECT_LT(group[A].commit(), index);
+}
+
 TEST(Raft, AFollowerThatALeaderContradictsIsSetAside) {
   Group group({A, B, C});
   group.elect(A);

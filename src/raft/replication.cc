@@ -141,10 +141,18 @@ void Raft::on(Member from, const Refused& reply) {
 }
 
 // The highest entry that a quorum holds, if the leader counts as holding `own`.
+//
+// A new voter counts only once it holds its promotion. Until then it takes itself for a learner and never stands, so no
+// commit may rest on it.
 LogIndex Raft::quorum_match(LogIndex own) {
+  const auto match_of = [&](Member voter) {
+    if (voter == self_) return own;
+    const LogIndex match = follower(voter)->match;
+    const bool counts = match >= log_.configuration().index || settled_configuration().members.has_voter(voter);
+    return counts ? match : LogIndex();
+  };
   absl::InlinedVector<LogIndex, 8> matches;
-  members().for_each_seat([&](Member voter) { return voter == self_ ? own : follower(voter)->match; },
-                          [&](LogIndex match) { matches.push_back(match); });
+  members().for_each_seat(match_of, [&](LogIndex match) { matches.push_back(match); });
   std::ranges::sort(matches, std::greater());
   return matches[matches.size() / 2];
 }
