@@ -37,6 +37,8 @@ class Host {
   ~Host();
 
   Pace pace;
+  // Those of the next process, in place of the world's.
+  std::shared_ptr<const Limits> own_limits;
 
   NodeId id() const { return id_; }
   Disk& disk() { return disk_; }

@@ -95,6 +95,7 @@ class Process final : public Loop, public Executor, public Network, Scheduler::O
   std::unique_ptr<FileSystem> boot_memory_;
   std::unique_ptr<KeyValueStore> key_values_;
   Metrics metrics_;
+  std::shared_ptr<const Limits> own_limits_;
   Env env_;
   std::vector<std::shared_ptr<void>> kept_;
 };

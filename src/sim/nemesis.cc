@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "sim/random_limits.h"
+
 namespace th::sim {
 namespace {
 
-constexpr auto kChurn = std::to_array<std::string_view>({"drain", "wipe", "roll_back", "lose_power", "isolate"});
+constexpr auto kChurn =
+    std::to_array<std::string_view>({"drain", "wipe", "roll_back", "restore_any_copy", "lose_power", "isolate"});
 
 }  // namespace
 
@@ -24,6 +27,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"die_in_a_task", &Nemesis::die_in_a_task},
           {"black_out", &Nemesis::black_out},
           {"black_out_at_acknowledgement", &Nemesis::black_out_at_acknowledgement},
+          {"lose_zone", &Nemesis::lose_zone},
           {"pause", &Nemesis::pause},
           {"stay_away", &Nemesis::stay_away},
           {"slow_down", &Nemesis::slow_down},
@@ -34,6 +38,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"wipe", &Nemesis::wipe},
           {"start_without_disk", &Nemesis::start_without_disk},
           {"roll_back", &Nemesis::roll_back},
+          {"restore_any_copy", &Nemesis::restore_any_copy},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},
           {"move_and_return", &Nemesis::move_and_return},
           {"outdate_leader", &Nemesis::outdate_leader},
@@ -43,7 +48,10 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"restart_gracefully", &Nemesis::restart_gracefully},
           {"add_node", &Nemesis::add_node},
           {"drain", &Nemesis::drain},
-          {"lose_for_good", &Nemesis::lose_for_good}};
+          {"drain_two", &Nemesis::drain_two},
+          {"lose_for_good", &Nemesis::lose_for_good},
+          {"drain_the_dead", &Nemesis::drain_the_dead},
+          {"lose_newcomer", &Nemesis::lose_newcomer}};
 }
 
 Nemesis::Nemesis(Testbed& bed, Counts& counts)
@@ -51,7 +59,8 @@ Nemesis::Nemesis(Testbed& bed, Counts& counts)
       random_(bed.random()),
       counts_(counts),
       kinds_(all_kinds()),
-      mean_gap_(random_.one_of<Duration>({400ms, 1s, 2s, 4s})) {
+      mean_gap_(random_.one_of<Duration>({400ms, 1s, 2s, 4s})),
+      limits_vary_(random_.chance(0.15)) {
   random_.shuffle(kinds_);
   kinds_.resize(random_.one_of<std::size_t>({3, 6, 12, kinds_.size()}));
   if (!random_.chance(0.15)) return;
@@ -67,6 +76,7 @@ void Nemesis::start() {
   bed_.world().after(random_.between(0us, mean_gap_), [this] { strike(); });
   supervise();
   declare_former_disks_lost();
+  consult_status();
 }
 
 void Nemesis::stop() {
@@ -99,11 +109,21 @@ void Nemesis::supervise() {
       bed_.host(id).power_loss_at_change(static_cast<unsigned>(random_.between(1, 30)));
       undo_after(50ms, [this, id] { bed_.host(id).defuse(); });
     }
+    if (limits_vary_) draw_own_limits(id);
     if (const Result<> started = bed_.start(id); !started && stopped_) {
       bed_.verdict().violate("progress", "node {} does not start: {}", id, started.error().detail);
     }
   }
   bed_.world().after(random_.between(1ms, 200ms), [this] { supervise(); });
+}
+
+// The clients judge by the retention, and choose their questions to fit the budget.
+void Nemesis::draw_own_limits(NodeId node) {
+  const auto limits = std::make_shared<Limits>();
+  shrink_limits(*limits, random_);
+  limits->result_retention = bed_.world().limits().result_retention;
+  limits->default_budget = bed_.world().limits().default_budget;
+  bed_.host(node).own_limits = limits;
 }
 
 NodeId Nemesis::victim() {

@@ -11,7 +11,7 @@ namespace th::sim {
 // some runs press hard on a few.
 //
 // Crashes, power losses and cuts hit any number of nodes. Faults that destroy synced data stay within what P1 allows:
-// they hit fewer than half of `replicas` nodes until the cluster has repaired itself.
+// they hit fewer than half of `replicas` nodes until the cluster has repaired itself, or its status says that it has.
 class Nemesis {
  public:
   Nemesis(Testbed& bed, Counts& counts);
@@ -41,6 +41,7 @@ class Nemesis {
   // Runs `undo` after `span`, or at stop().
   void undo_after(Duration span, Task undo);
   void keep_down(NodeId node, Duration span);
+  void draw_own_limits(NodeId node);
 
   // nemesis_network.cc
   void spoil_network();
@@ -57,6 +58,7 @@ class Nemesis {
   void lose_power();
   void die_in_a_task();
   void black_out();
+  void lose_zone();
   void black_out_at_acknowledgement() { black_out_armed_ = true; }
   void pause();
   void stay_away();
@@ -70,6 +72,8 @@ class Nemesis {
   void start_without_disk();
   void roll_back();
   void restore_later(NodeId node, Duration delay);
+  void restore(NodeId node, const fake::Disk::Image& image);
+  void restore_any_copy();
   void roll_back_in_ambush();
   void ambush(const std::vector<NodeId>& voters, Task forget);
   void move_and_return();
@@ -86,7 +90,14 @@ class Nemesis {
   void restart_gracefully();
   void add_node();
   void drain();
+  void drain_two();
   void lose_for_good();
+  void drain_the_dead();
+  void lose_newcomer();
+  bool start_drain(NodeId node);
+  void bury(NodeId node, const CatalogChange& change);
+  void consult_status();
+  void judge_status(const Reply& reply);
   void insist(NodeId node, CatalogChange change);
   void declare_former_disks_lost();
   void declare_retired_nodes_lost();
@@ -100,6 +111,9 @@ class Nemesis {
   bool black_out_armed_ = false;
   bool filtering_ = false;
   bool one_away_ = false;
+  bool limits_vary_;  // Each process gets limits of its own.
+  std::uint64_t destructions_ = 0;
+  std::map<NodeId, std::vector<fake::Disk::Image>> copies_;
   std::uint64_t last_undo_ = 0;
   std::map<std::uint64_t, Task> undos_;
   std::map<NodeId, Duration> down_until_;

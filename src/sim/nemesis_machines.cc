@@ -1,3 +1,4 @@
+#include "base/contains.h"
 #include "sim/nemesis.h"
 
 namespace th::sim {
@@ -26,6 +27,18 @@ void Nemesis::black_out() {
   for (const NodeId node : bed_.nodes()) {
     bed_.host(node).power_loss();
     keep_down(node, random_.between(0ms, 500ms));
+  }
+}
+
+void Nemesis::lose_zone() {
+  const std::uint32_t zones = bed_.shape().zones;
+  if (zones == 1) return;
+  const std::uint32_t zone = victim().value % zones;
+  const Duration span = random_.chance(0.2) ? long_span() : any_span();
+  for (const NodeId node : bed_.nodes()) {
+    if (node.value % zones != zone) continue;
+    bed_.host(node).power_loss();
+    keep_down(node, span);
   }
 }
 
@@ -98,6 +111,7 @@ bool Nemesis::may_destroy(NodeId node) {
   if (!destroyed_.empty() && leaving_.empty() && !bed_.ailment()) destroyed_ = flipped_;
   if (!destroyed_.contains(node) && destroyed_.size() >= bed_.shape().replicas / 2) return false;
   destroyed_.insert(node);
+  ++destructions_;
   log::info("  node {} loses data", node);
   ++counts_["fault.data_destroyed"];
   return true;
@@ -123,12 +137,22 @@ void Nemesis::start_without_disk() {
 void Nemesis::roll_back() { restore_later(victim(), random_.one_of({1, 2, 10}) * any_span()); }
 
 void Nemesis::restore_later(NodeId node, Duration delay) {
-  bed_.world().after(delay, [this, node, image = bed_.host(node).disk().copy()] {
-    if (!may_destroy(node)) return;
-    bed_.host(node).crash();
-    bed_.host(node).disk().restore(image);
-    keep_down(node, any_span());
-  });
+  bed_.world().after(delay, [this, node, image = bed_.host(node).disk().copy()] { restore(node, image); });
+}
+
+void Nemesis::restore(NodeId node, const fake::Disk::Image& image) {
+  if (!may_destroy(node)) return;
+  bed_.host(node).crash();
+  bed_.host(node).disk().restore(image);
+  keep_down(node, any_span());
+}
+
+// Of any age, so also from before a wipe, a move or an earlier restore.
+void Nemesis::restore_any_copy() {
+  const NodeId copied = victim();
+  copies_[copied].push_back(bed_.host(copied).disk().copy());
+  const auto& [node, images] = *std::next(copies_.begin(), static_cast<std::ptrdiff_t>(random_.below(copies_.size())));
+  if (contains(bed_.nodes(), node)) restore(node, images[random_.below(images.size())]);
 }
 
 void Nemesis::roll_back_in_ambush() {

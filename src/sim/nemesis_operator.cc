@@ -1,6 +1,8 @@
 #include <algorithm>
 
+#include "base/contains.h"
 #include "sim/nemesis.h"
+#include "sim/requests.h"
 
 namespace th::sim {
 namespace {
@@ -39,20 +41,68 @@ void Nemesis::add_node() {
 }
 
 void Nemesis::drain() {
-  const NodeId node = victim();
-  if (!leaving_.empty() || !bed_.is_member(node)) return;
+  if (leaving_.empty()) start_drain(victim());
+}
+
+void Nemesis::drain_two() {
+  if (leaving_.empty() && bed_.nodes().size() == bed_.shape().nodes && start_drain(victim())) start_drain(victim());
+}
+
+bool Nemesis::start_drain(NodeId node) {
+  if (leaving_.contains(node) || !bed_.is_member(node)) return false;
   add_node();
   leaving_.insert(node);
   insist(node, DrainNode{node});
+  return true;
 }
 
 void Nemesis::lose_for_good() {
   const NodeId node = victim();
+  bury(node, DeclareLost{node});
+}
+
+void Nemesis::drain_the_dead() {
+  const NodeId node = victim();
+  bury(node, DrainNode{node});
+}
+
+// It dies while replicas move to it.
+void Nemesis::lose_newcomer() {
+  if (bed_.nodes().size() != bed_.shape().nodes) return;
+  const NodeId node = bed_.add_node();
+  bed_.world().after(random_.between(0s, 6s), [this, node] {
+    if (contains(bed_.nodes(), node)) random_.chance(0.5) ? bury(node, DrainNode{node}) : bury(node, DeclareLost{node});
+  });
+}
+
+void Nemesis::bury(NodeId node, const CatalogChange& change) {
   if (!leaving_.empty() || !bed_.is_member(node) || !may_destroy(node)) return;
   add_node();
   leaving_.insert(node);
   bed_.retire(node);
-  bed_.world().after(any_span(), [this, node] { insist(node, DeclareLost{node}); });
+  bed_.world().after(any_span(), [this, node, change] { insist(node, change); });
+}
+
+// The operator takes the cluster at its word: once the status names no problem, the next disk may go.
+void Nemesis::consult_status() {
+  if (stopped_) return;
+  if (destroyed_ != flipped_ && leaving_.empty()) {
+    bed_.send(random_.pick(bed_.nodes()), get("/v1/cluster"), 2s, [this, before = destructions_](const Reply& reply) {
+      if (destructions_ == before && leaving_.empty()) judge_status(reply);
+    });
+  }
+  bed_.world().after(random_.between(50ms, kOperatorPace), [this] { consult_status(); });
+}
+
+void Nemesis::judge_status(const Reply& reply) {
+  if (!reply || reply->status != 200 || !reply->body.contains(R"("problems":[])")) return;
+  log::info("the status names no problem");
+  ++counts_["operator.status_allowed_next_disk"];
+  if (const std::optional<GroupId> group = bed_.group_short_of_a_disk(flipped_)) {
+    bed_.verdict().violate("status", "it names no problem, but group {} lacks a replica", *group);
+  }
+  destroyed_ = flipped_;
+  if (random_.chance(0.5)) wipe();
 }
 
 // Repeats the change until the catalog shows it, then waits until the node holds nothing.
@@ -64,14 +114,14 @@ void Nemesis::insist(NodeId node, CatalogChange change) {
     const bool lost =
         info->state == NodeState::dead && std::ranges::count(catalog->lost, Member{node, info->incarnation}) > 0;
     const bool draining = std::holds_alternative<DrainNode>(change);
-    if (draining ? info->state == NodeState::removed : lost && holds_nothing(*catalog, node)) {
+    if (info->state == NodeState::removed ? draining : lost && holds_nothing(*catalog, node)) {
       log::info("node {} has left the cluster", node);
       ++counts_["operator.node_left"];
       leaving_.erase(node);
       flipped_.erase(node);
       return bed_.retire(node);
     }
-    if (draining ? info->state != NodeState::draining : !lost) {
+    if (!lost && (!draining || info->state != NodeState::draining)) {
       running->cluster().change(change, [node](const Result<Unheard>& changed) {
         if (!changed) log::info("removing node {}: {}", node, changed.error().detail);
       });
@@ -93,10 +143,11 @@ void Nemesis::declare_former_disks_lost() {
     }
   }
   for (const NodeId node : std::exchange(awaited_, awaited)) {
-    if (!awaited.contains(node) || bed_.node(node) == nullptr || bed_.host(node).paused()) continue;
+    const NodeId via = contains(bed_.nodes(), node) ? node : random_.pick(bed_.nodes());
+    if (!awaited.contains(node) || bed_.node(via) == nullptr || bed_.host(via).paused()) continue;
     log::info("declaring the former disks of node {} lost", node);
     ++counts_["operator.former_disks_declared"];
-    bed_.node(node)->cluster().change(DeclareLost{node}, [](const Result<Unheard>& changed) {
+    bed_.node(via)->cluster().change(DeclareLost{node}, [](const Result<Unheard>& changed) {
       if (!changed) log::info("  refused: {}", changed.error().detail);
     });
   }

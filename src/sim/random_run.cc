@@ -22,6 +22,7 @@ Shape random_shape(fake::Random random) {
               .replicas = draw({3, 3, 3, 3, 3, 5}),
               .zones = draw({1, 1, 3})};
   shape.nodes = std::max(5U, shape.gateways + shape.replicas + draw({0, 1, 1, 2, 3}));
+  if (shape.gateways == 0 && random.chance(0.1)) shape.founders = draw({1, 1, 2});
   if (random.chance(0.01)) {  // Large enough for relayed sweeps and for nodes that only coordinate.
     shape.nodes = 36;
     shape.partitions = 24;
@@ -41,7 +42,7 @@ class RandomRun {
     shrink_limits(world_.limits(), random_);
     world_.limits().default_budget.call_bytes *= 1 + shape.partitions / 9;  // Each host sends its own words.
     const Counts probes_before = probe_counts();
-    if (random_.chance(0.15)) interrupt_formation();
+    if (random_.chance(0.15) && shape.founders == 0) interrupt_formation();
     if (random_.chance(0.25)) stage_.writers.flatten();
     if (stage_.set_up() && suffer() && recover() && audit() && survive_black_out()) audit();
     if (verbose && !clean()) bed_.log_state();

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/contains.h"
+
 namespace th::sim {
 namespace {
 
@@ -47,16 +49,20 @@ Testbed::Testbed(std::uint64_t seed, Shape shape) : shape_(shape), world_(seed) 
   while (ids_.size() < shape.nodes) add_node();
 }
 
-Formation Testbed::formation() const { return {shape_.nodes, shape_.partitions, shape_.replicas, sha256(kAdminToken)}; }
+Formation Testbed::formation() const {
+  return {shape_.founders != 0 ? shape_.founders : shape_.nodes, shape_.partitions, shape_.replicas,
+          sha256(kAdminToken)};
+}
 
 bool Testbed::form() {
-  for (const NodeId id : ids_) TH_CHECK(start(id));
+  for (const NodeId id : std::span(ids_).first(formation().nodes)) TH_CHECK(start(id));
   Result<> formed;
   for (int attempt = 0; attempt < 20; ++attempt) {
     world_.run_for(100ms);
     formed = world_.await<Result<>>([&](auto done) { node(ids_.front())->cluster().form(formation(), done); });
     if (formed) break;
   }
+  for (const NodeId id : ids_) TH_CHECK(start(id));
   if (!formed) {
     verdict_.violate("progress", "the cluster did not form: {}", formed.error().detail);
   } else if (!run_until_healthy(30s)) {
@@ -221,6 +227,20 @@ std::optional<std::string> Testbed::ailment(GroupId group) {
     if (!status || !status->caught_up || !status->awaited.empty() || status->members != led.members) {
       return fmt::format("has not caught up on node {}", voter.node);
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<GroupId> Testbed::group_short_of_a_disk(const std::set<NodeId>& trusted) {
+  const auto on_its_disk = [&](const Member& voter) {
+    if (!contains(ids_, voter.node)) return false;
+    return node(voter.node) == nullptr || trusted.contains(voter.node) || node(voter.node)->replicas().self() == voter;
+  };
+  for (GroupId group; group.value < group_count(); group = group.next()) {
+    const NodeId first = leader(group);
+    if (!first) continue;
+    const Membership members = node(first)->replicas().status(group).value().members;
+    if (std::ranges::count_if(members.voters, on_its_disk) < shape_.replicas) return group;
   }
   return std::nullopt;
 }

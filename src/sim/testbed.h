@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "fake/world.h"
 #include "node/node.h"
@@ -15,6 +16,7 @@ struct Shape {
   std::uint32_t partitions = 4;
   std::uint32_t replicas = 3;
   std::uint32_t zones = 1;
+  std::uint32_t founders = 0;  // If not zero, only so many form the cluster, and the others join it.
 };
 
 // What a client gets: nothing if the connection broke or it gave up.
@@ -70,6 +72,9 @@ class Testbed {
   std::uint32_t group_count() const { return kFirstPartitionGroup + shape_.partitions; }
   // Nothing if every node is ready and every group has all its voters, on their present disks and caught up.
   std::optional<std::string> ailment();
+  // A group with fewer than `replicas` voters on disks that still exist. Those of the `trusted` nodes count as
+  // existing.
+  std::optional<GroupId> group_short_of_a_disk(const std::set<NodeId>& trusted);
   bool run_until_healthy(Duration patience);
   // Logs each node's catalog, and what each replica of an ailing or moving group says of itself.
   void log_state();
