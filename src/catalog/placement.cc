@@ -197,11 +197,20 @@ Moves moves_to_take_back(const Catalog& catalog, const Moves& voters) {
   for (const auto& [group, present] : voters) {
     if (!catalog.moving.contains(group)) continue;
     const Nodes& placed = catalog.placement[group.value];
-    Nodes members = placed;
-    std::erase_if(members, [&](NodeId id) { return !contains(present, id) && is_dead_end(catalog, group, id); });
-    if (members == placed) continue;
     Nodes leaving = without(present, placed);
-    std::ranges::sort(leaving, {}, [&](NodeId id) { return std::pair(!catalog.nodes.at(id).up(), id); });
+    // The report may be older than the move's end. Between two draining nodes, each take-back would so cause the next.
+    const bool may_stay = std::ranges::any_of(leaving, [&](NodeId id) { return !is_dead_end(catalog, group, id); });
+    const auto is_given_up = [&](NodeId id) {
+      const NodeInfo& node = catalog.nodes.at(id);
+      const bool can_arrive = node.up() && node.has_room(kind_of(group));
+      return !contains(present, id) && is_dead_end(catalog, group, id) && (may_stay || !can_arrive);
+    };
+    Nodes members = placed;
+    std::erase_if(members, is_given_up);
+    if (members == placed) continue;
+    std::ranges::sort(leaving, {}, [&](NodeId id) {
+      return std::tuple(!catalog.nodes.at(id).up(), is_dead_end(catalog, group, id), id);
+    });
     leaving.resize(std::min(leaving.size(), placed.size() - members.size()));
     members.insert(members.end(), leaving.begin(), leaving.end());
     moves[group] = std::move(members);

@@ -27,7 +27,8 @@ Moves next_moves(const Catalog& catalog, const Placement& target, const std::vec
                  std::size_t most_per_node, const std::map<NodeId, std::size_t>& room = {});
 
 // Gives up the moves to nodes that are dead, draining or full, and keeps in their place the voters that were to leave.
-// `voters` has those of moving groups, as their leaders report them. A move that is only slow goes on.
+// `voters` has those of moving groups, as their leaders report them. A move that is only slow goes on, and so does one
+// to a running node that is draining, if no better node would take its place.
 Moves moves_to_take_back(const Catalog& catalog, const Moves& voters);
 
 // Whether some group is on the move and has the nodes that it needs to arrive.
