@@ -9,7 +9,7 @@ So the first entry does more than mark the change: it takes away what the change
 
 | Change | After the first entry | Before the second is proposed |
 |---|---|---|
-| A drop, or a shorter retention | nodes refuse the table's writes | a sweep has told the nodes |
+| A drop, or a shorter retention | nodes refuse the table's writes, at the door and as leaders | a sweep has told the nodes, among them half of each partition's |
 | A deploy, rollback or removal of a live service | a coordinator reads a fresh catalog for each call of it | every result group has the first entry as its floor |
 
 A late first entry does no harm. A late second entry finds that no row was acknowledged, and no call ran on an old copy, since the

@@ -12,8 +12,12 @@ vanished when a follower returned.
 **Fix:** A drop or a shorter retention takes two entries. The first closes the table to writes. The second is proposed only after
 the nodes have heard of the first, and within the deadline ([the design](../catalog-changes.md)).
 
-**Test:** `LateChanges.ADropErasesNoTableThatTookWritesAfterItsDeadline`,
+**Test:** `LateChanges.*`,
 `Switching.ATableTakesNoWritesWhileItsDropMayStillCommit`.
 
 **Cost:** One more commit and sweep for such a change. The table's writes get `503` meanwhile, and for up to 20 s if the asking
 node dies. Catalog format 4.
+A table cannot be dropped while some partition has most of its nodes out of reach.
+
+**What is left:** By reading, a node that missed the announcement could still have a write acknowledged, if it also leads the
+partition, and the second entry stays uncommitted past the deadline. Such a node asks for the catalog within seconds of reaching any other.

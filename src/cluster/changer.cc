@@ -11,6 +11,7 @@ namespace th::cluster {
 namespace {
 
 constexpr Duration kPollGap = 20ms;
+constexpr Duration kAnnounceGap = 200ms;
 constexpr Duration kLeastFloorTime = 1s;
 
 const std::string* table_of(const CatalogChange& change) {
@@ -27,6 +28,20 @@ bool affects_calls(const CatalogChange& change) {
 bool affects_rights(const CatalogChange& change) {
   return std::holds_alternative<PutPrincipal>(change) || std::holds_alternative<RemovePrincipal>(change) ||
          std::holds_alternative<RevokeToken>(change);
+}
+
+// Whether the nodes that have not heard of an announcement could commit in some partition by themselves.
+bool may_write_unawares(const Catalog& catalog, const Unheard& unheard) {
+  const auto hold_most_of = [&](const std::vector<NodeId>& nodes) {
+    return 2 * std::ranges::count_if(nodes, [&](NodeId id) { return contains(unheard, id); }) > std::ssize(nodes);
+  };
+  for (PartitionId id; id.value < catalog.partitions; id = id.next()) {
+    const auto move = catalog.moving.find(group_of(id));
+    if (hold_most_of(catalog.placement[group_of(id).value]) ||
+        (move != catalog.moving.end() && hold_most_of(move->second)))
+      return true;
+  }
+  return false;
 }
 
 // A version that holds all that the change, or an earlier try of it, took away. Zero if it took nothing.
@@ -118,22 +133,32 @@ void Changer::commit(JobPtr job) {
   });
 }
 
-// A node that has not heard of a switch may still coordinate calls, so for a service the result groups must know too.
+// A node that has not heard may still take writes or coordinate calls, so the partitions or the result groups must
+// know.
 void Changer::announce(JobPtr job) {
   const Duration timeout = time_left(*job);
   refresher_.refresh(timeout, [this, job = std::move(job)](Result<> refreshed) mutable {
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
-    sweeper_.spread(
-        context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& /*unheard*/) mutable {
-          if (table_of(job->change) != nullptr) return commit(std::move(job));
-          const Duration left = time_left(*job);
-          raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
-            if (missed == 0) return commit(std::move(job));
-            job->done(fail(Code::unavailable, "not_everywhere",
-                           "the change was not made, as {} of {} result groups did not answer; send it again", missed,
-                           kResultGroups));
-          });
-        });
+    sweeper_.spread(context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& unheard) mutable {
+      if (table_of(job->change) != nullptr) {
+        if (!may_write_unawares(*context_.catalog, unheard)) return commit(std::move(job));
+        if (time_left(*job) > 0ms) {
+          context_.env.loop.start_timer(kAnnounceGap,
+                                        [this, job = std::move(job)]() mutable { announce(std::move(job)); });
+          return;
+        }
+        return job->done(fail(Code::unavailable, "not_everywhere",
+                              "the change was not made, as the nodes [{}] did not answer; send it again",
+                              fmt::join(unheard, ", ")));
+      }
+      const Duration left = time_left(*job);
+      raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
+        if (missed == 0) return commit(std::move(job));
+        job->done(fail(Code::unavailable, "not_everywhere",
+                       "the change was not made, as {} of {} result groups did not answer; send it again", missed,
+                       kResultGroups));
+      });
+    });
   });
 }
 

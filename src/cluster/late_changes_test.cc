@@ -1,4 +1,5 @@
 #include "cluster/testing/test_bed.h"
+#include "partition/commands.h"
 
 namespace th::cluster {
 namespace {
@@ -35,6 +36,40 @@ TEST(LateChanges, ADropErasesNoTableThatTookWritesAfterItsDeadline) {
     EXPECT_FALSE(bed.catalog().is_closing("t")) << moment;
   }
   EXPECT_GT(refused, 5);
+}
+
+TEST(LateChanges, NoDropIsRecordedWhileNodesThatAreCutOffCanWriteByThemselves) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(12, 24));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+  const Placement placement = bed.catalog().placement;
+  const std::vector<NodeId>& apart =
+      *std::ranges::find_if(placement.rbegin(), placement.rend(), [&](const auto& group) {
+        return std::ranges::find_first_of(group, placement[kCatalogGroup.value]) == group.end();
+      });
+  for (const NodeId id : apart) {
+    for (const std::uint32_t other : bed.running()) {
+      if (!contains(apart, NodeId(other))) bed.world.net().cut(id, NodeId(other));
+    }
+  }
+  EXPECT_FALSE(bed.change(bed.leader_of(kCatalogGroup), RemoveTable{"t"}));
+  bed.world.net().heal();
+  ASSERT_TRUE(bed.settle());
+  EXPECT_TRUE(bed.catalog().tables.contains("t"));
+}
+
+TEST(LateChanges, ALeaderRefusesTheWritesOfANodeThatMissedTheAnnouncement) {
+  TestBed bed;
+  bed.gateways = {4, 5};
+  ASSERT_TRUE(bed.start(5, 1));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+  const Proposal write{group_of(PartitionId(0)), encode(PartitionCommand(WriteRows{.table = TableId(1)}))};
+  ASSERT_TRUE(bed.submit(5, {write})[0]);
+  bed.cluster(4).change(RemoveTable{"t"}, [](const Result<Unheard>& /*outcome*/) {});
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.catalog(4).is_closing("t"); }));
+  bed.host(4).crash();
+  bed.world.run_for(2s);
+  EXPECT_FALSE(bed.submit(5, {write})[0]);
 }
 
 TEST(LateChanges, ATableOpensAgainIfTheNodeThatWasDroppingItDies) {
