@@ -144,8 +144,12 @@ def test_a_replaced_machine_that_boots_again_is_the_one_that_stops(yard):
     yard.start(4, node=2)
     eventually(lambda: yard.status()["nodes"][1]["address"] == yard.peer(4), "the successor to join")
     yard.await_well()
-    yard.start(2)
-    yard.await_stop_of(2, rightful=4)
+    for _ in range(4):  # It is a race, so the machine boots several times from the folder that it had.
+        shutil.copytree(yard.folder / "machine-2", yard.folder / "kept")
+        yard.start(2)
+        yard.await_stop_of(2, rightful=4)
+        shutil.rmtree(yard.folder / "machine-2")
+        (yard.folder / "kept").rename(yard.folder / "machine-2")
 
 
 @pytest.mark.parametrize("with_folder", [False, True])

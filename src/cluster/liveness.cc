@@ -22,7 +22,7 @@ constexpr unsigned kSlowScore = 30;
 constexpr std::int64_t kTimesTheMedian = 8;
 constexpr std::size_t kNodesPerSlowNode = 10;
 
-std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::*field) {
+std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* field) {
   std::vector<std::int64_t> values;
   for (const Beat& beat : beats) values.push_back(beat.*field);
   std::ranges::sort(values);
@@ -77,7 +77,7 @@ void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
   // Judged apart, because a sweeper that stalls makes everyone's trip look long.
-  const auto bar_for = [&](std::int64_t Beat::*field) {
+  const auto bar_for = [&](std::int64_t Beat::* field) {
     return std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, field));
   };
   const std::int64_t lag_bar_us = bar_for(&Beat::lag_us);

@@ -26,7 +26,7 @@ class Expiry : public testing::Test {
     for (PartitionId id; id.value < kPartitions; id = id.next()) {
       const auto machine = bed.replicas(bed.leader_of(group_of(id))).machine(group_of(id));
       const Bytes& last = static_cast<EchoMachine&>(*machine).commands.back();
-      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before, began_us + Duration(45s).count());
+      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before, began_us + (bed.world.elapsed() - 15s).count());
     }
   }
 
@@ -42,8 +42,16 @@ TEST_F(Expiry, GoesOnWhereTheClockIsBehind) {
 
 TEST_F(Expiry, GoesOnWhereTheCatalogsLeaderIsCutOff) {
   bed.world.run_for(3s);
-  bed.world.net().cut(NodeId(bed.leader_of(kCatalogGroup)), NodeId(other));
+  const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+  // If they shared a group, the cut could move its leadership away.
+  const auto shared = [&](const std::vector<NodeId>& nodes) {
+    return contains(nodes, NodeId(leader)) && contains(nodes, NodeId(other));
+  };
+  for (other = 1; std::ranges::any_of(bed.catalog().placement, shared);) ++other;
+  bed.world.net().cut(NodeId(leader), NodeId(other));
   expect_expiry_to_go_on();
+  EXPECT_GT(bed.led_by(other), 0);
+  EXPECT_EQ(bed.leader_of(kCatalogGroup), leader);
 }
 
 }  // namespace
