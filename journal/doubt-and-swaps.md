@@ -48,4 +48,16 @@ The survivors hold all that was committed if they are half of the seats. If they
 
 - A node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
 - Rule 8 misses other forks if the leader's log has been cut past them, if both sides used the same terms, or if the replica has restarted and has yet to learn that those entries were committed.
+- An only voter whose folder runs on another machine, and then again on the first without a reboot, has no peer to refuse it, as before. That now includes the survivor of a rescue, until the group has a second voter.
 - A floor may name an uncommitted entry of one voter. If that voter dies just after a reboot of all, the group waits for `declare-lost`. The others cannot tell this from an entry that one of them acknowledged and forgot.
+
+## What the checks found
+
+The explorer (`src/raft/explorer_test.cc`) ran about ten million schedules over the forms of this design, with three and five replicas, groups that grow, and rescues. It found two holes that the argument had missed,
+both in groups with an even number of voters: [a commit could rest on a voter that had not heard of its promotion](bugs/commit-rests-on-unaware-voter.md), and [an absent voter never voted](bugs/absent-voter-blocks-election.md).
+The first came once in five million schedules, so run millions after any change here. The wide churn found [a flap in the planner](bugs/move-between-draining-nodes-flaps.md).
+
+The first form let the one survivor of a rescue count as a whole group, so that other copies were deleted. A group is now whole only with as many voters as the catalog gives it.
+
+We tried on paper to spare a reboot the wait for a holder that a committed configuration has dropped. The group may have moved back to it, so it is awaited until the catalog drops it too.
+`Move.AReplicaInDoubtLearnsOfNewVotersFromOneThatCalls` moves a group without telling the catalog, and so now gives the replica an empty directory.
