@@ -1,6 +1,6 @@
 # A drop that got 503 took effect after its deadline, and erased rows acknowledged since
 
-**Status:** Fixed.
+**Status:** Fixed in part.
 
 **Found by:** the `known` and `promises` testers, at b4b186c.
 
@@ -19,5 +19,7 @@ the nodes have heard of the first, and within the deadline ([the design](../cata
 node dies. Catalog format 4.
 A table cannot be dropped while some partition has most of its nodes out of reach.
 
-**What is left:** By reading, a node that missed the announcement could still have a write acknowledged, if it also leads the
-partition, and the second entry stays uncommitted past the deadline. Such a node asks for the catalog within seconds of reaching any other.
+**What is left:** A node that leads a partition but gets no catalog by any way still acknowledges writes. They are erased if the catalog also
+loses its majority just as the second entry is logged. It was shown only in the simulator, by dropping that node's sweeps and fetches while its
+other messages pass: `LateChanges.ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases`, expected to fail. The cure is to close the
+table in each partition's log before the second entry. That was not tried.

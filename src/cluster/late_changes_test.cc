@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "cluster/protocol.h"
 #include "cluster/testing/test_bed.h"
 #include "partition/commands.h"
 
@@ -70,6 +73,36 @@ TEST(LateChanges, ALeaderRefusesTheWritesOfANodeThatMissedTheAnnouncement) {
   bed.host(4).crash();
   bed.world.run_for(2s);
   EXPECT_FALSE(bed.submit(5, {write})[0]);
+}
+
+// Expected to fail: see journal/bugs/late-drop-erases-later-rows.md.
+TEST(LateChanges, ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases) {
+  TestBed bed;
+  bed.gateways = {7};
+  ASSERT_TRUE(bed.start(7, 6));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+  const std::vector<NodeId> voters = bed.catalog().placement[kCatalogGroup.value];
+  GroupId group = group_of(PartitionId(0));
+  while (contains(voters, NodeId(bed.leader_of(group)))) group = group.next();
+  const NodeId dark(bed.leader_of(group));
+  bed.world.net().intercept([&](const fake::Packet& packet) {
+    const auto is = [&](MessageKind kind) { return packet.kind() == kind.number; };
+    const bool second_entry = packet.from == NodeId(7) && is(Propose::kKind) && bed.catalog(7).is_closing("t");
+    for (std::size_t i = 0; second_entry && i < voters.size(); ++i)
+      bed.world.net().cut(voters[i], voters[(i + 1) % voters.size()]);
+    const bool brings_catalog =
+        (packet.to == dark && is(Sweep::kKind)) || (packet.from == dark && is(FetchCatalog::kKind));
+    return brings_catalog ? fake::Verdict::drop : fake::Verdict::deliver;
+  });
+  ASSERT_FALSE(bed.change(7, RemoveTable{"t"}));
+  const bool acknowledged =
+      bed.submit(dark.value, {{group, encode(PartitionCommand(WriteRows{.table = TableId(1)}))}})[0].has_value();
+  bed.world.net().intercept(nullptr);
+  bed.world.net().heal(voters[0], voters[1]);
+  bed.world.run_for(3s);
+  bed.world.net().heal();
+  ASSERT_TRUE(bed.settle());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!acknowledged || bed.catalog().tables.contains("t")), "acknowledged");
 }
 
 TEST(LateChanges, ATableOpensAgainIfTheNodeThatWasDroppingItDies) {

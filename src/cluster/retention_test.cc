@@ -26,7 +26,8 @@ class Expiry : public testing::Test {
     for (PartitionId id; id.value < kPartitions; id = id.next()) {
       const auto machine = bed.replicas(bed.leader_of(group_of(id))).machine(group_of(id));
       const Bytes& last = static_cast<EchoMachine&>(*machine).commands.back();
-      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before, began_us + (bed.world.elapsed() - 15s).count());
+      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before,
+                began_us + (bed.world.elapsed() - 15s).count());
     }
   }
 
