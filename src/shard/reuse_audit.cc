@@ -218,7 +218,7 @@ void ReuseAudit::learn(Record& record, const StageFinding& finding) {
     record.slip = printable_guest_text(*finding.slip);
     TH_PROBE("reuse_audit.difference");
     differences_.Increment();
-    return log::warn("a stage now runs without shortcuts: {}", record.slip);
+    return log::warn("a stage now runs without shortcuts: {}{}", record.slip, printable_guest_text(finding.quote));
   }
   if (record.trust != Trust::on_trial || finding.rows == 0) return;
   if (record.trial_samples.insert(finding.fingerprint).second) record.trial_rows += finding.rows;

@@ -85,7 +85,7 @@ class Check {
   // For an error that the plain run did not have.
   Result<> judge(const Error& error, std::string_view how) {
     if (error.code == Code::failed) {
-      note_slip(fmt::format("fails when {}: {}", how, error.detail));
+      note_slip(fmt::format("fails when {}", how), ": " + error.detail);
     } else if (error.code == Code::budget) {
       finding_.rows = 0;
     } else if (!finding_.slip) {
@@ -94,9 +94,10 @@ class Check {
     return {};
   }
 
-  void note_slip(std::string_view what) {
+  void note_slip(std::string_view what, std::string quote = {}) {
     if (finding_.slip) return;
     finding_ = {fmt::format("{} sets {}, but {}", stage_.name, stage_.additive ? "additive" : "combine", what)};
+    finding_.quote = std::move(quote);
   }
 
   const RowSample& sample_;

@@ -13,6 +13,8 @@ struct StageFinding {
   // one of the ways ran into a cap.
   std::uint64_t rows = 0;
   std::uint64_t fingerprint = 0;  // Of their result, to tell a repeat from new evidence.
+  // The failure that the slip speaks of, after a colon. It may quote rows, so it is only for those who can read them.
+  std::string quote;
 };
 
 // Tests what a stage promises with `combine` and `additive`. It runs the function plainly, with a fresh instance for

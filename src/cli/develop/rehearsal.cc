@@ -103,7 +103,8 @@ Result<> Rehearsal::check_shortcuts(const BoundPlan& plan, const Job& job, std::
       RowSample::take(*scope_.program, job, plan.targets, shards, SIZE_MAX, [](const RowSample&) { return false; }));
   const StageFinding finding = TH_TRY(check_stage(sample, [this] { return limits_.longest_deadline; }));
   const abi::Stage& stage = sample.stage();
-  if (finding.slip) return fail(Code::failed, stage.additive ? "not_additive" : "cannot_combine", "{}", *finding.slip);
+  if (finding.slip)
+    return fail(Code::failed, stage.additive ? "not_additive" : "cannot_combine", "{}{}", *finding.slip, finding.quote);
   if (finding.rows == 0) {
     fmt::print(stderr, "  these rows do not show whether it may set {}\n", stage.additive ? "additive" : "combine");
   }
