@@ -8,6 +8,7 @@
 #include <array>
 #include <csignal>
 
+#include "base/contains.h"
 #include "base/log.h"
 #include "os/child_process.h"
 #include "os/posix_files.h"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kDiagnosticBytes = 2_KiB;
 constexpr int kPollMs = 50;
+constexpr Duration kLongestLook = 500ms;
 constexpr int kModuleRefused = 1;  // The tool's exit status.
 
 // The child inherits no descriptor, signal setting or secret.
@@ -31,6 +33,16 @@ Result<pid_t> spawn(std::vector<std::string> command, const fs::path& folder, in
                                           .environment = std::move(environment),
                                           .detached = true,
                                           .default_signals = true});
+}
+
+// Another node may well compile the module, or this one later.
+std::unexpected<Error> cannot_compile(std::string_view cause) {
+  return fail(Code::unavailable, "compile_failed", "this node cannot compile the module now: {}", cause);
+}
+
+// Any other signal comes from outside, as when the machine runs out of memory.
+bool hit_its_limits(int status) {
+  return WIFSIGNALED(status) && contains(std::array{SIGSEGV, SIGABRT, SIGBUS, SIGXCPU, SIGXFSZ}, WTERMSIG(status));
 }
 
 std::string last_line(std::string_view text) {
@@ -55,9 +67,12 @@ Result<Bytes> ProcessCompiler::compile(std::string_view wasm) {
   const fs::path folder = scratch_ / std::to_string(++compiles_);
   std::error_code error;
   fs::create_directories(folder, error);
-  if (error) return system_failure("create", folder, error.value());
+  if (!error) fs::permissions(scratch_, fs::perms::owner_all, error);
+  if (error) return cannot_compile(error.message());
   Result<Bytes> native = compile_in(folder, wasm);
   fs::remove_all(folder, error);
+  if (!native && native.error().code != Code::bad_request && !native.error().retryable())
+    return cannot_compile(native.error().detail);
   return native;
 }
 
@@ -82,19 +97,23 @@ Result<Bytes> ProcessCompiler::compile_in(const fs::path& folder, std::string_vi
     return fail(Code::bad_request, "bad_module", "{}", last_line(*said));
   }
   log::warn("the compiler ended with status {}: {}", status, *said);
-  if (WIFSIGNALED(status) || said->contains("out of memory") || said->contains("bad_alloc")) {
+  if (hit_its_limits(status) || said->contains("out of memory") || said->contains("bad_alloc")) {
     return fail(Code::bad_request, "compile_limit", "the module is too large or too deeply nested to compile in {} MiB",
                 limits_.compile_memory_bytes / 1_MiB);
   }
-  return fail(Code::failed, "compile_failed", "the node cannot compile the module: {}", last_line(*said));
+  return cannot_compile(WIFSIGNALED(status) ? "the compiler was killed" : last_line(*said));
 }
 
 // Returns the end of what the child wrote.
 Result<std::string> ProcessCompiler::read_until_exit(int pipe) const {
-  const auto deadline = std::chrono::steady_clock::now() + limits_.compile_timeout;
+  auto looked = std::chrono::steady_clock::now();
+  std::chrono::nanoseconds spent{};
   std::string said;
   while (!stopped_) {
-    if (std::chrono::steady_clock::now() >= deadline) {
+    // A pause of the node or the machine is not the module's doing.
+    const auto before = std::exchange(looked, std::chrono::steady_clock::now());
+    spent += std::min<std::chrono::nanoseconds>(looked - before, kLongestLook);
+    if (spent >= limits_.compile_timeout) {
       return fail(Code::bad_request, "compile_limit", "the module did not compile within {} ms",
                   limits_.compile_timeout / 1ms);
     }

@@ -18,6 +18,7 @@
 #include "os/process_monitor.h"
 #include "os/rocks_store.h"
 #include "os/secret.h"
+#include "os/stop_watchdog.h"
 #include "os/time_zones.h"
 
 namespace th {
@@ -139,10 +140,11 @@ class Runtime {
  private:
   void stop() {
     log::info("stopping");
-    loop_.start_timer(kLongestStop, [this] { loop_.stop(); });
+    watchdog_.start(kLongestStop);
     node_->prepare_to_stop([this] { loop_.stop(); });
   }
 
+  StopWatchdog watchdog_;  // It outlasts the threads that it waits for.
   EventLoop& loop_;
   std::array<Listener*, 2> listeners_;
   Metrics metrics_;
