@@ -153,7 +153,7 @@ def test_a_node_that_was_away_lists_the_tokens_made_meanwhile(start_cluster):
         assert made["id"] in str(answer().ok())
 
 
-def test_a_node_with_a_lease_lists_what_it_last_heard_while_the_catalog_is_silent(start_cluster):
+def test_a_node_with_a_lease_gives_its_state_but_no_list_while_the_catalog_is_silent(start_cluster):
     cluster = start_cluster(nodes=5)
     keepers = cluster.status()["catalog"]["replicas"]
     other = next(node for node in cluster.ids if node not in keepers)
@@ -162,9 +162,10 @@ def test_a_node_with_a_lease_lists_what_it_last_heard_while_the_catalog_is_silen
     for node in keepers:
         cluster.pause(node)
     listing = cluster.request("GET", "/v1/principals", node=other)
+    state = cluster.request("GET", "/v1/cluster", node=other)
     for node in keepers:
         cluster.resume(node)
-    assert made["id"] in str(listing.ok())
+    assert (listing.status, state.status) == (503, 200)
 
 
 def test_no_retry_undoes_a_rollback_and_no_repeated_deploy_hides_its_target(cluster, ledger, tmp_path):

@@ -4,9 +4,11 @@
 namespace th {
 namespace {
 
+constexpr std::size_t kMostListedNames = 1000;
+
 struct RightList {
   const char* name;
-  std::vector<std::string> Rights::* subjects;
+  std::vector<std::string> Rights::*subjects;
 };
 constexpr std::array<RightList, 4> kRightLists{
     {{"call", &Rights::call}, {"write", &Rights::write}, {"read", &Rights::read}, {"deploy", &Rights::deploy}}};
@@ -21,6 +23,8 @@ Result<Rights> parse_rights(std::string_view text) {
     if (!list.is_array() || !std::ranges::all_of(list, &Json::is_string)) {
       return fail(Code::bad_request, "bad_field", "{} must be a list of names", name);
     }
+    if (list.size() > kMostListedNames)
+      return fail(Code::bad_request, "bad_field", "{} may list at most {} names", name, kMostListedNames);
     rights.*subjects = list.get<std::vector<std::string>>();
     for (const std::string& subject : rights.*subjects) {
       if (subject != "*") TH_TRY(check_name(subject));

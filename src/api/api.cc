@@ -10,7 +10,9 @@ namespace th {
 namespace {
 
 constexpr Duration kRefreshTimeout = 500ms;
+constexpr Duration kRefreshTimeoutForLists = 2s;
 constexpr Duration kRefreshTimeoutForChanges = 5s;
+constexpr std::uint64_t kIgnoredBodyBytes = 16_KiB;
 
 struct Match {
   const Endpoint* endpoint = nullptr;
@@ -57,9 +59,13 @@ Result<> check_nothing_ignored(const Exchange& exchange, const Endpoint& endpoin
   return {};
 }
 
+std::uint64_t most_body_bytes(const Endpoint& endpoint, const Limits& limits) {
+  return endpoint.method == "GET" || endpoint.method == "DELETE" ? kIgnoredBodyBytes : limits.*endpoint.body_limit;
+}
+
 Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Limits& limits) {
-  if (size_bytes <= limits.*endpoint.body_limit) return {};
-  return fail(Code::too_large, "body_bytes", "the body may have {} bytes", limits.*endpoint.body_limit);
+  if (size_bytes <= most_body_bytes(endpoint, limits)) return {};
+  return fail(Code::too_large, "body_bytes", "the body may have {} bytes", most_body_bytes(endpoint, limits));
 }
 
 // This comes before the token is looked at, since the backup's principals arrive last.
@@ -74,11 +80,18 @@ Result<> check_open(const Endpoint& endpoint, const Catalog& catalog) {
 // The token or right may be newer than this node's copy of the catalog.
 bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_token" || refusal.code == Code::forbidden; }
 
-// What such a request does would outlast a revocation that this node has missed. It needs the catalog's leader anyway.
-bool needs_fresh_rights(const Endpoint& endpoint) {
-  return endpoint.method != "GET" &&
-         (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
-          endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node || endpoint.handler == purge_table);
+// For a request that must not be served from a copy that may be behind, how long it waits for the catalog's leader.
+// Other requests carry what they took from the copy to the partitions or result groups, which refuse it if it is old.
+std::optional<Duration> wait_for_fresh_catalog(const Endpoint& endpoint) {
+  // People and commands act on these lists: which version to go back to, which tokens to revoke.
+  if (contains(std::array{list_tables, get_table, list_services, get_service, list_principals}, endpoint.handler))
+    return kRefreshTimeoutForLists;
+  // What these do would outlast a revocation that this node has missed. They need the catalog's leader anyway.
+  if (endpoint.method != "GET" &&
+      (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
+       endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node || endpoint.handler == purge_table))
+    return kRefreshTimeoutForChanges;
+  return std::nullopt;
 }
 
 // An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
@@ -87,11 +100,13 @@ bool needs_lease(const Endpoint& endpoint) {
          !contains(std::array{get_cluster, get_metrics}, endpoint.handler);
 }
 
-// People and commands act on these lists: which version to go back to, which tokens to revoke. A loss is announced
-// before it is committed, so its key is looked up in the copy.
-bool prefers_fresh_catalog(const Endpoint& endpoint) {
-  return contains(std::array{list_tables, get_table, list_services, get_service, list_principals, lose_node},
-                  endpoint.handler);
+// A deadline that is no number is refused by the handler.
+std::optional<Instant> due_time(const Exchange& exchange, const Endpoint& endpoint, const Limits& limits) {
+  std::optional<Duration> allowed = exchange.deadline(limits).value_or(std::nullopt);
+  if (!allowed && endpoint.handler == call_service) allowed = limits.default_deadline;
+  const bool takes_deadline = contains(std::array{Need::call, Need::write, Need::read}, endpoint.need);
+  if (!allowed || !takes_deadline) return std::nullopt;
+  return *exchange.request.arrived + *allowed;
 }
 
 bool lacks_access(const Error& refusal) {
@@ -136,22 +151,28 @@ HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
   return refusal;
 }
 
-std::optional<HttpResponse> Api::screen(const HttpRequest& head) {
+void Api::screen(HttpRequest head, Fn<void(Screened)> done) {
+  screen(std::move(head), Copy::unchecked, std::move(done));
+}
+
+void Api::screen(HttpRequest head, Copy copy, Fn<void(Screened)> done) {
+  ApiParts& parts = parts_->shared;
   const auto found = match(head);
-  if (!found) return found.error();
+  if (!found) return done(std::unexpected(found.error()));
   const Result<> allowed = [&]() -> Result<> {
-    TH_TRY(check_open(*found->endpoint, *parts_->shared.cluster.catalog()));
-    TH_TRY(parts_->access.authorize(parts_->shared.cluster.catalog(), head, found->endpoint->need, found->subject()));
+    TH_TRY(check_open(*found->endpoint, *parts.cluster.catalog()));
+    TH_TRY(parts_->access.authorize(parts.cluster.catalog(), head, found->endpoint->need, found->subject()));
     const auto size_bytes = parse_count(head.header("content-length").value_or("0"), "Content-Length");
-    return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts_->shared.env.limits);
+    return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts.env.limits);
   }();
-  if (allowed) return std::nullopt;
-  // There is no waiting for a fresh catalog here, with the body on its way.
-  if (may_be_stale(allowed.error()) && !parts_->shared.cluster.ready()) {
-    return turn_away(head,
-                     {Code::unavailable, "not_ready", "this node is catching up, and cannot check the token yet"});
-  }
-  return turn_away(head, allowed.error());
+  if (allowed) return done(most_body_bytes(*found->endpoint, parts.env.limits));
+  if (copy == Copy::fresh || !may_be_stale(allowed.error()))
+    return done(std::unexpected(turn_away(head, allowed.error())));
+  parts.cluster.refresh(kRefreshTimeout,
+                        [this, head = std::move(head), done = std::move(done)](const Result<>& fresh) mutable {
+                          fresh ? screen(std::move(head), Copy::fresh, std::move(done))
+                                : done(std::unexpected(turn_away(head, fresh.error())));
+                        });
 }
 
 void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
@@ -161,29 +182,49 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
   dispatch({.request = std::move(request), .respond = std::move(respond), .unread = now - arrived}, Copy::unchecked);
 }
 
+template <class Outcome>
+Fn<void(Outcome)> Api::await(Exchange exchange, Fn<void(Exchange, Outcome)> then) {
+  Loop& loop = parts_->shared.env.loop;
+  const std::optional<Instant> due = exchange.due;
+  const auto waiting = std::make_shared<std::optional<Exchange>>(std::move(exchange));
+  auto refuse = [this, waiting] {
+    Exchange overdue = *std::exchange(*waiting, std::nullopt);
+    overdue.respond(turn_away(
+        overdue.request, {Code::unavailable, "no_leader", "the catalog's leader did not answer before the deadline"}));
+  };
+  std::optional<Loop::TimerId> timer;
+  if (due) timer = loop.start_timer(std::max<Duration>(*due - loop.now(), 0us), std::move(refuse));
+  return [&loop, waiting, timer, then = std::move(then)](Outcome outcome) mutable {
+    if (!*waiting) return;
+    if (timer) loop.cancel_timer(*timer);
+    then(*std::exchange(*waiting, std::nullopt), std::move(outcome));
+  };
+}
+
 void Api::retry_when_fresh(Exchange exchange, Duration timeout) {
-  parts_->shared.cluster.refresh(timeout, [this, exchange = std::move(exchange)](Result<> fresh) mutable {
-    fresh ? dispatch(std::move(exchange), Copy::fresh) : exchange.respond(turn_away(exchange.request, fresh.error()));
-  });
+  const auto retry = [this](Exchange waited, const Result<>& fresh) {
+    fresh ? dispatch(std::move(waited), Copy::fresh) : waited.respond(turn_away(waited.request, fresh.error()));
+  };
+  parts_->shared.cluster.refresh(timeout, await<Result<>>(std::move(exchange), retry));
 }
 
 void Api::retry_if_fresh_or_not(Exchange exchange) {
-  parts_->shared.cluster.refresh(kRefreshTimeout,
-                                 [this, exchange = std::move(exchange)](const Result<>& fresh) mutable {
-                                   dispatch(std::move(exchange), fresh ? Copy::fresh : Copy::unconfirmed);
-                                 });
+  const auto retry = [this](Exchange waited, const Result<>& fresh) {
+    dispatch(std::move(waited), fresh ? Copy::fresh : Copy::unconfirmed);
+  };
+  parts_->shared.cluster.refresh(kRefreshTimeout, await<Result<>>(std::move(exchange), retry));
 }
 
 // Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one.
 void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy) {
   if (copy == Copy::unchecked) return retry_if_fresh_or_not(std::move(exchange));
-  auto go_on = [this, exchange = std::move(exchange)](bool consulted) mutable {
-    if (consulted) return dispatch(std::move(exchange), Copy::consulted);
-    exchange.respond(turn_away(exchange.request,
-                               {Code::unavailable, "no_leader",
-                                "this node has no recent word of the catalog's leader, so it cannot tell whether the "
-                                "token has been revoked"}));
-  };
+  auto go_on = await<bool>(std::move(exchange), [this](Exchange waited, bool consulted) {
+    if (consulted) return dispatch(std::move(waited), Copy::consulted);
+    waited.respond(turn_away(waited.request,
+                             {Code::unavailable, "no_leader",
+                              "this node has no recent word of the catalog's leader, so it cannot tell whether the "
+                              "token has been revoked"}));
+  });
   endpoint.handler == lose_node ? parts_->shared.cluster.consult(std::move(go_on))
                                 : parts_->shared.cluster.stand_in(std::move(go_on));
 }
@@ -195,6 +236,7 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   auto found = match(request);
   if (!found) return exchange.respond(std::move(found).error());
   const Endpoint& endpoint = *found->endpoint;
+  exchange.due = due_time(exchange, endpoint, parts.env.limits);
   if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
     return exchange.respond(turn_away(request, open.error()));
 
@@ -204,11 +246,12 @@ void Api::dispatch(Exchange exchange, Copy copy) {
       return retry_when_fresh(std::move(exchange), kRefreshTimeout);
     return exchange.respond(turn_away(request, caller.error()));
   }
-  if (!catalog_is_fresh && needs_fresh_rights(endpoint))
-    return retry_when_fresh(std::move(exchange), kRefreshTimeoutForChanges);
+  if (const std::optional<Duration> wait = wait_for_fresh_catalog(endpoint); wait && !catalog_is_fresh)
+    return retry_when_fresh(std::move(exchange), *wait);
   if (copy < Copy::consulted && !parts.cluster.holds_lease() && needs_lease(endpoint))
     return retry_without_lease(std::move(exchange), endpoint, copy);
-  if (copy == Copy::unchecked && prefers_fresh_catalog(endpoint)) return retry_if_fresh_or_not(std::move(exchange));
+  // A loss is announced before it is committed, so its key is looked up in the copy.
+  if (copy == Copy::unchecked && endpoint.handler == lose_node) return retry_if_fresh_or_not(std::move(exchange));
 
   exchange.parameters = std::move(found->parameters);
   exchange.query = std::move(found->query);

@@ -24,7 +24,7 @@ class Api final : public HttpHandler {
   Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options);
   ~Api() override;
 
-  std::optional<HttpResponse> screen(const HttpRequest& head) override;
+  void screen(HttpRequest head, Fn<void(Screened)> done) override;
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override;
   std::map<std::string, RecentCalls> recent_calls() const;
 
@@ -39,7 +39,11 @@ class Api final : public HttpHandler {
 
   // Makes the refusal of a request that has not reached its handler, and audits it.
   HttpResponse turn_away(const HttpRequest& request, const Error& error);
+  void screen(HttpRequest head, Copy copy, Fn<void(Screened)> done);
   void dispatch(Exchange exchange, Copy copy);
+  // Takes the exchange for a wait, and gives what to call at its end. If the deadline comes first, that refuses it.
+  template <class Outcome>
+  Fn<void(Outcome)> await(Exchange exchange, Fn<void(Exchange, Outcome)> then);
   void retry_when_fresh(Exchange exchange, Duration timeout);
   void retry_if_fresh_or_not(Exchange exchange);
   void retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy);

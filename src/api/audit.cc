@@ -19,6 +19,12 @@ std::string without_tokens(std::string text) {
   return text;
 }
 
+// The query is left out, since it may hold the key of a row.
+std::string method_and_path(const HttpRequest& request) {
+  return without_tokens(request.method + ' ' + request.target.substr(0, request.target.find('?')))
+      .substr(0, kLoggedPathBytes);
+}
+
 // Only the fields named here, since an answer may also hold a token.
 std::string outcome_of(const HttpResponse& response) {
   std::string text = std::to_string(response.status);
@@ -34,22 +40,20 @@ std::string outcome_of(const HttpResponse& response) {
 }  // namespace
 
 bool is_audited(const Endpoint& endpoint) {
-  return endpoint.method != "GET" &&
-         (endpoint.need == Need::admin || endpoint.need == Need::deploy || endpoint.handler == erase_call);
+  return endpoint.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy ||
+                                      endpoint.need == Need::formation_token || endpoint.handler == erase_call);
 }
 
-// The query is left out, since it may hold the key of a row.
 void audit_refusal(const HttpRequest& request, std::string_view principal, const HttpResponse& refusal) {
-  const std::string what = without_tokens(request.method + ' ' + request.target.substr(0, request.target.find('?')));
-  log::info("audit: {} by {}: {}", what.substr(0, kLoggedPathBytes), principal.empty() ? "(unknown)" : principal,
+  log::info("audit: {} by {}: {}", method_and_path(request), principal.empty() ? "(unknown)" : principal,
             outcome_of(refusal));
 }
 
 std::shared_ptr<std::string> audit(const Endpoint& endpoint, Exchange& exchange) {
   const HttpRequest& request = exchange.request;
   if (!is_audited(endpoint)) return nullptr;
-  auto what =
-      std::make_shared<std::string>(fmt::format("{} {} by {}", request.method, request.target, exchange.caller.name));
+  const std::string_view who = endpoint.need == Need::formation_token ? "(the nodes' secret)" : exchange.caller.name;
+  auto what = std::make_shared<std::string>(fmt::format("{} by {}", method_and_path(request), who));
   if (endpoint.handler == put_principal) *what += " to " + request.body.substr(0, kLoggedBodyBytes);
   exchange.respond = [what, respond = std::move(exchange.respond)](HttpResponse response) mutable {
     if (!what->empty()) log::info("audit: {}: {}", without_tokens(*what), outcome_of(response));

@@ -78,7 +78,8 @@ HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
 Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&, const Caller&)) {
   const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
   if (!id) return unknown_call();
-  parts.calls.read(*id, [render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
+  const std::optional<Duration> timeout = TH_TRY(exchange.deadline(parts.env.limits));
+  auto answer = [render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
     const Caller& caller = exchange.caller;
     if (!result)
       return exchange.respond(
@@ -88,7 +89,8 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
     HttpResponse refusal = problem(unknown_call().error());
     audit_refusal(exchange.request, caller.name, refusal);
     exchange.respond(std::move(refusal));
-  });
+  };
+  parts.calls.read(*id, std::move(answer), timeout);
   return {};
 }
 
@@ -98,10 +100,12 @@ void count_call(ApiParts& parts, const std::string& service, const CallOutcome& 
   parts.call_metrics.record(real ? service : "", outcome, took, parts.env.loop.now());
 }
 
-Result<CallRequest> take_call(Exchange& exchange, const Limits& limits) {
+Result<CallRequest> take_call(Exchange& exchange, const Env& env) {
   const auto receipt = exchange.request.header("tallyhost-receipt");
   if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
-  const Duration deadline = TH_TRY(exchange.deadline(limits)).value_or(limits.default_deadline);
+  std::ignore = TH_TRY(exchange.deadline(env.limits));
+  // A call that is overdue already is refused like any other, under its route.
+  const Duration deadline = std::max<Duration>(*exchange.due - env.loop.now(), 1ms);
   std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
   return CallRequest{.service = exchange.parameters[0],
                      .principal = exchange.caller.principal->id,
@@ -122,7 +126,7 @@ std::unexpected<Error> unknown_call() {
 }
 
 Result<> call_service(ApiParts& parts, Exchange& exchange) {
-  Result<CallRequest> call = take_call(exchange, parts.env.limits);
+  Result<CallRequest> call = take_call(exchange, parts.env);
   if (!call) {
     count_unstarted_call(parts, exchange.parameters[0], call.error());
     exchange.respond(refuse_unstarted_call(parts, call.error()));

@@ -49,6 +49,9 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
   counter->Increment();
   if (!outcome.result) return;
 
+  // Calls that were refused before their route was known have no successes of their own to push them out.
+  if (const auto unrouted = routes_.find({service, ""}); unrouted != routes_.end() && !outcome.route.empty())
+    unrouted->second.latest.clear();
   route.latency->Observe(std::chrono::duration<double>(took).count());
   route.rows->Increment(static_cast<double>(outcome.timing.rows));
   route.network_bytes->Increment(static_cast<double>(outcome.timing.network_bytes));

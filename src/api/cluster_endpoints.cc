@@ -31,6 +31,13 @@ Json describe(std::uint32_t id, const GroupReport& group) {
           {"run_us", group.run_us}};
 }
 
+// Counts by partition tell how many rows a key has, and how many a call matched.
+void hide_counts(Json& cluster) {
+  for (Json& partition : cluster["partitions"]) {
+    for (const char* field : {"rows", "size_bytes", "run_us"}) partition[field] = nullptr;
+  }
+}
+
 Json describe(const NodeInfo& info, const NodeReport& node) {
   return {{"id", node.id.value},
           {"url", info.profile.url},
@@ -80,12 +87,15 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
 }  // namespace
 
 Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
-  parts.cluster.report([&parts, respond = std::move(exchange.respond)](ClusterReport report) mutable {
+  parts.cluster.report([&parts, may_count = exchange.caller.may(Need::read, "*"),
+                        respond = std::move(exchange.respond)](ClusterReport report) mutable {
     offload(
         parts.env, Pool::request,
-        [&env = parts.env, catalog = parts.cluster.catalog(), report = std::move(report),
+        [&env = parts.env, may_count, catalog = parts.cluster.catalog(), report = std::move(report),
          of_services = deploy::diagnose_services(*parts.cluster.catalog(), parts.deployer.artifacts())] {
-          return json_response(describe(env, *catalog, report, of_services));
+          Json cluster = describe(env, *catalog, report, of_services);
+          if (!may_count) hide_counts(cluster);
+          return json_response(cluster);
         },
         std::move(respond));
   });

@@ -8,7 +8,6 @@ namespace {
 Result<> serve(Exchange& exchange, std::string_view name, const std::string& type) {
   exchange.respond({200,
                     {{"Content-Type", type + "; charset=utf-8"},
-                     {"Cache-Control", "no-cache"},
                      {"X-Content-Type-Options", "nosniff"},
                      {"Content-Security-Policy",
                       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "

@@ -3,12 +3,6 @@
 #include "api/json.h"
 
 namespace th {
-namespace {
-
-// While a node is silent every change waits this long for it, so none can have been made and undone in less.
-constexpr Duration kLongestUnkeyedWait = 1s;
-
-}  // namespace
 
 std::span<const Endpoint> endpoints() {
   static constexpr Endpoint kAll[] = {
@@ -72,8 +66,10 @@ Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange) 
   const HttpRequest& request = exchange.request;
   const Caller& caller = exchange.caller;
   const std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
-  if (exchange.unread > (key ? parts.env.limits.catalog_change_deadline : kLongestUnkeyedWait))
-    return waited_too_long(exchange.unread);
+  TH_TRY(exchange.check_unread(key ? parts.env.limits.catalog_change_deadline : kLongestUnkeyedWait));
+  // A refusal that quotes the name is kept in the catalog.
+  if (!exchange.parameters.empty() && exchange.parameters[0].size() > kLongestName)
+    TH_TRY(check_name(exchange.parameters[0]));
   ChangeOrigin origin{.author = Author{caller.token, caller.principal->rights}, .arrived = request.arrived};
   if (!key) return origin;
   const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));

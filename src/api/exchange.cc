@@ -7,12 +7,12 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "ingest/ingest.h"
 
 namespace th {
 namespace {
 
 constexpr std::size_t kLongestKey = 255;
-constexpr std::size_t kLongestName = 63;
 
 Result<std::string> percent_decode(std::string_view text) {
   std::string plain;
@@ -41,6 +41,11 @@ std::string unquote(std::string_view value) {
 }
 
 }  // namespace
+
+Result<> Exchange::check_unread(Duration longest) const {
+  if (unread > longest) return waited_too_long(unread);
+  return {};
+}
 
 Result<std::map<std::string, std::string>> Exchange::options() const {
   std::map<std::string, std::string> all;

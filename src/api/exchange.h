@@ -10,6 +10,11 @@
 
 namespace th {
 
+constexpr std::size_t kLongestName = 63;
+// A request without a key that has lain unread for longer may have been given up and sent to another node. While a node
+// is silent every change waits this long for it, so none can have been made and undone in less.
+constexpr Duration kLongestUnkeyedWait = 1s;
+
 // One authorised request and the way to answer it, once. Loop thread only.
 struct Exchange {
   HttpRequest request;
@@ -19,6 +24,10 @@ struct Exchange {
   Fn<void(HttpResponse)> respond;
   Duration unread{};  // For how long the request may have waited before the node first looked at it.
 
+  // When its deadline ends, if it has one.
+  std::optional<Instant> due;
+
+  Result<> check_unread(Duration longest) const;
   // The query, decoded. A name given twice is an error.
   Result<std::map<std::string, std::string>> options() const;
   // A whole number that the query must give.

@@ -15,6 +15,12 @@ bool admin_has(const Catalog& catalog, const Digest& hash) {
   return admin != catalog.principals.end() && std::ranges::count(admin->second.tokens, hash, &TokenInfo::hash) > 0;
 }
 
+// Then somebody has the token, and the nodes' secret alone must not be enough to get it.
+bool is_in_use(const Catalog& catalog) {
+  return catalog.last_table || catalog.ever_deployed || catalog.last_principal != catalog.principals.at(kAdmin).id ||
+         catalog.principals.at(kAdmin).tokens.size() > 1;
+}
+
 void replace_stand_in(ApiParts& parts, const std::string& token, Done<std::string> done) {
   const AddToken add{kAdmin, {sha256(token), parts.env.loop.wall_us()}};
   parts.cluster.change(add, [&parts, token, done = std::move(done)](Result<Unheard> added) mutable {
@@ -31,8 +37,12 @@ void issue(ApiParts& parts, Done<std::string> done) {
   const Catalog& catalog = *parts.cluster.catalog();
   const std::string token = to_hex(sha256(fmt::format("{} {}", to_hex(parts.formation_token), catalog.cluster)));
   if (admin_has(catalog, kStandIn)) return replace_stand_in(parts, token, std::move(done));
-  if (admin_has(catalog, sha256(token))) return done(token);
-  done(fail(Code::conflict, "token_revoked", "the cluster is formed, and its first token has been revoked"));
+  if (!admin_has(catalog, sha256(token)))
+    return done(fail(Code::conflict, "token_revoked", "the cluster is formed, and its first token has been revoked"));
+  if (is_in_use(catalog))
+    return done(
+        fail(Code::conflict, "in_use", "the cluster is formed and in use, so its first token is not given again"));
+  done(token);
 }
 
 }  // namespace

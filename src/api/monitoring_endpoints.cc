@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "cluster/ask_all.h"
@@ -35,7 +37,18 @@ void update_gauges(ApiParts& parts) {
   metrics.gauge("groups_lagging", "Groups led here with a member that is silent or far behind.").Set(lagging);
 }
 
-HttpResponse render_activity(const cluster::Replies<AskActivity>& replies) {
+// On a quiet cluster, such a series rises by just the rows that one call matched.
+std::string without_row_counts(const std::string& text) {
+  std::string kept;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    const std::string_view view(line.data(), line.size());
+    const std::string_view series = view.substr(0, view.find('{'));  // A label may hold any route.
+    if (!series.contains("_rows_total")) kept.append(view).push_back('\n');
+  }
+  return kept;
+}
+
+HttpResponse render_activity(const cluster::Replies<AskActivity>& replies, bool may_count) {
   Json nodes = Json::array();
   for (const auto& [node, activity] : replies) {
     if (!activity) continue;
@@ -50,7 +63,9 @@ HttpResponse render_activity(const cluster::Replies<AskActivity>& replies) {
                         {"buckets", route.buckets},
                         {"errors", std::move(errors)}});
     }
-    nodes.push_back({{"id", node.value}, {"written_rows", activity->written_rows}, {"routes", std::move(routes)}});
+    nodes.push_back({{"id", node.value},
+                     {"written_rows", may_count ? Json(activity->written_rows) : Json()},
+                     {"routes", std::move(routes)}});
   }
   return json_response({{"bounds_s", Metrics::latency_bounds_s()}, {"nodes", std::move(nodes)}});
 }
@@ -80,21 +95,23 @@ Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
     if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
       env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
     }
-    return plain_text(env.metrics.text() + (row_counts != nullptr ? row_counts->text() : ""),
-                      "text/plain; version=0.0.4");
+    return plain_text(
+        row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text()),
+        "text/plain; version=0.0.4");
   };
   offload(parts.env, Pool::request, render, std::move(exchange.respond));
   return {};
 }
 
 Result<> get_activity(ApiParts& parts, Exchange& exchange) {
-  cluster::ask_all(
-      parts.bus, exchange.caller.catalog->current_nodes(), AskActivity{}, kActivityTimeout,
-      [&env = parts.env, respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
-        offload(
-            env, Pool::request, [replies = std::move(replies)] { return render_activity(replies); },
-            std::move(respond));
-      });
+  cluster::ask_all(parts.bus, exchange.caller.catalog->current_nodes(), AskActivity{}, kActivityTimeout,
+                   [&env = parts.env, may_count = exchange.caller.may(Need::read, "*"),
+                    respond = std::move(exchange.respond)](cluster::Replies<AskActivity> replies) mutable {
+                     offload(
+                         env, Pool::request,
+                         [replies = std::move(replies), may_count] { return render_activity(replies, may_count); },
+                         std::move(respond));
+                   });
   return {};
 }
 

@@ -36,6 +36,12 @@ Result<Body> decode_body(const Exchange& exchange) {
   return *std::move(body);
 }
 
+// Every node would rely on it, also after a restart.
+Result<> check_table(const std::string& name, const TableInfo& table) {
+  TH_TRY(check_name(name));
+  return validate(table.schema);
+}
+
 }  // namespace
 
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) {
@@ -76,8 +82,9 @@ Result<> restore_version(ApiParts& parts, Exchange& exchange) {
       {.service = exchange.parameters[1],
        .wasm = std::move(wasm),
        .restored = RestoreVersion{exchange.parameters[0], exchange.parameters[1], std::move(version)}},
-      exchange.answer<ServiceVersion>(
-          [](const ServiceVersion& restored) { return json_response({{"artifact", to_hex(restored.artifact)}}); }));
+      exchange.answer<ServiceVersion>([](const ServiceVersion& restored) {
+        return json_response({{"artifact", to_hex(restored.artifact)}});
+      }));
   return {};
 }
 
@@ -85,6 +92,10 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   FinishRestore finish = TH_TRY(decode_body<FinishRestore>(exchange));
   finish.backup = exchange.parameters[0];
+  for (const auto& [name, table] : finish.saved.tables) TH_TRY(check_table(name, table));
+  for (const auto& [name, job] : finish.saved.table_jobs) {
+    if (!job.drop) TH_TRY(check_table(name, job.table));
+  }
   return change_catalog(parts, exchange, std::move(finish));
 }
 

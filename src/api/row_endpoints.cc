@@ -44,6 +44,10 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
                        .arrived = exchange.request.arrived};
   request.options = TH_TRY(exchange.options());
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
+  if (!request.idempotency_key) {
+    TH_TRY(exchange.check_unread(kLongestUnkeyedWait));
+    request.given_up = exchange.request.given_up;
+  }
   request.deadline = TH_TRY(exchange.deadline(parts.env.limits));
   parts.ingest.write(std::move(request),
                      exchange.answer<WriteOutcome>(kind == WriteKind::insert ? render_inserted : render_deleted));
@@ -66,7 +70,8 @@ Result<> read_key(ApiParts& parts, Exchange& exchange) {
     return fail(Code::bad_request, "bad_option",
                 "give ?key= with one value of the partition column, and perhaps a limit up to {}", kMostRowsRead);
   }
-  const Duration timeout = TH_TRY(exchange.deadline(parts.env.limits)).value_or(kReadTimeout);
+  const Duration allowed = TH_TRY(exchange.deadline(parts.env.limits)).value_or(kReadTimeout);
+  const Duration timeout = std::max<Duration>(*exchange.request.arrived + allowed - parts.env.loop.now(), 0us);
   parts.key_reader.read(exchange.parameters[0], options["key"], limit, timeout, exchange.answer<KeyRows>(render_rows));
   return {};
 }

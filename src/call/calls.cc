@@ -165,12 +165,11 @@ void Calls::announce_refusals() {
   }
 }
 
-void Calls::read(const CallId& id, Done<StoredResult> done) {
+void Calls::read(const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {
+  const Instant deadline = env_.loop.now() + timeout.value_or(env_.limits.default_deadline);
   const Number number = ++last_number_;
   auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
-  forward(number,
-          enter(number,
-                {{.group = id.group, .wish = id}, env_.loop.now() + env_.limits.default_deadline, std::move(then)}));
+  forward(number, enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then)}));
 }
 
 // The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one

@@ -25,7 +25,7 @@ class Calls {
   // Calls `done` by the deadline. The caller has checked that the principal may call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
   // The caller checks that the reader may see it.
-  void read(const CallId& id, Done<StoredResult> done);
+  void read(const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
 
   bool idle() const { return pending_.empty() && held_count_ == 0 && unsent_refusals_.empty(); }
 

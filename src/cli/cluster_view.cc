@@ -23,8 +23,9 @@ ClusterView parse(const Json& json) {
   leader_of(json.at("catalog"));
   for (const Json& group : json.at("result_groups")) ++tallies[leader_of(group)].coordinates;
   for (const Json& partition : json.at("partitions")) {
-    const std::uint64_t size_bytes = partition.at("size_bytes");
-    view.rows += partition.at("rows").get<std::uint64_t>();
+    view.shows_counts = !partition.at("rows").is_null();
+    const std::uint64_t size_bytes = view.shows_counts ? partition.at("size_bytes").get<std::uint64_t>() : 0;
+    view.rows += view.shows_counts ? partition.at("rows").get<std::uint64_t>() : 0;
     view.uncounted += partition.value("counted", true) ? 0 : 1;
     view.size_bytes += size_bytes;
     ++tallies[leader_of(partition)].leads;

@@ -33,6 +33,7 @@ struct ClusterView {
   std::size_t out_of_service = 0;  // Those, and the ones whose leader is damaged or stalled.
   std::size_t displaced = 0;       // Groups that are not led by their preferred node.
   std::size_t uncounted = 0;       // Partitions of which no replica answered.
+  bool shows_counts = true;        // Rows and sizes need the right to read every table.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   std::vector<Problem> problems;

@@ -29,18 +29,18 @@ std::string condition_of(const ClusterView::Node& node) {
 
 // Zones, addresses and table names are other people's text.
 void print(const ClusterView& view) {
-  fmt::print("{} partitions x {} replicas, {} rows in {}{}\n\n", view.partitions, view.replicas, view.rows,
-             readable_size(view.size_bytes),
-             view.uncounted == 0
-                 ? ""
-                 : fmt::format(", and the rows of {} partitions that cannot be counted now", view.uncounted));
+  fmt::print("{} partitions x {} replicas", view.partitions, view.replicas);
+  if (view.shows_counts) fmt::print(", {} rows in {}", view.rows, readable_size(view.size_bytes));
+  if (view.shows_counts && view.uncounted > 0)
+    fmt::print(", and the rows of {} partitions that cannot be counted now", view.uncounted);
+  fmt::print("\n\n");
   constexpr std::string_view kRow = "{:>5}  {:<9}  {:<7}  {:<10}  {:>8}  {:>5}  {:>11}  {:>10}  {:>10}  {}\n";
   fmt::print(kRow, "node", "state", "role", "zone", "replicas", "leads", "coordinates", "stored", "free", "url");
   for (const ClusterView::Node& node : view.nodes) {
     fmt::print(kRow, node.id.value, printable(condition_of(node)), printable(node.role),
                node.zone.empty() ? "-" : printable(node.zone), node.replicas, node.leads, node.coordinates,
-               readable_size(node.size_bytes), node.reachable ? readable_size(node.free_bytes) : "-",
-               printable(node.url));
+               view.shows_counts ? readable_size(node.size_bytes) : "-",
+               node.reachable ? readable_size(node.free_bytes) : "-", printable(node.url));
   }
   if (view.problems.empty()) fmt::print("\nAll is well.\n");
   for (const Problem& problem : view.problems) {

@@ -17,6 +17,7 @@ constexpr std::uint64_t kEnvelopeBytes = 4_KiB;
 // them for all partitions just when the hosts have no time to spare.
 constexpr std::uint64_t kBytesForMorePatience = 1_MiB;
 constexpr std::uint64_t kMostPatiences = 8;
+constexpr int kPatiencesToLapse = 8;
 
 Duration patience_for(std::span<const Proposal> proposals, const Limits& limits) {
   std::uint64_t size_bytes = 0;
@@ -59,11 +60,12 @@ void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void
   submit(std::move(proposals), context_.env.loop.now() + timeout, std::move(done));
 }
 
-void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done) {
+void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done,
+                      std::shared_ptr<const std::atomic<bool>> given_up) {
   const Limits& limits = context_.env.limits;
   const Instant now = context_.env.loop.now();
   const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, deadline,
-                                             patience_for(proposals, limits), std::move(done));
+                                             patience_for(proposals, limits), std::move(done), std::move(given_up));
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
     const std::size_t size = proposals[slot].command.size();
@@ -74,6 +76,7 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
     } else {
       held_bytes_ += size;
       ++batch->open;
+      ++open_by_group_[proposals[slot].group];
       items_.emplace_hint(items_.end(), ++last_attempt_,
                           Item{std::move(proposals[slot]), batch, slot, Stage::queued, now + batch->patience});
       queued_.push_back(last_attempt_);
@@ -82,6 +85,14 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
   if (batch->open == 0) return context_.env.loop.post([batch] { batch->done(std::move(batch->outcomes)); });
   schedule_flush();
   if (!tick_timer_.pending()) tick_timer_.start(kTick, [this] { tick(); });
+}
+
+// What lies in the socket of a cut link or a paused host cannot be called back. So a command that may be given up is
+// good for a short while only, and is then sent anew. That while doubles, so that a slow link gets it through.
+Instant Proposer::lapse_of(const Item& item, Instant now) {
+  const Batch& batch = *item.batch;
+  if (!batch.given_up) return batch.deadline;
+  return std::min(batch.deadline, now + batch.patience * (kPatiencesToLapse << std::min(item.lapses, 8U)));
 }
 
 void Proposer::schedule_flush() {
@@ -101,7 +112,7 @@ void Proposer::flush() {
     const auto position = items_.find(attempt);
     if (position == items_.end()) return true;
     Item& item = position->second;
-    if (now >= item.batch->deadline) return true;  // The next tick fails it.
+    if (item.batch->is_over(now)) return true;  // The next tick fails it.
     item.way = router_.way(item.proposal.group);
     item.term = router_.hint(item.proposal.group).term;
     const NodeId host = item.way.to;
@@ -120,7 +131,7 @@ void Proposer::flush() {
     const Reading& reading = readings_.at(host);
     message.run = reading.shown.run;
     message.entries.push_back(
-        {attempt, item.proposal.group, command, item.proposal.from_reserve, reading.at(item.batch->deadline)});
+        {attempt, item.proposal.group, command, item.proposal.from_reserve, reading.at(lapse_of(item, now))});
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;
@@ -168,6 +179,7 @@ void Proposer::finish(Items::iterator position, Result<Bytes> outcome) {
   Item& item = position->second;
   leave_host(item);
   held_bytes_ -= item.proposal.command.size();
+  if (--open_by_group_[item.proposal.group] == 0) open_by_group_.erase(item.proposal.group);
   item.batch->outcomes[item.slot] = std::move(outcome);
   if (--item.batch->open == 0) {
     context_.env.loop.at_end_of_turn([batch = item.batch] { batch->done(std::move(batch->outcomes)); });
@@ -187,6 +199,7 @@ void Proposer::on_outcomes(Way from, cluster::Proposed proposed) {
     if (outcome || outcome.error().code == Code::disk_full || outcome.error().code == Code::too_large) {
       finish(position, std::move(outcome));
     } else if (outcome.error().code == Code::deadline || router_.leader(item.proposal.group) != from.to) {
+      if (outcome.error().code == Code::deadline) ++item.lapses;
       requeue(position);
     } else if (item.stage == Stage::sent) {
       item.overloaded = outcome.error().reason == "overloaded";
@@ -224,7 +237,7 @@ void Proposer::tick() {
   for (auto next = items_.begin(); next != items_.end();) {
     const auto position = next++;
     Item& item = position->second;
-    if (now >= item.batch->deadline) {
+    if (item.batch->is_over(now)) {
       finish(position, timed_out(item.proposal.group, item.overloaded));
     } else if (now >= item.due && item.stage == Stage::resting) {
       item.due = now + item.batch->patience;

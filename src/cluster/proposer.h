@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <vector>
@@ -35,7 +36,14 @@ class Proposer {
   // `done` from inside submit().
   void submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done);
   // The same for a deadline that a client knows of, which a pause of the process just here must not put off.
-  void submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done);
+  // Once `given_up` is set, nothing more is sent, and what has been sent soon lapses.
+  void submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done,
+              std::shared_ptr<const std::atomic<bool>> given_up = {});
+
+  // Commands without an outcome yet, and the groups that they are for.
+  std::size_t open_commands() const { return items_.size(); }
+  std::size_t busy_groups() const { return open_by_group_.size(); }
+  bool is_busy(GroupId group) const { return open_by_group_.contains(group); }
 
  private:
   struct Batch {
@@ -44,6 +52,9 @@ class Proposer {
     Instant deadline;
     Duration patience;  // With a host, before it is suspected.
     Fn<void(std::vector<Result<Bytes>>)> done;
+    std::shared_ptr<const std::atomic<bool>> given_up;
+
+    bool is_over(Instant now) const { return now >= deadline || (given_up && *given_up); }
   };
 
   enum class Stage : std::uint8_t { queued, sent, resting };
@@ -57,6 +68,7 @@ class Proposer {
     Way way;      // Of the last attempt, as is the term.
     Term term;
     unsigned failures = 0;
+    unsigned lapses = 0;      // Attempts that reached their host too late.
     bool overloaded = false;  // The last refusal was for that.
   };
   using Items = std::map<std::uint64_t, Item>;  // By attempt.
@@ -69,6 +81,7 @@ class Proposer {
     std::int64_t at(Instant instant) const;
   };
 
+  static Instant lapse_of(const Item& item, Instant now);
   void schedule_flush();
   void flush();
   void ask_time(Way way);
@@ -84,6 +97,7 @@ class Proposer {
   cluster::Context context_;
   Router& router_;
   Items items_;
+  std::map<GroupId, std::uint32_t> open_by_group_;
   std::uint64_t last_attempt_;
   std::uint64_t held_bytes_ = 0;
   std::vector<std::uint64_t> queued_;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <expected>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -26,6 +29,8 @@ struct HttpRequest {
   Bytes body;
   // When it would have been whole had the node not kept it waiting, on the loop's clock. Nothing means just now.
   std::optional<Instant> arrived;
+  // Becomes true once the client has hung up without its answer. May be null.
+  std::shared_ptr<const std::atomic<bool>> given_up;
 
   std::optional<std::string_view> header(std::string_view name) const { return header_value(headers, name); }
 };
@@ -36,12 +41,16 @@ struct HttpResponse {
   Bytes body;
 };
 
+// The most bytes that a request's body may have, or the request's refusal.
+using Screened = std::expected<std::uint64_t, HttpResponse>;
+
 // What an HTTP server calls, on the loop thread.
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
   // Sees a request before a large body is read, and may refuse it. Small requests go straight to handle().
-  virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
+  // Calls `done` once, on the loop thread.
+  virtual void screen(HttpRequest head, Fn<void(Screened)> done) = 0;
   // Calls `respond` once, on the loop thread.
   virtual void handle(HttpRequest request, Fn<void(HttpResponse)> respond) = 0;
 };

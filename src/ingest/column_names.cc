@@ -1,38 +1,24 @@
 #include "ingest/column_names.h"
 
-#include <absl/strings/ascii.h>
-
 #include "ingest/bad_input.h"
 #include "ingest/row_numbers.h"
+#include "rows/loose_name.h"
 
 namespace th {
-namespace {
-
-constexpr std::size_t kMaxLooseBytes = 1024;
-
-std::string loosely(std::string_view name) {
-  std::string loose;
-  for (const char c : name.substr(0, kMaxLooseBytes)) {
-    if (!std::string_view(" \t-_").contains(c)) loose += absl::ascii_tolower(static_cast<unsigned char>(c));
-  }
-  return loose;
-}
-
-}  // namespace
 
 ColumnNames::ColumnNames(const Schema& schema) : schema_(schema) {
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   for (std::size_t at = 0; at < schema.columns.size(); ++at) {
     // A file's own column Row or Digest is not one of these.
     if (numbering && (at == numbering->row || at == numbering->digest)) continue;
-    const auto [entry, added] = loose_.emplace(loosely(schema.columns[at].name), at);
+    const auto [entry, added] = loose_.emplace(loose_name(schema.columns[at].name), at);
     if (!added || entry->first.empty()) entry->second.reset();
   }
 }
 
 std::optional<std::size_t> ColumnNames::find(std::string_view name) const {
   if (const Column* exact = schema_.find(name)) return static_cast<std::size_t>(exact - schema_.columns.data());
-  const auto found = loose_.find(loosely(name));
+  const auto found = loose_.find(loose_name(name));
   return found == loose_.end() ? std::nullopt : found->second;
 }
 

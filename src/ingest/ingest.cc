@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/limits.h"
 
 namespace th {
@@ -12,6 +13,9 @@ namespace {
 // A larger body would hold up the calls that share Pool::request.
 constexpr std::size_t kSmallBodyBytes = 64_KiB;
 constexpr std::size_t kJobOverheadBytes = 16_KiB;
+// A share is what one write has for one partition. The loop looks after each until it is answered, and with several
+// times as many it has no time left for heartbeats, so that none is answered at all.
+constexpr std::size_t kMostOpenShares = 24'000;
 constexpr Duration kRefreshPatience = 2s;
 // A node that has missed a new table fetches it well within this time.
 constexpr Duration kLongestCatchUp = 1s;
@@ -35,11 +39,19 @@ struct Ingest::Job {
   Instant start;
   Instant deadline;
   std::size_t held_bytes = 0;
+  bool large = false;
+  bool finished = false;
   std::shared_ptr<const Catalog> catalog;
-  bool refreshed = false;
+  bool confirmed = false;          // The catalog's leader has vouched for the node's copy since the write arrived.
+  std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
+  bool note_seen = false;
+  bool admitted = false;
+  std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
   bool undoing = false;  // It takes its rows back, and is then refused with `conflict`.
+
+  const TableInfo& table() const { return noted ? *noted : catalog->tables.at(write.request().table); }
 };
 
 Ingest::Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone)
@@ -79,9 +91,10 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const auto job = std::make_shared<Job>(Job{*std::move(write), std::move(done), start, deadline});
   if (const Result<> held = hold(*job, job->write.request().body.size()); !held)
     return finish(job, std::unexpected(held.error()));
+  if (const Result<> room = admit({}); !room) return finish(job, std::unexpected(room.error()));
   if (!job->write.ignores_unknown_columns()) return look_up(job);
   // An old schema would leave out a new column without a word.
-  job->refreshed = true;
+  job->confirmed = true;
   cluster_.refresh(deadline - now,
                    [this, job](Result<> fresh) { fresh ? look_up(job) : finish(job, std::unexpected(fresh.error())); });
 }
@@ -89,21 +102,55 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
 Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
   const std::size_t wanted = size_bytes + kJobOverheadBytes;
   if (wanted <= job.held_bytes) return {};
-  const std::size_t others = held_bytes_ - job.held_bytes;
-  // Large bodies leave a quarter of the room to small ones.
-  const std::uint64_t room = env_.limits.write_bodies_bytes / 4 * (size_bytes > kSmallBodyBytes ? 3 : 4);
-  if (others > 0 && others + wanted > room)
-    return fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", others);
+  release(job);
+  // Large bodies leave a quarter of the room to small ones. Neither kind can shut the other out.
+  const std::uint64_t room = env_.limits.write_bodies_bytes;
+  const bool large = size_bytes > kSmallBodyBytes;
+  const std::uint64_t of_its_kind = large ? large_held_bytes_ : held_bytes_ - large_held_bytes_;
+  const bool fits =
+      large ? held_bytes_ + wanted <= room / 4 * 3 : held_bytes_ + wanted <= room || of_its_kind + wanted <= room / 4;
+  if (of_its_kind > 0 && !fits)
+    return fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", held_bytes_);
   job.held_bytes = wanted;
-  held_bytes_ = others + wanted;
+  job.large = large;
+  held_bytes_ += wanted;
+  if (large) large_held_bytes_ += wanted;
   return {};
 }
 
+void Ingest::release(Job& job) {
+  if (job.large) large_held_bytes_ -= job.held_bytes;
+  held_bytes_ -= std::exchange(job.held_bytes, 0);
+}
+
+// Shares that wait for a few partitions which are down must not shut out the writes for all others.
+Result<> Ingest::admit(std::span<const Proposal> proposals) const {
+  const Proposer& proposer = cluster_.proposer();
+  const std::size_t open = proposer.open_commands() + promised_shares_;
+  if (open < kMostOpenShares) return {};
+  const bool busy = proposals.empty()
+                        ? proposer.busy_groups() >= cluster_.catalog()->partitions
+                        : std::ranges::any_of(proposals, [&](const auto& one) { return proposer.is_busy(one.group); });
+  if (!busy) return {};
+  return fail(Code::unavailable, "overloaded", "this node is still waiting for {} parts of earlier writes", open);
+}
+
+void Ingest::promise(Job& job, std::size_t shares) {
+  promised_shares_ += shares;
+  promised_shares_ -= std::exchange(job.promised_shares, shares);
+}
+
+void Ingest::submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(std::vector<Result<Bytes>>)> done) {
+  cluster_.proposer().submit(std::move(proposals), job->deadline, std::move(done), job->write.request().given_up);
+}
+
 void Ingest::look_up(const JobPtr& job) {
+  job->noted.reset();
+  job->note_seen = false;
   job->catalog = cluster_.catalog();
   const std::string& name = job->write.request().table;
   const auto table = job->catalog->tables.find(name);
-  if (table == job->catalog->tables.end()) return doubt_catalog(job, no_such_table(name).error());
+  if (table == job->catalog->tables.end()) return finish_if_current(job, no_such_table(name));
   if (job->catalog->is_closing(name)) {
     return finish(job, fail(Code::unavailable, "table_closing",
                             "table {} is about to be dropped or to get a shorter retention", name));
@@ -119,14 +166,18 @@ void Ingest::look_up(const JobPtr& job) {
 
 void Ingest::parse(const JobPtr& job) {
   const auto split = [job, &limits = env_.limits] {
-    job->proposals =
-        job->write.split(job->catalog->tables.at(job->write.request().table), job->catalog->partitions, limits);
+    job->proposals = job->write.split(job->table(), job->catalog->partitions, limits);
   };
   work_on(job, split, [this, job] {
-    if (!job->proposals) return doubt_catalog(job, job->proposals.error());
+    if (!job->proposals) return refuse_unless_repeated(job, job->proposals.error());
     std::size_t stored_bytes = job->write.lineage().size_bytes();
     for (const Proposal& one : *job->proposals) stored_bytes += one.command.size();
     if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
+    if (!job->admitted && !job->proposals->empty()) {
+      if (const Result<> room = admit(*job->proposals); !room) return finish(job, std::unexpected(room.error()));
+      job->admitted = true;
+    }
+    promise(*job, job->proposals->size());
     job->write.lineage().empty() ? claim(job) : check_source(job);
   });
 }
@@ -135,27 +186,49 @@ void Ingest::check_source(const JobPtr& job) {
   const WriteRequest& request = job->write.request();
   sources_.find_shared(job->catalog->tables.at(request.table).id, job->catalog->partitions, job->write.lineage(),
                        request.kind != WriteKind::insert, job->deadline, [this, job](Result<std::uint64_t> shared) {
-                         if (!shared) return doubt_catalog(job, shared.error());
+                         if (!shared) return refuse_unless_repeated(job, shared.error());
                          if (*shared == 0) return claim(job);
                          const Result<> allowed = job->write.share_rows(*shared);
                          allowed ? parse(job) : finish(job, std::unexpected(allowed.error()));
                        });
 }
 
+void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
+  if (!job->write.request().idempotency_key || job->note_seen || job->table().version == 1 || error.retryable())
+    return finish_if_current(job, std::unexpected(std::move(error)));
+  submit(job, job->write.claims(/*only_look=*/true), [this, job, error = std::move(error)](const auto& outcomes) {
+    const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
+    if (!first && first.error().retryable()) return finish(job, std::unexpected(first.error()));
+    if (!first || !read_as_noted(job, *first)) finish_if_current(job, std::unexpected(error));
+  });
+}
+
+bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note) {
+  if (std::exchange(job->note_seen, true) || !note || note->version == job->table().version) return false;
+  if (note->version > job->table().version) {
+    finish(job, fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table"));
+    return true;
+  }
+  job->noted = table_as_noted(job->table(), *note);
+  parse(job);
+  return true;
+}
+
 void Ingest::claim(const JobPtr& job) {
   if (!job->write.request().idempotency_key) return commit(job);
-  cluster_.proposer().submit({job->write.claim()}, job->deadline, [this, job](auto outcomes) {
-    const Result<WriteOutcome> claimed = decode_outcome(outcomes.front());
-    if (!claimed && claimed.error().code == Code::key_reused && job->write.try_old_fingerprint()) return parse(job);
-    claimed ? commit(job) : doubt_catalog(job, claimed.error());
+  submit(job, job->write.claims(/*only_look=*/false), [this, job](const auto& outcomes) {
+    const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
+    if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
+    if (!first) return finish_if_current(job, std::unexpected(first.error()));
+    if (!read_as_noted(job, *first)) commit(job);
   });
 }
 
 void Ingest::commit(const JobPtr& job) {
-  if (job->proposals->empty()) return finish(job, job->write.total({}));
+  promise(*job, 0);
+  if (job->proposals->empty()) return finish_if_current(job, job->write.total({}));
   if (const std::optional<PartitionId> last = job->write.opening_partition()) return commit_in_turn(job, *last);
-  cluster_.proposer().submit(*std::move(job->proposals), job->deadline,
-                             [this, job](const auto& outcomes) { conclude(job, outcomes); });
+  submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
 // See Lineage::opening_partition().
@@ -171,17 +244,16 @@ void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
       outcomes.insert(outcomes.begin() + at, Result<Bytes>(*failed));
       return conclude(job, outcomes);
     }
-    cluster_.proposer().submit(
-        std::move(opening), job->deadline, [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
-          outcomes.insert(outcomes.begin() + at, last.front());
-          const Result<WriteOutcome> there = decode_outcome(last.front());
-          const bool second = there && job->write.lineage().came_second(there->duplicates + there->replaced +
-                                                                        there->skipped + there->stale);
-          second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
-        });
+    submit(job, std::move(opening), [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
+      outcomes.insert(outcomes.begin() + at, last.front());
+      const Result<WriteOutcome> there = decode_outcome(last.front());
+      const bool second = there && job->write.lineage().came_second(there->duplicates + there->replaced +
+                                                                    there->skipped + there->stale);
+      second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
+    });
   };
   if (others.empty()) return open({});
-  cluster_.proposer().submit(std::move(others), job->deadline, std::move(open));
+  submit(job, std::move(others), std::move(open));
 }
 
 // Another body has stored the same first row meanwhile. If the two part, this one takes its own rows back.
@@ -200,7 +272,12 @@ void Ingest::check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes)
 
 void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {
   const Result<WriteOutcome> total = job->write.total(outcomes);
-  if (!total && total.error().code == Code::not_found) return doubt_catalog(job, total.error());
+  if (!total && total.error().code == Code::not_found) return finish_if_current(job, total);
+  // The first try did not reach these partitions, and they no longer take rows that are read as it was.
+  if (!total && total.error().reason == "newer_schema" && job->noted) {
+    job->noted.reset();
+    return parse(job);
+  }
   if (!total || total->conflicts == 0) return finish(job, total);
   work_on(
       job, [job, total] { job->conflict = job->write.explain(*total); },
@@ -208,7 +285,9 @@ void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outco
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
-  held_bytes_ -= job->held_bytes;
+  job->finished = true;
+  release(*job);
+  promise(*job, 0);
   if (job->undoing) {
     if (!outcome) job->conflict.detail += ". Some of its rows may be stored, so first delete it with the same options";
     outcome = std::unexpected(job->conflict);
@@ -218,15 +297,17 @@ void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   job->done(std::move(outcome));
 }
 
-// Starts again if a fresh catalog has another table under the name. Nothing can have been stored in that one yet.
-void Ingest::doubt_catalog(const JobPtr& job, Error error) {
+// Gives an answer that may rest on this node's copy of the table only once that is confirmed. Starts again if a fresh
+// catalog has another table under the name, or another version.
+void Ingest::finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome) {
   const std::string& name = job->write.request().table;
-  if (error.code == Code::not_found) error = no_such_table(name).error();
-  if ((error.code != Code::not_found && error.code != Code::bad_request) || std::exchange(job->refreshed, true)) {
-    return finish(job, std::unexpected(std::move(error)));
-  }
+  if (!outcome && outcome.error().code == Code::not_found) outcome = no_such_table(name);
+  const bool rests_on_copy =
+      outcome || contains(std::array{Code::not_found, Code::bad_request, Code::too_large}, outcome.error().code);
+  if (!rests_on_copy || job->confirmed) return finish(job, std::move(outcome));
   const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
-  cluster_.refresh(patience, [this, job, &name, error = std::move(error)](Result<> fresh) {
+  cluster_.refresh(patience, [this, job, &name, outcome = std::move(outcome)](Result<> fresh) {
+    job->confirmed = fresh.has_value();
     const auto version_in = [&name](const Catalog& catalog) {
       const auto found = catalog.tables.find(name);
       return found == catalog.tables.end() ? std::pair<TableId, std::uint64_t>()
@@ -236,15 +317,26 @@ void Ingest::doubt_catalog(const JobPtr& job, Error error) {
       TH_PROBE("ingest.stale_catalog");
       return look_up(job);
     }
-    const bool may_be_new = error.code == Code::not_found || error.reason == "unknown_column";
-    finish(job, std::unexpected(!fresh && may_be_new ? fresh.error() : error));
+    finish(job, fresh ? outcome : std::unexpected(fresh.error()));
   });
 }
 
 void Ingest::work_on(const JobPtr& job, Task work, Task then) {
+  // The threads may be busy with earlier bodies, or be blocked by a disk that hangs.
+  const std::uint64_t number = ++last_work_;
+  const auto timer =
+      env_.loop.start_timer(std::max<Duration>(job->deadline - env_.loop.now(), 0us), [this, job, number] {
+        large_waiting_.erase(number);
+        finish(job, fail(Code::deadline, "waited", "this node did not get to read the body before the deadline"));
+      });
+  then = [this, job, timer, then = std::move(then)]() mutable {
+    if (job->finished) return;
+    env_.loop.cancel_timer(timer);
+    then();
+  };
   if (job->write.request().body.size() <= kSmallBodyBytes)
     return offload(env_, Pool::request, std::move(work), std::move(then));
-  large_waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
+  large_waiting_.emplace(number, [this, work = std::move(work), then = std::move(then)]() mutable {
     offload(env_, large_pool(), std::move(work), [this, then = std::move(then)]() mutable {
       --large_running_;
       start_large();
@@ -266,8 +358,7 @@ void Ingest::start_large() {
   const unsigned most_running = std::max(1U, env_.executor.width(pool) / (pool == Pool::storage ? 2 : 1));
   while (!large_waiting_.empty() && large_running_ < most_running) {
     ++large_running_;
-    large_waiting_.front()();
-    large_waiting_.pop_front();
+    large_waiting_.extract(large_waiting_.begin()).mapped()();
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <memory>
 
 #include "base/metrics.h"
@@ -12,7 +12,8 @@ namespace th {
 
 // Parses writes off the loop, and has each partition commit its share. Loop thread only.
 //
-// This node's catalog may be behind, so whatever an old schema could explain is tried once more on a fresh one.
+// This node's catalog may be behind. The partitions refuse rows that were read by a table which has changed in a way
+// that matters. An answer that no partition has vouched for is given only once the catalog has been confirmed.
 class Ingest {
  public:
   Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone);
@@ -30,8 +31,11 @@ class Ingest {
   // The steps, in order.
   // Counts the job at this size, which is that of its body or of its rows when stored, unless it holds more already.
   Result<> hold(Job& job, std::size_t size_bytes);
+  void release(Job& job);
   void look_up(const JobPtr& job);
   void parse(const JobPtr& job);
+  // Whether the partitions have time for these commands too. With none, whether they have time for any.
+  Result<> admit(std::span<const Proposal> proposals) const;
   void check_source(const JobPtr& job);
   void claim(const JobPtr& job);
   void commit(const JobPtr& job);
@@ -41,7 +45,14 @@ class Ingest {
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
   void note_tables();
-  void doubt_catalog(const JobPtr& job, Error error);
+  // For a body that the table does not take. It may be the repeat of a write that an earlier version took.
+  void refuse_unless_repeated(const JobPtr& job, Error error);
+  // Reads the body again by the table as it was at the key's first use. False if it was read so already.
+  bool read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note);
+  void promise(Job& job, std::size_t shares);
+  void submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(std::vector<Result<Bytes>>)> done);
+  void finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome);
+  // Refuses the job if its deadline comes before the work is done, and `then` is not run.
   void work_on(const JobPtr& job, Task work, Task then);
   Pool large_pool() const;
   void start_large();
@@ -54,7 +65,10 @@ class Ingest {
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;
   std::uint64_t held_bytes_ = 0;
-  std::deque<Task> large_waiting_;
+  std::size_t promised_shares_ = 0;  // Of the writes that have been admitted, and not yet been given to the proposer.
+  std::uint64_t large_held_bytes_ = 0;           // The part of held_bytes_ that large bodies have.
+  std::map<std::uint64_t, Task> large_waiting_;  // In the order of their coming.
+  std::uint64_t last_work_ = 0;
   unsigned large_running_ = 0;
 };
 

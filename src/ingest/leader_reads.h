@@ -19,7 +19,7 @@ class LeaderReads {
   // Runs on Pool::storage.
   using Read = Result<Reply> (*)(const PartitionVersion& version, const Request& request, LeaderHint leader);
 
-  // A leader that is silent for `patience` is asked anew.
+  // A leader that is silent for `patience` is asked anew, with twice the patience: its answer may be large.
   LeaderReads(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Duration patience, Read read)
       : env_(env), replicas_(replicas), cluster_(cluster), patience_(patience), read_(read) {
     detour::serve<Request>(bus, [this](NodeId /*from*/, Request request, Done<Reply> done) {
@@ -28,27 +28,31 @@ class LeaderReads {
   }
 
   void ask(Request request, Instant deadline, Done<Reply> done) {
-    const GroupId group = group_of(request.partition());
-    const Duration left = deadline - env_.loop.now();
-    if (left <= 0s)
-      return done(
-          fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition()));
-    cluster_.router().ask_leader(
-        group, request, std::min(left, patience_),
-        Done<Reply>([this, request, group, deadline, done = std::move(done)](Result<Reply> reply) mutable {
-          if (reply ? reply->served() : !reply.error().retryable()) return done(std::move(reply));
-          if (reply) cluster_.router().learn(group, reply->leader);
-          cluster_.router().doubt(group);
-          env_.loop.start_timer(kRetryGap,
-                                [this, request = std::move(request), deadline, done = std::move(done)]() mutable {
-                                  ask(std::move(request), deadline, std::move(done));
-                                });
-        }));
+    ask(std::move(request), deadline, patience_, std::move(done));
   }
 
  private:
   static constexpr unsigned kMostServed = 16;
   static constexpr Duration kRetryGap = 25ms;
+
+  void ask(Request request, Instant deadline, Duration patience, Done<Reply> done) {
+    const GroupId group = group_of(request.partition());
+    const Instant asked = env_.loop.now();
+    if (asked >= deadline)
+      return done(
+          fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition()));
+    cluster_.router().ask_leader(
+        group, request, std::min(deadline - asked, patience),
+        Done<Reply>([=, this, done = std::move(done)](Result<Reply> reply) mutable {
+          if (reply ? reply->served() : !reply.error().retryable()) return done(std::move(reply));
+          if (reply) cluster_.router().learn(group, reply->leader);
+          cluster_.router().doubt(group);
+          if (env_.loop.now() - asked >= patience) patience *= 2;
+          env_.loop.start_timer(kRetryGap, [=, this, request = std::move(request), done = std::move(done)]() mutable {
+            ask(std::move(request), deadline, patience, std::move(done));
+          });
+        }));
+  }
 
   void serve(Request request, Done<Reply> done) {
     if (serving_ == kMostServed) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));

@@ -161,6 +161,7 @@ Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std:
     // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
     if (!row && records.empty() && records.fields().size() > 1) continue;
     sink({TH_TRY(std::move(row)), given, records.line()});
+    if (options.sink_verdict != nullptr) TH_TRY(*options.sink_verdict);
   }
   Spelling spelling = rows.spelling();
   spelling.title_lines = title_lines;

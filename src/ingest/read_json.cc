@@ -84,7 +84,10 @@ class JsonRows {
 Result<Spelling> read_json(const Schema& schema, const ReadOptions& options, std::string_view text, RowSink& sink) {
   JsonRecords records(text, 1 + options.skipped_lines);
   JsonRows rows(schema, options);
-  while (TH_TRY(records.next())) sink(TH_TRY(rows.read(records.object(), records.line())));
+  while (TH_TRY(records.next())) {
+    sink(TH_TRY(rows.read(records.object(), records.line())));
+    if (options.sink_verdict != nullptr) TH_TRY(*options.sink_verdict);
+  }
   return Spelling{rows.marks()};
 }
 

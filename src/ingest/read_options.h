@@ -37,7 +37,8 @@ struct ReadOptions {
   std::optional<std::string> null_text;
   bool trim_spaces = false;
   bool ignore_unknown_columns = false;
-  bool partial_rows = false;  // Those of an update, which may leave out any column but the primary key.
+  bool partial_rows = false;               // Those of an update, which may leave out any column but the primary key.
+  const Result<>* sink_verdict = nullptr;  // If the sink makes this an error, the reading ends with it.
   Backslashes backslashes = Backslashes::unknown;
   bool keep_near_1970 = false;
   bool keep_totals = false;

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "ingest/bad_input.h"
 #include "ingest/cells.h"
+#include "replica/shipper.h"
 #include "rows/row_batch.h"
 
 namespace th {
@@ -35,6 +36,15 @@ PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
 std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
   return fail(Code::too_large, reason, "{} take more than {} bytes when stored; send fewer at a time", what,
               limit_bytes);
+}
+
+void set_id(WriteId& id, const Digest& digest) { std::memcpy(id.id.data(), digest.data(), id.id.size()); }
+
+// Makes an id of its own for each salt.
+void salt(WriteId& id, std::uint64_t salt) {
+  auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(id.id);
+  halves[1] ^= salt;
+  id.id = std::bit_cast<decltype(id.id)>(halves);
 }
 
 abi::Values no_keys(const Schema& schema) {
@@ -73,7 +83,7 @@ std::string name_lacking(const Schema& schema, const ReadRow& row) {
 
 Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone) {
   Write write;
-  write.id_ = write.unkeyed_ = unkeyed;
+  write.unkeyed_ = unkeyed;
   if (request.kind == WriteKind::delete_key) {
     if (!request.options.contains("key") || request.options.size() != 1 || !request.body.empty()) {
       return fail(Code::bad_request, "bad_option",
@@ -95,14 +105,24 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* fin
 }
 
 void Write::derive_id() {
-  if (!request_.idempotency_key) return;
-  const Digest key = sha256(fmt::format("{} {} {}", request_.principal, table_->id, *request_.idempotency_key));
-  std::memcpy(id_.id.data(), key.data(), id_.id.size());
-  id_.keyed = true;
+  id_ = unkeyed_;
+  // A partition that stored its share in a table that has since been dropped must not pass over it in the next one.
+  if (!request_.idempotency_key) return salt(id_, table_->id.value);
+  const std::string& key = *request_.idempotency_key;
   const Bytes options = encode(request_.options);
-  id_.fingerprint = old_fingerprint_ ? checksum(request_.body, checksum(options, std::to_underlying(request_.kind)))
-                                     : strong_hash(fmt::format("{} {} {}", std::to_underlying(request_.kind),
-                                                               to_hex(sha256(request_.body)), options));
+  const std::uint64_t fingerprint =
+      strong_hash(fmt::format("{} {} {}", std::to_underlying(request_.kind), to_hex(sha256(request_.body)), options));
+  id_.keyed = true;
+  name_claim_ = id_;
+  set_id(name_claim_, sha256(fmt::format("name {} {} {} {}", request_.principal, request_.table, fingerprint, key)));
+
+  set_id(id_, sha256(fmt::format("{} {} {}", request_.principal, table_->id, key)));
+  id_.fingerprint =
+      old_fingerprint_ ? checksum(request_.body, checksum(options, std::to_underlying(request_.kind))) : fingerprint;
+  key_claim_ = id_;
+  key_claim_.id[0] ^= 1U;  // The partition may also get rows.
+  // Partitions forget a key at different times, so only the claim may refuse its next use.
+  if (!old_fingerprint_) salt(id_, fingerprint);
 }
 
 Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
@@ -146,8 +166,8 @@ Result<> Write::read_keys(RowSink sink) const {
 void Write::turn_into_deletion() {
   request_.kind = WriteKind::delete_rows;
   request_.idempotency_key.reset();
-  id_ = unkeyed_;
-  id_.id[0] ^= 1U;
+  request_.given_up.reset();
+  unkeyed_.id[0] ^= 1U;
 }
 
 Result<> Write::share_rows(std::uint64_t last_row) {
@@ -183,8 +203,8 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   std::vector<Value> key_values;
   lineage_ = {};
   shared_rows_ = 0;
-  TH_TRY(read([&](ReadRow row) {
-    if (!fits) return;
+  options_.sink_verdict = &fits;  // Reading on could take until the deadline, and so hide the refusal.
+  const Result<> was_read = read([&](ReadRow row) {
     if (version && row.values[*version] == Value()) {
       fits = at_place(row.line, schema.columns[*version].name,
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
@@ -221,8 +241,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     } else if (total_bytes > most_bytes) {
       fits = too_large("stored_bytes", "the rows", most_bytes);
     }
-  }));
-  TH_TRY(fits);
+  });
+  options_.sink_verdict = nullptr;
+  TH_TRY(was_read);
   lineage_.finish();
   rows_ = total_rows;
   std::vector<Proposal> proposals;
@@ -239,13 +260,17 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            std::move(rows),
                            std::move(given[at]),
                            std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
-                           schema.version_by};
+                           schema.version_by,
+                           known_columns()};
     } else if (request_.kind == WriteKind::insert) {
-      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows), schema.version_by};
+      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns()};
     } else {
-      command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows)};
+      command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows), known_columns()};
     }
     proposals.push_back({group_of(targets_[at]), encode(command)});
+    // Its leader would refuse it when the other shares are already under way.
+    if (proposals.back().command.size() > replica::most_command_bytes(limits))
+      return too_large("partition_bytes", "the rows for one partition", replica::most_command_bytes(limits));
   }
   return proposals;
 }
@@ -257,12 +282,28 @@ Result<std::vector<Proposal>> Write::split_key() {
       {group_of(key.partition), encode(PartitionCommand(DeleteRows{id_, table_->id, std::move(key.values)}))}};
 }
 
-Proposal Write::claim() const {
-  WriteId id = id_;
-  id.id[0] ^= 1U;  // The partition may also get rows, under id_.
-  std::int64_t spread = 0;
-  std::memcpy(&spread, id.id.data(), sizeof spread);
-  return {group_of(partition_for(spread, partitions_)), encode(PartitionCommand(WriteRows{id, table_->id}))};
+std::vector<Proposal> Write::claims(bool only_look) const {
+  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_));
+  std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
+  // Earlier releases claimed a key with a write of no rows.
+  if (old_fingerprint_) claims.front().command = encode(PartitionCommand(WriteRows{key_claim_, table_->id}));
+  // The first claim ends with its table. This one keeps a repeat from erasing what the next table of the name has.
+  if (destroys()) claims.push_back(claim_key(name_claim_, table_->id, note, partitions_));
+  return claims;
+}
+
+Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& outcomes) const {
+  if (destroys()) {
+    const std::optional<KeyNote> first = TH_TRY(decode_claim(outcomes.back()));
+    if (first && first->table != table_->id) {
+      return fail(Code::key_reused, "earlier_table",
+                  "this request was sent under this key to an earlier table named {}; use a new key for the new table",
+                  request_.table);
+    }
+  }
+  if (!old_fingerprint_) return decode_claim(outcomes.front());
+  std::ignore = TH_TRY(decode_outcome(outcomes.front()));
+  return std::nullopt;
 }
 
 Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {

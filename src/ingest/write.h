@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "catalog/catalog.h"
 #include "cluster/proposer.h"
+#include "ingest/key_claim.h"
 #include "ingest/lineage.h"
 #include "ingest/read_rows.h"
 #include "partition/commands.h"
@@ -27,7 +28,8 @@ struct WriteRequest {
   std::optional<std::string> idempotency_key;
   std::optional<Duration> deadline;
   WriteKind kind = WriteKind::insert;
-  std::optional<Instant> arrived;  // The deadline counts from then. Nothing means now.
+  std::optional<Instant> arrived;                     // The deadline counts from then. Nothing means now.
+  std::shared_ptr<const std::atomic<bool>> given_up;  // As in Proposer::submit().
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.
@@ -53,9 +55,12 @@ class Write {
   }
   // Makes an insert the deletion of the same rows, under an id of its own.
   void turn_into_deletion();
-  // A keyed write commits this first, in a partition that depends on the key alone. So another request with the same
-  // key is refused whole, whichever partitions it touches.
-  Proposal claim() const;
+  // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
+  // key is refused whole, whichever partitions it touches. After split(), even if that failed. With `only_look` they
+  // leave the key unused.
+  std::vector<Proposal> claims(bool only_look) const;
+  // What the key's first use was read by, if that is known. Code::key_reused if this is no repeat of it.
+  Result<std::optional<KeyNote>> claimed(const std::vector<Result<Bytes>>& outcomes) const;
   // Keys that earlier releases stored have a weaker fingerprint, which the next split() then uses. True only once.
   bool try_old_fingerprint() { return !std::exchange(old_fingerprint_, true); }
 
@@ -68,6 +73,10 @@ class Write {
  private:
   Write() = default;
   void derive_id();
+  bool destroys() const {
+    return request_.kind != WriteKind::insert || is_update() || on_conflict_ == OnConflict::replace;
+  }
+  std::uint32_t known_columns() const { return static_cast<std::uint32_t>(table_->schema.columns.size()); }
   Result<> read(RowSink sink) const;
   Result<> read_keys(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
@@ -77,8 +86,10 @@ class Write {
   std::optional<std::size_t> needed_version() const;
 
   WriteRequest request_;
-  WriteId id_;
+  WriteId id_;  // Of the rows.
   WriteId unkeyed_;
+  WriteId key_claim_;
+  WriteId name_claim_;
   bool old_fingerprint_ = false;
   Format format_ = Format::csv;
   ReadOptions options_;

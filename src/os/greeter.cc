@@ -3,8 +3,12 @@
 namespace th {
 namespace {
 
-// Connections that have not yet proved anything. Enough for every node of a large cluster to dial at once.
-constexpr std::size_t kMostStrangers = 2048;
+// Connections that have not yet proved anything. Enough for every node of a large cluster to dial at once, unless
+// the process has few descriptors, to which `http_connections` has been fitted.
+std::size_t most_strangers(const Limits& limits) {
+  return std::clamp<std::size_t>(limits.http_connections / 4, 64, 2048);
+}
+
 constexpr Duration kAnswerLife = 2s;
 
 }  // namespace
@@ -57,7 +61,7 @@ void Greeter::connect(const Endpoint& endpoint, Hello self, Done<Greeted> done) 
 }
 
 void Greeter::accept(Descriptor socket, Hello self, Done<Greeted> done) {
-  if (strangers_ >= kMostStrangers) {
+  if (strangers_ >= most_strangers(limits_)) {
     return refuse({Code::failed, "overloaded", "too many handshakes are running"}, std::move(done));
   }
   ++strangers_;

@@ -3,13 +3,16 @@
 #include <poll.h>
 
 #include "os/response_writer.h"
+#include "os/sockets.h"
 
 namespace th {
 namespace {
 
 // A body up to this size is read before the handler has seen who sent it, and is not counted.
 constexpr std::uint64_t kSmallBodyBytes = 16_KiB;
-// Bytes that seem to have waited for less may have come just now, to a loop that was idle.
+// An answer up to this size goes to the kernel at once, and is not counted.
+constexpr std::uint64_t kSmallAnswerBytes = 64_KiB;
+// Bytes that seem to have waited for less may have come just now, to a loop that was idle. The kernel knows.
 constexpr Duration kLeastWait = 2 * EventLoop::kLongestWait + 50ms;
 
 }  // namespace
@@ -19,6 +22,7 @@ HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota
       stream_(std::move(stream)),
       seat_(std::move(seat)),
       body_share_(home.body_bytes),
+      answer_share_(home.answer_bytes),
       timer_(home.loop) {}
 
 void HttpConnection::start(bool welcome) {
@@ -51,6 +55,7 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     state_ = State::reading;
     parser_.emplace(home_.limits);
     screened_ = head_only_ = false;
+    most_body_bytes_ = kSmallBodyBytes;
     read_at_ = Instant::min();
     waited_ = 0us;
     watch_rate(0);
@@ -91,6 +96,8 @@ Result<std::size_t> HttpConnection::read_request(std::string_view bytes) {
     if (!screened_) return used;
   }
   used += TH_TRY(parser_->feed(bytes.substr(used)));
+  if (parser_->request().body.size() > most_body_bytes_)
+    return fail(Code::too_large, "body_bytes", "the body may have {} bytes", most_body_bytes_);
   TH_TRY(reserve_body(parser_->request().body.size()));
   return used;
 }
@@ -108,17 +115,22 @@ Result<> HttpConnection::reserve_body(std::uint64_t size_bytes) {
 void HttpConnection::screen() {
   state_ = State::waiting;
   timer_.cancel();
-  home_.loop.hand_to(home_.main, [this, self = shared_from_this(), head = parser_->request()] {
-    home_.loop.post([self, refusal = home_.handler.screen(head)]() mutable { self->screened(std::move(refusal)); });
+  home_.loop.hand_to(home_.main, [this, self = shared_from_this(), head = parser_->request()]() mutable {
+    home_.handler.screen(std::move(head), [this, self](Screened verdict) {
+      home_.loop.post([self, verdict = std::move(verdict)]() mutable { self->screened(std::move(verdict)); });
+    });
   });
 }
 
-void HttpConnection::screened(std::optional<HttpResponse> refusal) {
+void HttpConnection::screened(Screened verdict) {
   if (state_ == State::closed) return;
   keep_alive_ = false;
-  if (refusal) return respond(*std::move(refusal));
+  if (!verdict) return respond(std::move(verdict).error());
+  most_body_bytes_ = *verdict;
   if (const Result<> room = reserve_body(parser_->declared_body_bytes().value_or(0)); !room)
     return refuse(room.error());
+  // Bodies that are only declared keep at most half of the room from others. Beyond that they count as they arrive.
+  if (home_.body_bytes.used() > home_.limits.bodies_in_flight_bytes / 2) body_share_.release();
   if (parser_->expects_continue()) {
     stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
     stream_->flush();
@@ -138,7 +150,8 @@ void HttpConnection::resume_reading() {
 
 void HttpConnection::on_end(const Error& cause) {
   input_ended_ = true;
-  // A client may close its side as soon as it has sent its request.
+  // A client may close its side as soon as it has sent its request. One that does so later has stopped waiting.
+  if (given_up_ && (cause.reason != "closed" || home_.loop.now() - read_at_ > kLeastWait)) *given_up_ = true;
   if (cause.reason != "closed" || (state_ != State::waiting && state_ != State::writing)) close();
 }
 
@@ -159,7 +172,8 @@ void HttpConnection::dispatch() {
   timer_.cancel();
   keep_alive_ = parser_->keep_alive();
   HttpRequest request = std::move(parser_->request());
-  request.arrived = read_at_ - waited_;
+  request.arrived = std::min(read_at_ - waited_, home_.loop.now() - since_last_input(stream_->socket()));
+  request.given_up = given_up_ = std::make_shared<std::atomic<bool>>();
   parser_.reset();
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
@@ -181,7 +195,18 @@ void HttpConnection::refuse(const Error& error) {
   respond(transport_refusal(error));
 }
 
+// An answer takes memory until its client has read it. As with bodies, the largest leave a quarter of the room.
+bool HttpConnection::reserve_answer(std::uint64_t size_bytes) {
+  const std::uint64_t room = home_.limits.bodies_in_flight_bytes / 2;
+  const std::uint64_t limit = size_bytes > home_.limits.call_body_bytes ? room - room / 4 : room;
+  return head_only_ || size_bytes <= kSmallAnswerBytes ||
+         answer_share_.grow_to(size_bytes, std::max(limit, size_bytes));
+}
+
 void HttpConnection::respond(HttpResponse response) {
+  if (!reserve_answer(response.body.size()))
+    response = transport_refusal({Code::unavailable, "overloaded", "this node has too many large answers to send"});
+  given_up_.reset();
   parser_.reset();
   body_share_.release();
   state_ = State::writing;
@@ -201,6 +226,7 @@ void HttpConnection::on_drained() {
 }
 
 void HttpConnection::responded() {
+  answer_share_.release();
   timer_.cancel();
   if (input_ended_ && !(keep_alive_ && input_held_)) return close();
   if (!keep_alive_) {
@@ -228,9 +254,11 @@ std::uint64_t HttpConnection::moved_bytes() const {
 // A head must arrive within the grace period, and in each such period a body must move at the least rate.
 void HttpConnection::watch_rate(std::uint64_t moved_before_bytes) {
   const Limits& limits = home_.limits;
-  timer_.start(limits.slow_client_grace, [this, &limits, moved_before_bytes] {
+  const Instant due = home_.loop.now() + limits.slow_client_grace;
+  timer_.start(limits.slow_client_grace, [this, &limits, moved_before_bytes, due, waited = waited_] {
+    const bool node_was_held_up = waited_ > waited || home_.loop.now() - due > kLeastWait;
     const auto least_bytes = limits.slow_client_rate_bytes * (limits.slow_client_grace / 1ms) / 1000;
-    if (moved_bytes() > moved_before_bytes + least_bytes) return watch_rate(moved_bytes());
+    if (node_was_held_up || moved_bytes() > moved_before_bytes + least_bytes) return watch_rate(moved_bytes());
     if (state_ == State::writing) return close();
     refuse({Code::deadline, "slow_client", "the request arrived too slowly"});
   });
@@ -244,6 +272,7 @@ void HttpConnection::close() {
     stream_.reset();
     parser_.reset();
     body_share_.release();
+    answer_share_.release();
     seat_.release();
     home_.open.erase(self);
   });

@@ -22,6 +22,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     const Limits& limits;
     Metrics& metrics;
     Quota& body_bytes;
+    Quota& answer_bytes;
     std::unordered_set<std::shared_ptr<HttpConnection>> open;
   };
 
@@ -48,10 +49,11 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Result<> reserve_body(std::uint64_t size_bytes);
   void count_wait();
   void screen();
-  void screened(std::optional<HttpResponse> refusal);
+  void screened(Screened verdict);
   bool abandoned() const;
   void dispatch();
   void refuse(const Error& error);
+  bool reserve_answer(std::uint64_t size_bytes);
   void respond(HttpResponse response);
   void responded();
   void resume_reading();
@@ -64,6 +66,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   std::unique_ptr<Stream> stream_;
   Quota::Share seat_;
   Quota::Share body_share_;
+  Quota::Share answer_share_;
   Timer timer_;
   State state_ = State::idle;
   bool welcome_ = true;
@@ -75,6 +78,8 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Instant read_at_;     // When it last got bytes.
   Duration waited_{0};  // For how long its bytes may have lain unread. A slow client does not add to this.
   bool screened_ = false;
+  std::uint64_t most_body_bytes_ = 0;
+  std::shared_ptr<std::atomic<bool>> given_up_;  // While the handler has it.
   bool head_only_ = false;
   bool keep_alive_ = false;
   std::uint64_t response_bytes_ = 0;

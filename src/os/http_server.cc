@@ -4,7 +4,13 @@ namespace th {
 namespace {
 
 // Beyond the limit, this many connections at a time are told why they are refused. The rest are just closed.
-constexpr std::uint64_t kRefusingConnections = 256;
+// The limit has been fitted to the descriptors that the process may have, so this follows it.
+std::uint64_t most_refused_connections(const Limits& limits) {
+  return std::clamp<std::uint64_t>(limits.http_connections / 8, 16, 256);
+}
+
+// OpenSSL takes up to 140 KiB for a handshake that a few bytes have begun.
+constexpr std::size_t kMostHandshakes = 1024;
 
 }  // namespace
 
@@ -15,14 +21,16 @@ HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, st
       metrics_(metrics),
       connections_(metrics.gauge("http_connections", "Open connections from clients.")),
       body_bytes_(metrics.gauge("http_body_bytes", "Memory held by large request bodies.")),
+      answer_bytes_(metrics.gauge("http_answer_bytes", "Memory held by large answers that are being sent.")),
       listener_(std::move(listener)) {
   if (!tls) return;
-  for (EventLoop* const loop : io.handshake_loops()) doors_.emplace_back(*loop, *tls);
+  for (EventLoop* const loop : io.handshake_loops())
+    doors_.emplace_back(*loop, *tls, kMostHandshakes / io.handshake_loops().size());
 }
 
 void HttpServer::start(HttpHandler& handler) {
   for (EventLoop* const loop : io_.loops()) {
-    homes_.push_back({*loop, io_.main(), handler, limits_, metrics_, body_bytes_, {}});
+    homes_.push_back({*loop, io_.main(), handler, limits_, metrics_, body_bytes_, answer_bytes_, {}});
   }
   listener_->start([this](Descriptor socket) { accept(std::move(socket)); });
 }
@@ -30,7 +38,7 @@ void HttpServer::start(HttpHandler& handler) {
 void HttpServer::accept(Descriptor socket) {
   Quota::Share seat(connections_);
   const bool welcome = seat.grow_to(1, limits_.http_connections);
-  if (!welcome && !seat.grow_to(1, limits_.http_connections + kRefusingConnections)) return;
+  if (!welcome && !seat.grow_to(1, limits_.http_connections + most_refused_connections(limits_))) return;
   HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
   auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
     from.hand_to(home.loop, [&home, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {

@@ -26,6 +26,7 @@ class HttpServer {
   Metrics& metrics_;
   Quota connections_;
   Quota body_bytes_;
+  Quota answer_bytes_;
   std::deque<HttpConnection::Home> homes_;
   std::deque<TlsDoor> doors_;
   std::size_t accepted_ = 0;

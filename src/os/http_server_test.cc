@@ -20,9 +20,9 @@ using testing::StartsWith;
 // Answers with the target and the body. It refuses /private unread, and keeps /hold waiting.
 class Echo final : public HttpHandler {
  public:
-  std::optional<HttpResponse> screen(const HttpRequest& head) override {
-    if (head.target == "/private") return HttpResponse{.status = 401, .body = "who are you?"};
-    return std::nullopt;
+  void screen(HttpRequest head, Fn<void(Screened)> done) override {
+    if (head.target == "/private") return done(std::unexpected(HttpResponse{.status = 401, .body = "who are you?"}));
+    done(UINT64_MAX);
   }
 
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override {

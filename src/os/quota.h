@@ -44,6 +44,8 @@ class Quota {
 
   explicit Quota(prometheus::Gauge& gauge) : gauge_(gauge) {}
 
+  std::uint64_t used() const { return used_; }
+
  private:
   prometheus::Gauge& gauge_;
   std::atomic<std::uint64_t> used_ = 0;

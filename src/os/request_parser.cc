@@ -66,8 +66,8 @@ class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true>
   void on_field_impl(http::field field, string_view name, string_view value, error_code& error) override {
     if (head_done) return;  // A trailer, which must not pass for a header.
     if (request.headers.size() == kMostFields) error = http::error::header_limit;
-    // Beast would take the body of any other coding for the next request.
-    if (field == http::field::transfer_encoding && !iequals(value, "chunked")) {
+    // Beast would take the body of any other coding for the next request, and a proxy that of HTTP/1.0.
+    if (field == http::field::transfer_encoding && (!http_1_1 || !iequals(value, "chunked"))) {
       error = http::error::bad_transfer_encoding;
     }
     if (field == http::field::expect) expects_continue = http_1_1 && iequals(value, "100-continue");
@@ -86,9 +86,13 @@ class RequestParser::Beast final : public http::basic_parser</*isRequest=*/true>
     return on_body_impl(bytes, error);
   }
 
+  // A proxy may end the line at a bare line feed, and so see other requests than the node.
+  void on_chunk_header_impl(std::uint64_t /*size*/, string_view extensions, error_code& error) override {
+    if (extensions.find_first_of("\r\n") != string_view::npos) error = http::error::bad_chunk_extension;
+  }
+
   void on_response_impl(int /*status*/, string_view /*reason*/, int /*version*/, error_code& /*error*/) override {}
   void on_body_init_impl(const boost::optional<std::uint64_t>& /*size*/, error_code& /*error*/) override {}
-  void on_chunk_header_impl(std::uint64_t /*size*/, string_view /*extensions*/, error_code& /*error*/) override {}
   void on_finish_impl(error_code& /*error*/) override {}
 };
 

@@ -42,6 +42,8 @@ Bytes response_head(const HttpResponse& response, bool keep_alive) {
   for (const auto& [name, value] : response.headers) {
     if (sendable(name, value)) head.append(name).append(": ").append(value).append("\r\n");
   }
+  // A cache would hand out old rows, and to requests without a token.
+  head += "Cache-Control: no-store\r\n";
   if (status_has_body(response.status)) {
     fmt::format_to(std::back_inserter(head), "Content-Length: {}\r\n", response.body.size());
   }

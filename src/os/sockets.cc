@@ -82,6 +82,13 @@ void limit_silence(int socket, Duration silence) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min<Duration>(silence, 24h) / 1ms));
 }
 
+Duration since_last_input(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 std::string remote_address(int socket) { return to_string(address_of(socket, getpeername)); }
 
 Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Address& address) {

@@ -169,6 +169,8 @@ void TlsSession::say_goodbye() {
   if (SSL_is_init_finished(session_) == 1 && SSL_shutdown(session_) < 0) ERR_clear_error();
 }
 
+bool TlsSession::established() const { return SSL_is_init_finished(session_) == 1; }
+
 Digest TlsSession::binding() const {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
   Digest binding{};

@@ -59,6 +59,7 @@ class TlsSession {
   // What the calls above want sent.
   Bytes take_output() { return std::exchange(output_, {}); }
 
+  bool established() const;
   // The same at both ends of this session and of no other. Only after the handshake.
   Digest binding() const;
 

@@ -7,8 +7,11 @@
 namespace th {
 
 void TlsDoor::admit(Descriptor socket, Duration patience, Fn<void(std::unique_ptr<Stream>)> enter) {
-  Visitor& visitor = visitors_.emplace_front(*this);
-  visitor.place = visitors_.begin();
+  Visitor& visitor = visitors_.try_emplace(++admitted_, *this).first->second;
+  visitor.number = admitted_;
+  if (const auto old = visitors_.find(admitted_ - most_handshakes_);
+      old != visitors_.end() && !old->second.stream->tls()->established())
+    old->second.leave(/*entering=*/false);
   visitor.enter = std::move(enter);
   visitor.stream =
       std::make_unique<Stream>(std::move(socket), std::make_unique<TlsSession>(context_, TlsSession::Side::accepting));
@@ -32,11 +35,12 @@ void TlsDoor::Visitor::on_end(const Error& cause) {
 }
 
 void TlsDoor::Visitor::leave(bool entering) {
+  if (std::exchange(leaving, true)) return;
   timer.cancel();
   stream->detach();
   door.loop_.at_end_of_turn([this, entering] {
     if (entering) enter(std::move(stream));
-    door.visitors_.erase(place);
+    door.visitors_.erase(std::uint64_t{number});
   });
 }
 

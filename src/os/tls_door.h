@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "os/stream.h"
 
@@ -10,7 +10,9 @@ namespace th {
 // requests, so a storm of them must not run beside heartbeats and calls. That loop's thread only.
 class TlsDoor {
  public:
-  TlsDoor(EventLoop& loop, TlsContext context) : loop_(loop), context_(std::move(context)) {}
+  // A client is dropped if its handshake is not over by the time that `most_handshakes` more clients have come.
+  TlsDoor(EventLoop& loop, TlsContext context, std::size_t most_handshakes)
+      : loop_(loop), context_(std::move(context)), most_handshakes_(most_handshakes) {}
 
   EventLoop& loop() { return loop_; }
   // `enter` gets the stream, detached and with its input unused. It is dropped if the client fails or stays silent.
@@ -25,14 +27,17 @@ class TlsDoor {
 
     TlsDoor& door;
     Timer timer;
-    std::list<Visitor>::iterator place;
+    std::uint64_t number = 0;
+    bool leaving = false;
     std::unique_ptr<Stream> stream;
     Fn<void(std::unique_ptr<Stream>)> enter;
   };
 
   EventLoop& loop_;
   const TlsContext context_;
-  std::list<Visitor> visitors_;
+  const std::size_t most_handshakes_;
+  std::uint64_t admitted_ = 0;
+  std::map<std::uint64_t, Visitor> visitors_;
 };
 
 }  // namespace th

@@ -30,6 +30,9 @@ struct WriteRows {
   // Schema::version_by as the node that checked the rows knew it. A replace that was checked without the table's is
   // refused. Absent in the entries of earlier releases, which keep their outcome.
   std::optional<ColumnId> version_by;
+  // How many columns that node knew of. It may have taken the name of a later one for a loose spelling of one of these,
+  // and such a write is refused. Zero in the entries of earlier releases.
+  std::uint32_t known_columns = 0;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -39,14 +42,24 @@ struct UpdateRows {
   Bytes rows;  // From RowBatchBuilder.
   GivenColumns given;
   std::uint64_t most_bytes = 0;        // Of the changed rows when whole. It travels with them so that replicas agree.
-  std::optional<ColumnId> version_by;  // As in WriteRows.
+  std::optional<ColumnId> version_by;  // As in WriteRows,
+  std::uint32_t known_columns = 0;     // and so is this.
 };
 
 struct DeleteRows {
   WriteId write;
   TableId table;
-  abi::Values partition_keys;  // Every row of these goes,
-  Bytes primary_keys;          // and these rows, from a RowBatchBuilder with null in the other columns.
+  abi::Values partition_keys;       // Every row of these goes,
+  Bytes primary_keys;               // and these rows, from a RowBatchBuilder with null in the other columns.
+  std::uint32_t known_columns = 0;  // As in WriteRows.
+};
+
+// Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:
+// the first note under that id.
+struct ClaimKey {
+  WriteId write;
+  TableId table;  // It must exist.
+  Bytes note;     // An empty one is not kept, and so only asks for an earlier one.
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
@@ -77,6 +90,6 @@ struct AgeWrites {
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand =
-    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows>;
+    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey>;
 
 }  // namespace th

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "partition/restore.h"
+#include "rows/loose_name.h"
 #include "rows/scan_spec.h"
 
 namespace th {
@@ -33,6 +34,19 @@ Result<> check_version_by(const rows::Table& table, std::optional<ColumnId> know
   if (!known || !schema.version_by || *known == schema.version_by) return {};
   return fail(Code::unavailable, "newer_schema", "the table has just been given the version_by '{}'",
               schema.find(schema.version_by)->name);
+}
+
+// A node that does not know of the column `_fee` stores a field of that name in `fee`.
+Result<> check_names(const rows::Table& table, std::uint32_t known_columns) {
+  const std::vector<Column>& columns = table.shape().schema.columns;
+  for (std::size_t later = known_columns; known_columns > 0 && later < columns.size(); ++later) {
+    const std::string loose = loose_name(columns[later].name);
+    if (std::ranges::any_of(std::span(columns).first(known_columns),
+                            [&](const Column& known) { return loose_name(known.name) == loose; }))
+      return fail(Code::unavailable, "newer_schema", "the table has just been given the column '{}'",
+                  columns[later].name);
+  }
+  return {};
 }
 
 Result<Outcome> change(rows::Table& table, const WriteRows& write) {
@@ -72,13 +86,24 @@ Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
 // large depends on the stored rows, and a late copy of it must not apply after its client was refused.
 template <class Write>
 Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index) {
-  if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
+  // A dropped table's counts are not repeated: the client may mean the table that has its name now.
   const auto table = contents.tables.find(write.table);
   if (table == contents.tables.end()) return encode(unknown_table(write.table));
+  if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
+  if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
+    return encode(Outcome(std::unexpected(named.error())));
   const Outcome outcome = TH_TRY(change(table->second.rows, write));
   Bytes encoded = encode(outcome);
   if (outcome || outcome.error().code == Code::too_large)
     contents.writes.remember(write.write, encoded, contents.restored.place_of(index));
+  return encoded;
+}
+
+Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex index) {
+  if (!contents.tables.contains(claim.table)) return encode(unknown_table(claim.table));
+  if (auto earlier = TH_TRY(contents.writes.recall(claim.write))) return *std::move(earlier);
+  Bytes encoded = encode(Result<Bytes>(claim.note));
+  if (!claim.note.empty()) contents.writes.remember(claim.write, encoded, contents.restored.place_of(index));
   return encoded;
 }
 
@@ -118,6 +143,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
                         [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
+                        [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
                         [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },

@@ -233,7 +233,7 @@ TEST_P(Stale, L1ALateCopyOfADeleteSparesTheRowsOfANewTable) {
 
 TEST_P(Stale, L2AWriteThatWaitedInASocketPastItsDeadlineIsNotApplied) {
   must(define());
-  const Expected late = strand(put_row(1));
+  const Expected late = strand(keyed(put_row(1)));
   must(put_row(1, 1h));
   must(erase_row(1));
   world.run_for(40s);
@@ -267,10 +267,18 @@ TEST_P(Stale, L2AProposalThatWasHeldUpPastItsDeadlineIsNotApplied) {
 
 TEST_P(Stale, L2AWriteThatWaitedWithinItsDeadlineIsApplied) {
   must(define());
-  const Expected late = strand(put_row(1));
+  const Expected late = strand(keyed(put_row(1)));
   world.run_for(20s);
   EXPECT_THAT(wake(late), HasStatus(200));
   EXPECT_TRUE(has_row(1));
+}
+
+TEST_P(Stale, AWriteWithoutAKeyThatLayUnreadIsNotApplied) {
+  must(define());
+  const Expected late = strand(put_row(1));
+  world.run_for(2s);
+  EXPECT_THAT(wake(late), HasStatus(504));
+  EXPECT_FALSE(has_row(1));
 }
 
 TEST_P(Stale, L3NothingExpiresByARuleThatWasReplaced) {

@@ -1,7 +1,7 @@
 // All text reaches the page as text nodes or attributes, never as markup.
 
 const POLL_MS = 2000;
-const WINDOW_POLLS = 5;
+const WINDOW_MS = 11_000; // Five polls, if they are answered at once.
 const CHART_POINTS = 90;
 const RANKED = 10;
 const ANSWER_WITHIN_MS = 5000; // A node waits two seconds at most for the others.
@@ -11,6 +11,12 @@ const number = (value, digits = 0) => value.toLocaleString("en", { maximumFracti
 const rate = (value) => number(value, value < 10 ? 1 : 0);
 const sum = (list, pick) => list.reduce((total, item) => total + pick(item), 0);
 const highest = (list, pick) => list.filter(pick).toSorted((a, b) => pick(b) - pick(a)).slice(0, RANKED);
+
+// Adds to a list of readings, and drops those that have left the window.
+function slide(readings, reading) {
+  readings.push(reading);
+  while (readings.length > 2 && reading.at - readings[0].at > WINDOW_MS) readings.shift();
+}
 
 function duration(seconds) {
   if (seconds === null) return "–";
@@ -42,12 +48,16 @@ async function get(path) {
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
-  return body;
+  return { ...body, at: performance.now() };
 }
 
 // ---- The cluster
 
 const reports = [];
+
+// Rows, sizes and loads are told only to those who may read every table.
+const isCounted = (partitions) => partitions.every(({ rows }) => rows !== null);
+const NOT_COUNTED = "This needs the right to read every table.";
 
 function nodeState(node) {
   if (node.state === "removed") return ["notice", "removed"];
@@ -63,7 +73,7 @@ function showNodes({ nodes, partitions }) {
     const led = held.filter((partition) => partition.leader === node.id);
     const status = make("span", {}, make("i", { className: `cell ${tone}` }), ` ${state}`);
     const free = node.reachable ? bytes(node.free_bytes) : "–";
-    const ledRows = number(sum(led, (partition) => partition.rows));
+    const ledRows = isCounted(partitions) ? number(sum(led, (partition) => partition.rows)) : "–";
     return [node.id, status, node.role, node.zone || "–", node.url, led.length, held.length, ledRows, free];
   });
   const headings = ["Node", "State", "Role", "Zone", "URL", "Leads", "Holds", "Rows led", "Disk free"];
@@ -75,8 +85,7 @@ const MEASURES = { load: (one) => one.load, size: (one) => one.size_bytes };
 
 // A partition's load is the share of a core that its functions took since the oldest report under the same leader.
 function addLoads(cluster) {
-  reports.push({ partitions: cluster.partitions, at: performance.now() });
-  if (reports.length > WINDOW_POLLS + 1) reports.shift();
+  slide(reports, { partitions: cluster.partitions, at: cluster.at });
   for (const one of cluster.partitions) {
     const since = reports.find(({ partitions }) => partitions[one.id].epoch === one.epoch);
     const elapsed_us = (reports.at(-1).at - since.at) * 1000;
@@ -88,8 +97,8 @@ function partitionCell(one, share) {
   const { id, leader, preferred, epoch, replicas, lagging, rows, size_bytes, load } = one;
   const tone = leader === null ? "critical" : lagging.length ? "warning" : leader === preferred ? "good" : "notice";
   const lag = lagging.length ? `, lagging on ${lagging.join(", ")}` : "";
-  const figures = `${number(rows)} rows, ${bytes(size_bytes)}, ${cpu(load)}`;
-  const title = `Partition ${id}: epoch ${epoch}, ${figures}, on nodes ${replicas.join(", ")}${lag}`;
+  const figures = rows === null ? "" : `${number(rows)} rows, ${bytes(size_bytes)}, ${cpu(load)}, `;
+  const title = `Partition ${id}: epoch ${epoch}, ${figures}on nodes ${replicas.join(", ")}${lag}`;
   const cell = make("i", { className: `cell ${tone}`, title });
   if (leader !== null && !lagging.length) cell.style.opacity = 0.2 + 0.8 * share;
   return cell;
@@ -108,6 +117,10 @@ function showMap({ nodes, partitions }) {
 }
 
 function showRanks({ nodes, partitions }) {
+  if (!isCounted(partitions)) {
+    for (const place of document.querySelectorAll("#ranks div")) place.replaceChildren(faint(NOT_COUNTED));
+    return;
+  }
   const totals = nodes.map(({ id }) => {
     const held = partitions.filter((one) => one.replicas.includes(id));
     const load = sum(held, (one) => (one.leader === id ? one.load : 0));
@@ -130,7 +143,8 @@ function showCluster(cluster) {
   const rows = number(sum(partitions, (partition) => partition.rows));
   const uncounted = partitions.filter((partition) => !partition.counted).length;
   const caveat = uncounted ? `, and the rows of ${uncounted} partitions that cannot be counted now` : "";
-  const summary = `${rows} rows in ${partitions.length} partitions × ${replicas}${caveat}, seen from node ${node}`;
+  const layout = `${partitions.length} partitions × ${replicas}`;
+  const summary = `${isCounted(partitions) ? `${rows} rows in ${layout}${caveat}` : layout}, seen from node ${node}`;
   find("#summary").textContent = summary;
   const notes = problems.map(({ severity, what, advice }) =>
     make("p", { className: `note ${severity}` }, make("b", {}, what), make("br"), advice),
@@ -160,25 +174,38 @@ function showServices({ services, hidden }) {
 const samples = [];
 const history = { calls: [], refusals: [], latency: [], writes: [] };
 
-// A node that restarted counts from zero again, and one that did not answer both times is left out.
-function growth(before, after) {
-  const grown = (old, now) => (now >= (old ?? 0) ? now - (old ?? 0) : now);
+// Each node's rates are taken over the samples that it is in. One that restarted counts from zero again.
+function rates(nodes) {
   const routes = new Map();
+  const measured = new Set();
+  const failures = (route) => sum(route?.errors ?? [], ({ count }) => count);
   let written = 0;
-  for (const node of after.nodes) {
-    const earlier = before.nodes.find(({ id }) => id === node.id);
-    if (!earlier) continue;
-    written += grown(earlier.written_rows, node.written_rows);
-    for (const { service, route, refused, buckets } of node.routes) {
+  for (const node of nodes) {
+    const first = samples.find((sample) => sample.nodes.some(({ id }) => id === node.id));
+    const seconds = (samples.at(-1).at - first.at) / 1000;
+    if (seconds === 0) continue;
+    measured.add(node.id);
+    const earlier = first.nodes.find(({ id }) => id === node.id);
+    const perSecond = (old, now) => (now >= (old ?? 0) ? now - (old ?? 0) : now) / seconds;
+    written += perSecond(earlier.written_rows, node.written_rows);
+    for (const one of node.routes) {
+      const { service, route, buckets } = one;
       const old = earlier.routes.find((other) => other.service === service && other.route === route);
       const key = `${service} ${route}`;
-      const total = routes.get(key) ?? { service, route, refused: 0, buckets: buckets.map(() => 0) };
-      total.refused += grown(old?.refused, refused);
-      buckets.forEach((count, at) => (total.buckets[at] += grown(old?.buckets[at], count)));
+      const total = routes.get(key) ?? { service, route, failed: 0, buckets: buckets.map(() => 0) };
+      total.failed += perSecond(failures(old), failures(one));
+      buckets.forEach((count, at) => (total.buckets[at] += perSecond(old?.buckets[at], count)));
       routes.set(key, total);
     }
   }
-  return { routes: [...routes.values()], written, seconds: (after.at - before.at) / 1000 };
+  return { routes: [...routes.values()], written, measured };
+}
+
+function showLeftOut({ nodes }, isIncluded) {
+  const ids = nodes.filter(({ id, state }) => state !== "removed" && !isIncluded(id)).map(({ id }) => id);
+  const which = `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}`;
+  find("#left-out").hidden = ids.length === 0;
+  find("#left-out").textContent = `The rates leave out ${which}, and the counts lack the latest calls there.`;
 }
 
 // Interpolates within a bucket, as Prometheus does.
@@ -205,10 +232,13 @@ function chart(name, value, text) {
   find(`#${name} b`).textContent = text;
 }
 
-// Counts since each node started, so that they outlast the burst that made them.
+const lastHeard = new Map();
+
+// Counts since each node started, so that they outlast the burst that made them. A silent node keeps its last ones.
 function showErrors({ nodes }) {
+  for (const node of nodes) lastHeard.set(node.id, node);
   const totals = new Map();
-  for (const { service, route, errors } of nodes.flatMap((node) => node.routes)) {
+  for (const { service, route, errors } of [...lastHeard.values()].flatMap((node) => node.routes)) {
     for (const { status, reason, count } of errors) {
       const cells = [service || "–", route || "(no route)", status, reason === "published" ? "from the service" : reason];
       const key = JSON.stringify(cells);
@@ -220,46 +250,48 @@ function showErrors({ nodes }) {
 }
 
 // Every deployed route has a line, called or not.
-function showRoutes({ services }, called, seconds, bounds) {
+function showRoutes({ services }, called, bounds) {
   const deployed = services.flatMap(({ name, routes = [] }) => routes.map((one) => ({ service: name, ...one })));
   const same = (a) => (b) => a.service === b.service && a.route === b.route;
   const all = [...deployed, ...called.filter((one) => !deployed.some(same(one)))];
   const rows = all.map((one) => {
-    const { refused, buckets } = called.find(same(one)) ?? { refused: 0, buckets: [] };
+    const { failed, buckets } = called.find(same(one)) ?? { failed: 0, buckets: [] };
     return [
       one.service || "–",
       one.route || "(no route)",
       { true: "yes", false: "no", null: "in some stages" }[one.reuses_partials] ?? "–",
-      rate(sum(buckets, Number) / seconds),
-      rate(refused / seconds),
+      rate(sum(buckets, Number)),
+      rate(failed),
       ...[0.5, 0.99].map((share) => duration(quantile(share, buckets, bounds))),
     ];
   });
-  const headings = ["Service", "Route", "Reuses partials", "Calls/s", "Refusals/s", "Median", "99th"];
+  const headings = ["Service", "Route", "Reuses partials", "Calls/s", "Refusals and errors/s", "Median", "99th"];
   find("#routes").replaceChildren(table(headings, rows));
 }
 
-function showActivity(activity, services) {
+function showActivity(activity, services, cluster) {
   showErrors(activity);
-  samples.push({ ...activity, at: performance.now() });
-  if (samples.length > WINDOW_POLLS + 1) samples.shift();
-  if (samples.length < 2) return showRoutes(services, [], 1, []);
-  const { routes, written, seconds } = growth(samples[0], samples.at(-1));
+  slide(samples, activity);
+  const { routes, written, measured } = rates(activity.nodes);
+  showLeftOut(cluster, (id) => (samples.length < 2 ? lastHeard.has(id) : measured.has(id)));
+  if (samples.length < 2) return showRoutes(services, [], []);
   const bounds = activity.bounds_s;
   const all = [...bounds, Infinity].map((_, at) => sum(routes, ({ buckets }) => buckets[at]));
-  const perSecond = (name, count) => chart(name, count / seconds, rate(count / seconds));
-  perSecond("calls", sum(all, Number));
-  perSecond("refusals", sum(routes, ({ refused }) => refused));
-  perSecond("writes", written);
+  const show = (name, perSecond) => chart(name, perSecond, rate(perSecond));
+  show("calls", sum(all, Number));
+  show("refusals", sum(routes, ({ failed }) => failed));
+  activity.nodes.some(({ written_rows }) => written_rows === null) ? chart("writes", 0, "–") : show("writes", written);
   const slow = quantile(0.99, all, bounds);
   chart("latency", slow ?? 0, duration(slow));
-  showRoutes(services, routes, seconds, bounds);
+  showRoutes(services, routes, bounds);
 }
 
 // ---- One call
 
 async function showReceipt(id) {
-  const place = find("#receipt");
+  // An element for each question, so that a late answer to an earlier one is not shown.
+  const place = make("div", {}, faint(`Asking for ${id} …`));
+  find("#receipt").replaceChildren(place);
   try {
     const { artifact, partitions } = await get(`/v1/calls/${encodeURIComponent(id)}/receipt`);
     const slowest = partitions.sort((a, b) => b.run_us - a.run_us).slice(0, RANKED);
@@ -269,6 +301,7 @@ async function showReceipt(id) {
     const rows = slowest.map((one) => [one.id, duration(one.run_us / 1e6), rowsOf(one), one.node, one.epoch, one.index]);
     const total = counted ? `${number(sum(partitions, (one) => one.rows))} rows from ` : "";
     place.replaceChildren(
+      faint(id),
       make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${total}${partitions.length} partitions. The slowest:`),
       table(["Partition", "Time", "Rows", "Node", "Epoch", "Index"], rows),
     );
@@ -326,7 +359,7 @@ async function poll() {
     showFailure(error);
   } else {
     showServices(services);
-    showActivity(activity, services);
+    showActivity(activity, services, cluster);
     showPage();
   }
   clearTimeout(timer);
@@ -348,6 +381,8 @@ onSubmit("#sign-in", (token) => {
   poll();
 });
 find("#sign-out").addEventListener("click", () => signOut());
+// The browser may bring back a page that it has kept, with what an earlier token was shown.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 find("#shade").addEventListener("change", () => showMap(shown.cluster));
 
 const message = sessionStorage.getItem("message");

@@ -1,0 +1,69 @@
+"""The console's figures are true or marked, and it keeps nothing of another call."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from browser import Browser
+from conftest import StartCluster
+from harness import Cluster, eventually
+from test_console import cells, make_token, sign_in
+from traffic import ALL_TIME, Ledger
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[Browser]:
+    with contextlib.closing(Browser(tmp_path / "profile")) as browser:
+        yield browser
+        assert not [event for event in browser.events if event["method"] == "Runtime.exceptionThrown"]
+
+
+def test_a_silent_node_is_named_and_its_errors_stay_counted(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    Ledger(cluster)
+    sign_in(page, cluster.url(1), cluster.token)
+
+    def errors_have_a_rate() -> bool:
+        assert cluster.call("risk/summary", {"form": 1}, node=3).status == 400
+        return any(row[1] == "POST /summary" and row[4] != "0" for row in cells(page, "#routes"))
+
+    eventually(errors_have_a_rate, "a rate of the service's own errors")
+    cluster.kill(3)
+    eventually(lambda: "leave out node 3" in page.text("#left-out"), "the note")
+    assert ["risk", "POST /summary", "400"] in [row[:3] for row in cells(page, "#errors")]
+    cluster.start(3)
+    eventually(lambda: not page.text("#left-out"), "the note to go")
+
+
+def test_refusals_without_a_route_stop_being_a_problem_with_a_success(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    Ledger(cluster)
+    cluster.kill(1, 2, 3)
+    cluster.start(1)
+    for _ in range(5):
+        assert cluster.request("POST", "/services/risk/summary", ALL_TIME).status == 503
+    cluster.start(2)
+    cluster.call("risk/summary", ALL_TIME, node=1).ok()
+    assert "calls to risk failed" not in json.dumps(cluster.status(1)["problems"])
+
+
+def test_a_receipt_goes_when_another_is_asked_for(cluster: Cluster, page: Browser) -> None:
+    Ledger(cluster)
+    call = cluster.call("risk/summary", ALL_TIME, headers={"Tallyhost-Receipt": "full"}).headers["tallyhost-call-id"]
+    sign_in(page, cluster.url(1), cluster.token)
+    page.submit("#find-call", call)
+    eventually(lambda: cells(page, "#receipt"))
+    assert call in page.text("#receipt")
+    page.evaluate("window.fetch = () => new Promise(() => {})")
+    page.submit("#find-call", "another")
+    assert not cells(page, "#receipt") and call not in page.text("#receipt")
+    assert page.evaluate("document.querySelector('#call-id').autocomplete") == "off"
+
+
+def test_counts_that_a_token_may_not_see_are_not_shown_as_zero(cluster: Cluster, page: Browser) -> None:
+    sign_in(page, cluster.url(1), make_token(cluster, "watcher")["token"])
+    assert "rows" not in page.text("#summary")
+    assert "needs the right to read" in page.text("#largest-nodes")
+    assert eventually(lambda: page.text("#writes b")) == "–"  # noqa: RUF001

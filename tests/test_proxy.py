@@ -1,0 +1,87 @@
+"""The manual's set-up for nginx, taken from the manual."""
+
+import contextlib
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import quote
+
+import pytest
+from harness import ROOT, Cluster, Ports, Response, eventually, send, tallyhost
+
+SERVICE = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr PartitionColumn<"paid.payee", std::string> payee;
+constexpr Column<"paid.cents", std::int64_t> cents;
+struct Paid {
+  struct Args { std::vector<std::string> payees; TH_FIELDS(payees) };
+  struct Partial { Sum<> sum; TH_FIELDS(sum) };
+  static Plan handle(const Request&, const Args& args) { return scan(payee.in(args.payees)); }
+  static void partition(Rows<cents> rows, Partial& out) { for (auto [value] : rows) out.sum += value; }
+  static Response reduce(const Args&, const Partial& all) { return json(all.sum); }
+};
+TH_ROUTE("GET /to/{payees}", Paid);
+"""
+PAID = {"Acme, Inc.": 100, "Acme": 7, "/9jQ": 200, "9jQ": 3}
+
+
+@pytest.fixture(scope="module")
+def payments(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
+    folder = tmp_path_factory.mktemp("paid")
+    (folder / "paid.cc").write_text(SERVICE)
+    tallyhost("build", folder, "--output", folder / "paid.wasm")
+    columns = [{"name": "payee", "type": "string"}, {"name": "cents", "type": "int64"}]
+    cluster.create_table("paid", {"columns": columns, "partition_by": "payee", "primary_key": ["payee"]})
+    cluster.insert("paid", [{"payee": payee, "cents": cents} for payee, cents in PAID.items()])
+    cluster.deploy("paid", folder / "paid.wasm")
+    return cluster
+
+
+@contextlib.contextmanager
+def nginx(cluster: Cluster, folder: Path, proxy_pass: str = "http://tallyhost;") -> Iterator[str]:
+    """Gives a URL. A cache is turned on as well, as it may be for a whole site."""
+    site = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/proxies.md").read_text(), re.DOTALL)[0]
+    for node in cluster.ids:
+        site = site.replace(f"node{node}:8080", cluster.url(node).removeprefix("http://"))
+    scratch = "".join(f"{kind}_temp_path {kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    cache = "proxy_cache_path cache keys_zone=site:1m; proxy_cache site; proxy_cache_valid 1h;"
+    with contextlib.closing(Ports()) as ports:
+        site = site.replace("listen 8080", f"listen 127.0.0.1:{ports.first}").replace("http://tallyhost;", proxy_pass)
+        (folder / "nginx.conf").write_text(
+            "daemon off; master_process off; pid pid; error_log stderr; events {}"
+            f"http {{ access_log off; {scratch} {cache} {site} }}"
+        )
+        with subprocess.Popen(["/usr/sbin/nginx", "-e", "stderr", "-p", folder, "-c", "nginx.conf"]) as process:
+            try:
+                url = f"http://127.0.0.1:{ports.first}"
+                eventually(lambda: send(url, "GET", "/healthz").status == 200, "nginx to answer")
+                yield url
+            finally:
+                process.kill()
+
+
+def ask(cluster: Cluster, url: str, method: str, path: str, body: object = None) -> Response:
+    headers = {"Authorization": f"Bearer {cluster.token}", "Tallyhost-Deadline-Ms": "30000"}
+    return eventually(lambda: [one for one in [send(url, method, path, body, headers)] if not one.retryable])[0]
+
+
+def sums(cluster: Cluster, url: str) -> dict[str, int]:
+    return {payee: ask(cluster, url, "GET", f"/services/paid/to/{quote(payee, safe='')}").ok() for payee in PAID}
+
+
+def test_the_manuals_set_up_keeps_paths_takes_large_bodies_and_caches_nothing(
+    payments: Cluster, tmp_path: Path
+) -> None:
+    with nginx(payments, tmp_path) as url:
+        assert sums(payments, url) == PAID
+        assert send(url, "GET", "/services/paid/to/Acme").status == 401
+        rows = [{"payee": f"{number:0100}", "cents": 1} for number in range(20_000)]
+        assert sum(ask(payments, url, "POST", "/v1/tables/paid/rows", rows).ok().values()) == len(rows)
+
+
+@pytest.mark.xfail(reason="a node cannot see that a proxy has decoded the path", raises=AssertionError, strict=True)
+def test_a_proxy_that_decodes_the_path_changes_no_answer(payments: Cluster, tmp_path: Path) -> None:
+    with nginx(payments, tmp_path, "http://tallyhost/;") as url:
+        assert sums(payments, url) == PAID
