@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "cluster/ask_all.h"
 #include "cluster/proposer.h"
+#include "shard/slices/habit.h"
 
 namespace th {
 namespace {
@@ -166,10 +167,14 @@ void serve_purges(ApiParts& parts) {
       [stamp](NodeId /*from*/, AskCopyStamp /*request*/, Done<CopyStamp> done) { done(stamp()); });
   parts.bus.serve<PurgeFiles>([&parts, stamp](NodeId /*from*/, PurgeFiles request, Done<CopyStamp> done) {
     if (Result<> whole = check_has_replicas(parts); !whole) return done(std::unexpected(std::move(whole).error()));
-    parts.replicas.purge(std::move(request.through),
-                         [before = stamp(), done = std::move(done)](Result<> purged) mutable {
-                           purged ? done(before) : done(std::unexpected(std::move(purged).error()));
-                         });
+    auto purge_replicas = [&parts, before = stamp(), through = std::move(request.through),
+                           done = std::move(done)](Result<bool> forgotten) mutable {
+      if (!forgotten) return done(std::unexpected(std::move(forgotten).error()));
+      parts.replicas.purge(std::move(through), [before, done = std::move(done)](Result<> purged) mutable {
+        purged ? done(before) : done(std::unexpected(std::move(purged).error()));
+      });
+    };
+    parts.bus.ask(parts.env.self, slices::ForgetHabits{}, kPurgeTimeout, std::move(purge_replicas));
   });
 }
 

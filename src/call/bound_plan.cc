@@ -152,7 +152,8 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
           .stage = plan.stage,
           .args = std::move(plan.args),
           .budget = plan_budget(scope, plan.stage, limits),
-          .wants_receipt = scope.wants_receipt};
+          .wants_receipt = scope.wants_receipt,
+          .plain = scope.catalog->demotes(scope.version->artifact, plan.stage)};
   for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
     job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
   }
@@ -168,6 +169,13 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
   }
   bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
   return bound;
+}
+
+Result<> forbid_shortcuts(BoundPlan& plan) {
+  Job job = TH_TRY(decode<Job>(plan.job));
+  job.plain = true;
+  plan.job = encode(job);
+  return {};
 }
 
 }  // namespace th

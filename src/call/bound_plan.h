@@ -41,4 +41,7 @@ abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limit
 
 Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits);
 
+// Sets Job::plain.
+Result<> forbid_shortcuts(BoundPlan& plan);
+
 }  // namespace th

@@ -85,7 +85,9 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
 void Coordinator::join(Running& running, Arrival arrival) {
   TH_PROBE("retry_joined_running_call");
   if (arrival.call.key->fingerprint != running.fingerprint && running.execution->owns_key()) {
-    return refuse_rival(running.id, std::move(arrival));
+    // The running request may be the intruder, whose unfenced look-up missed the result of this one.
+    return replay(running.id, std::move(arrival),
+                  {Code::key_reused, "key_reused", "a different request is running under this key"});
   }
   if (const Result<> room = check_room(); !room) {
     return arrival.respond(refusal(running.id, std::unexpected(room.error())));
@@ -107,7 +109,11 @@ void Coordinator::release_key(const Digest& key, const CallOutcome& outcome) {
     Arrival& arrival = joined->arrival;
     if (!arrival.respond) continue;
     env_.loop.cancel_timer(joined->timer);
-    if (settled && arrival.call.key->fingerprint == running.fingerprint) {
+    const bool same = arrival.call.key->fingerprint == running.fingerprint;
+    if (same && outcome.result && outcome.replayed) {
+      // It may have come after that look-up's fence, and after an erasure.
+      replay(running.id, std::move(arrival), {Code::unavailable, "result_store", "the key has just been forgotten"});
+    } else if (same && settled) {
       CallOutcome shared = outcome;
       shared.replayed = outcome.result.has_value();
       arrival.respond(std::move(shared));
@@ -117,14 +123,12 @@ void Coordinator::release_key(const Digest& key, const CallOutcome& outcome) {
   }
 }
 
-// The running request may be the intruder, whose unfenced look-up missed the result of this one.
-void Coordinator::refuse_rival(const CallId& running, Arrival arrival) {
-  auto find = [key = *arrival.call.key, running](const ResultStore& results) -> CallOutcome {
+void Coordinator::replay(const CallId& running, Arrival arrival, Error if_none) {
+  auto find = [key = *arrival.call.key, running,
+               if_none = std::move(if_none)](const ResultStore& results) -> CallOutcome {
     PublishOutcome stored = results.find(key);
     if (!stored) return refusal(running, std::unexpected(std::move(stored).error()));
-    if (!*stored) {
-      return refusal(running, fail(Code::key_reused, "key_reused", "a different request is running under this key"));
-    }
+    if (!*stored) return refusal(running, std::unexpected(if_none));
     (*stored)->receipt.reset();
     return {.id = (*stored)->id, .result = **std::move(stored), .replayed = true};
   };
@@ -132,6 +136,8 @@ void Coordinator::refuse_rival(const CallId& running, Arrival arrival) {
 }
 
 void Coordinator::read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond) {
+  // The store would take the id of a call that never started for one of the oldest.
+  if (!id.term) return respond(refusal(id, fail(Code::not_found, "unknown_call", "that call never started")));
   auto find = [id, piece](const ResultStore& results) {
     return CallOutcome{.id = id, .result = results.read(id, piece)};
   };

@@ -50,7 +50,7 @@ class Coordinator {
   void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
   void release_key(const Digest& key, const CallOutcome& outcome);
-  void refuse_rival(const CallId& running, Arrival arrival);
+  void replay(const CallId& running, Arrival arrival, Error if_none);
   void read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond);
   // Answers from the group's store, after a fence.
   void look_up(GroupId group, Fn<CallOutcome(const ResultStore&)> find, Respond respond);

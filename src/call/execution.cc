@@ -67,7 +67,7 @@ void Execution::match(std::shared_ptr<const Program> program) {
   run_handler();
 }
 
-// The look-up needs no fence: if it misses a result, the functions run again and publication finds it.
+// The look-up needs no fence if it misses: the functions run again, and publication finds any result.
 void Execution::run_handler() {
   doing_ = "running the handler";
   auto work = [this, results = store()](const Allowance& allowed) {
@@ -84,10 +84,28 @@ void Execution::run_handler() {
   };
   run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::back), std::move(work), [this](Handled handled) {
     outcome_.timing.handle_us = lap();
-    if (settle_from_store(std::move(handled.stored))) return;
+    if (!handled.stored || *handled.stored) return replay();
     owns_key_ = true;
     follow(std::move(handled.next));
   });
+}
+
+// A leader that is new or deposed may still have a result that was erased or has expired.
+void Execution::replay() {
+  doing_ = "checking for an earlier result";
+  parts_.replicas.fence({setup_.id.group}, env_.limits.fence_patience, guarded([this](std::vector<Fenced> fenced) {
+                          const Error again{Code::unavailable, kSuperseded, "the call's result group has changed"};
+                          auto results = fenced[0].passed ? store() : nullptr;
+                          results ? look_up(std::move(results), again) : finish(std::unexpected(again));
+                        }));
+}
+
+void Execution::look_up(std::shared_ptr<const ResultStore> results, Error if_none) {
+  offload(
+      env_, Pool::request, [results = std::move(results), key = *setup_.call.key] { return results->find(key); },
+      guarded([this, if_none = std::move(if_none)](PublishOutcome stored) {
+        if (!settle_from_store(std::move(stored))) finish(std::unexpected(if_none));
+      }));
 }
 
 void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> work, Fn<void(Handled)> then) {
@@ -133,9 +151,12 @@ void Execution::follow(Result<Next> next) {
   scatter();
 }
 
-void Execution::scatter() {
+void Execution::scatter(Scatter::Grouping grouping) {
+  gather_.reset();
+  scatter_.reset();
+  grouping_ = grouping;
   scatter_ =
-      std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline,
+      std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline, grouping,
                                 [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
 }
 
@@ -149,15 +170,33 @@ void Execution::gather() {
                                      });
 }
 
-// A forecast changes which keys the hosts tell, and that alone must not put a call over a cap.
+// The size of the replies depends on the forecast, on retries and on who leads what. None of those may put a call over
+// a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
+  if (error.reason == kStageDemoted) {
+    TH_PROBE("plan_started_again_plainly");
+    const Result<> plain = forbid_shortcuts(plan_);
+    return plain ? scatter() : refuse(plain.error());
+  }
   const bool too_large = error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
-  if (!too_large || plan_.forecast.empty()) return refuse(std::move(error));
-  TH_PROBE("forecast_withdrawn");
-  gather_.reset();
-  scatter_.reset();
-  set_forecast(plan_, {});
-  scatter();
+  if (!too_large) return refuse(std::move(error));
+  if (!plan_.forecast.empty()) {
+    TH_PROBE("forecast_withdrawn");
+    set_forecast(plan_, {});
+    return scatter(grouping_);
+  }
+  const bool as_planned = grouping_ == Scatter::Grouping::as_planned;
+  if (scatter_->failed_on_host()) {
+    if (as_planned || !scatter_->has_stand_ins()) return refuse(std::move(error));
+    TH_PROBE("plan_grouped_as_planned");
+    return scatter(Scatter::Grouping::as_planned);
+  }
+  if (scatter_->asked_again()) {
+    TH_PROBE("plan_started_again_whole");
+    return scatter(grouping_);
+  }
+  if (!as_planned || error.reason == "keys") return refuse(std::move(error));
+  refuse({Code::unavailable, "no_leader", "while other nodes stand in for its leaders, " + error.detail});
 }
 
 void Execution::reduce(Bytes partial) {
@@ -275,20 +314,15 @@ bool Execution::settle_from_store(PublishOutcome stored) {
 void Execution::refuse(Error error) {
   if (error.retryable()) return finish(std::unexpected(std::move(error)));
   doing_ = "checking for an earlier result";
-  auto look_up = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
+  auto on_fenced = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
     const auto results = fenced[0].passed ? store() : nullptr;
     if (!results) return finish(fail(Code::unavailable, "no_leader", "the call's result group changed its leader"));
     if (fenced[0].hint.term != setup_.floor.known_in && scope_.catalog->version < results->catalog_floor()) {
       return finish(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
     }
-    if (!setup_.call.key) return finish(std::unexpected(error));
-    offload(
-        env_, Pool::request, [results, key = *setup_.call.key] { return results->find(key); },
-        guarded([this, error](PublishOutcome stored) {
-          if (!settle_from_store(std::move(stored))) finish(std::unexpected(error));
-        }));
+    setup_.call.key ? look_up(results, error) : finish(std::unexpected(error));
   });
-  parts_.replicas.fence({setup_.id.group}, env_.limits.fence_patience, std::move(look_up));
+  parts_.replicas.fence({setup_.id.group}, env_.limits.fence_patience, std::move(on_fenced));
   gather_.reset();
   scatter_.reset();
 }

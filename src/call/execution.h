@@ -64,10 +64,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void resolve(bool catalog_is_fresh);
   void match(std::shared_ptr<const Program> program);
   void run_handler();
+  void replay();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
-  void scatter();
+  void scatter(Scatter::Grouping grouping = Scatter::Grouping::by_leader);
   void gather();
   void on_plan_failed(Error error);
   void reduce(Bytes partial);
@@ -79,6 +80,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   // Ends the call if the result store had something to say.
   bool settle_from_store(PublishOutcome stored);
   void refuse(Error error);
+  // Ends the call if the store has anything under its key.
+  void look_up(std::shared_ptr<const ResultStore> results, Error if_none);
   void finish(Result<StoredResult> result);
   void on_deadline();
   std::shared_ptr<const ResultStore> store() const;
@@ -108,6 +111,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   std::uint32_t plans_ = 0;
   BoundPlan plan_;
+  Scatter::Grouping grouping_ = Scatter::Grouping::by_leader;
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
   std::vector<PartitionReceipt> receipt_;

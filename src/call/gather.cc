@@ -93,7 +93,9 @@ void Gather::cancel_asks() {
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
   if (!answer) {
     const Code code = answer.error().code;
-    if (code == Code::budget || code == Code::failed || code == Code::internal)
+    // Ordering the partitions again would only add to the load of a host that has no room for its answer.
+    const bool no_room = answer.error().reason == "overloaded" || answer.error().reason == kNoMemory;
+    if (code == Code::budget || code == Code::failed || code == Code::internal || no_room)
       return done_(std::unexpected(std::move(answer).error()));
     return on_lost(tag);
   }

@@ -104,7 +104,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       if (source.kept && !report_.kept) relay_.waves_.release_in_passing(source);
     }
     --relay_.open_orders_;
-    box_.add(std::move(report_));
+    box_.add(std::move(report_), deadline_);
   }
 
   Relay& relay_;

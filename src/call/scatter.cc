@@ -24,13 +24,14 @@ std::string name_partitions(const std::vector<PartitionId>& partitions) {
 }  // namespace
 
 Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan,
-                 Instant deadline, Done<> done)
+                 Instant deadline, Grouping grouping, Done<> done)
     : env_(env),
       router_(router),
       waves_(waves),
       scope_(scope),
       plan_(plan),
       deadline_(deadline),
+      grouping_(grouping),
       done_(std::move(done)),
       gate_(plan.targets.partitions, scope.catalog->partitions),
       retry_timer_(env.loop) {
@@ -55,7 +56,25 @@ Scatter::~Scatter() {
   }
 }
 
+NodeId Scatter::preferred_leader(PartitionId partition) const {
+  return scope_.catalog->placement[group_of(partition).value].front();
+}
+
+bool Scatter::has_stand_ins() const {
+  return std::ranges::any_of(partitions(), [this](PartitionId partition) {
+    return router_.leader(group_of(partition)) != preferred_leader(partition);
+  });
+}
+
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
+  if (grouping_ == Grouping::by_leader) return ask_together(positions, prefer);
+  std::map<NodeId, std::vector<std::uint32_t>> shares;
+  for (const std::uint32_t position : positions) shares[preferred_leader(partitions()[position])].push_back(position);
+  sources_ = std::max(sources_, static_cast<std::uint32_t>(shares.size()));
+  for (const auto& [node, share] : shares) ask_together(share, prefer);
+}
+
+void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
   if (positions.empty()) return;
   std::vector<Paths::Wanted> wanted(positions.size());
   std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
@@ -144,6 +163,7 @@ void Scatter::on_report(std::uint32_t tag, Report report) {
 Result<> Scatter::take(Part& part, Report report) {
   if (report.ends_call()) {
     Error& error = report.partial.error();
+    failed_on_host_ = true;
     if (error.code == Code::not_found) return fail(Code::failed, "table_missing", "{}", error.detail);
     return std::unexpected(std::move(error));
   }
@@ -160,7 +180,7 @@ Result<> Scatter::take(Part& part, Report report) {
     return fail(Code::budget, "partial_bytes", "the partials exceed the call's cap of {} bytes",
                 scope_.budget.call_bytes);
   }
-  return {};
+  return received_bytes_ > ReplyPiece::kMostBytes ? lease_.adopt(received_bytes_) : Result<>();
 }
 
 void Scatter::evict(std::uint32_t number) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/memory_account.h"
 #include "call/bound_plan.h"
 #include "call/gate.h"
 #include "call/waves.h"
@@ -27,16 +28,29 @@ class Scatter final : Waves::Asker {
     }
   };
 
+  // Which partitions share an order, and so a merge on their host.
+  enum class Grouping : std::uint8_t {
+    by_leader,
+    as_planned,  // Those that also have the same preferred leader. No merge is then larger than in a healthy cluster.
+  };
+
   // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
   // the owner called, and as the last thing that it does. The scope and the plan outlive it.
   Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan, Instant deadline,
-          Done<> done);
+          Grouping grouping, Done<> done);
   ~Scatter() override;
 
   const std::deque<Part>& parts() const { return parts_; }
   const std::vector<PartitionId>& partitions() const { return plan_.targets.partitions; }
   // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
   void evict(std::uint32_t number);
+
+  // Whether any partition was asked for twice. There may then be more replies than hosts, with the same keys in each.
+  bool asked_again() const { return !refused_.empty(); }
+  // Whether any partition's leader is not its preferred one.
+  bool has_stand_ins() const;
+  // Whether the plan failed with the error of a host or relay.
+  bool failed_on_host() const { return failed_on_host_; }
 
   // Why the gate is not full, for the caller whose deadline has come.
   Error explain_wait() const;
@@ -45,6 +59,8 @@ class Scatter final : Waves::Asker {
 
  private:
   void ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  void ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  NodeId preferred_leader(PartitionId partition) const;
   bool awaits_new_leaders() const;
   void ask_waiting();
   void ask_for_rest(const Part& part);
@@ -62,6 +78,7 @@ class Scatter final : Waves::Asker {
   const CallScope& scope_;
   const BoundPlan& plan_;
   const Instant deadline_;
+  const Grouping grouping_;
   Done<> done_;
   Gate gate_;
   std::deque<Part> parts_;
@@ -73,6 +90,8 @@ class Scatter final : Waves::Asker {
   NodeId last_host_;
   std::uint64_t other_bytes_ = 0;  // Sent, or passed between relays and their hosts.
   std::uint64_t received_bytes_ = 0;
+  MemoryAccount::Lease lease_;  // For those.
+  bool failed_on_host_ = false;
 };
 
 }  // namespace th

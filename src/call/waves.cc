@@ -34,6 +34,12 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
   paths_.follow(*cluster.catalog());
   cluster.on_catalog([this, &cluster] { paths_.follow(*cluster.catalog()); });
   bus.on<Replies>([this](NodeId from, Replies replies) { on_replies(from, std::move(replies)); });
+  bus.serve<ReplyPiece>([this](NodeId from, const ReplyPiece& piece, Done<bool> done) {
+    done(true);
+    Host& host = hosts_[from];
+    host.heard = env_.loop.now();
+    if (std::optional<Replies> whole = host.arriving.add(piece)) on_replies(from, *std::move(whole));
+  });
   bus.on_peer_reset([this](NodeId peer, Lane lane) {
     const auto host = hosts_.find(peer);
     if (lane != Lane::calls || host == hosts_.end() || host->second.open_asks == 0) return;

@@ -9,7 +9,7 @@
 #include "call/paths.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
-#include "shard/protocol.h"
+#include "shard/reply_stream.h"
 
 namespace prometheus {
 class Counter;
@@ -75,6 +75,7 @@ class Waves {
     Instant heard;            // Or when it came to owe a reply.
     Instant releases_since;
     bool crowded = false;
+    ReplyAssembly arriving;
 
     // A cancelled ask may still be in the outbox, which only delays a suspicion until the next wave.
     bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }

@@ -33,6 +33,11 @@ bool Catalog::is_closing(std::string_view table) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; });
 }
 
+bool Catalog::demotes(const Digest& artifact, std::uint32_t stage) const {
+  const auto stages = demoted.find(artifact);
+  return stages != demoted.end() && stages->second.contains(stage);
+}
+
 bool Catalog::is_switching(std::string_view service) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.service == service; });
 }

@@ -193,6 +193,8 @@ struct Catalog {
   LeaseTerm lease;
   std::map<std::uint64_t, Intent> intents;  // By the id of their request.
   std::uint64_t service_removed_at = 0;     // The version that last removed any.
+  // For a .wasm, the stages whose mark `combine` or `additive` has proved wrong, each with a sentence that says how.
+  std::map<Digest, std::map<std::uint32_t, std::string>> demoted;
 
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   // Whether this catalog is known to be that version, or to come from it.
@@ -200,6 +202,7 @@ struct Catalog {
   // Whether an intent names the table, or the service.
   bool is_closing(std::string_view table) const;
   bool is_switching(std::string_view service) const;
+  bool demotes(const Digest& artifact, std::uint32_t stage) const;
 
   // Null if no change is remembered under the key's id.
   const KeyedChange* find(const ChangeKey& key) const;

@@ -191,6 +191,21 @@ Result<> run(Catalog& catalog, const FinishTableJob& finish) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const DemoteStage& demote) {
+  bool is_news = false;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) {
+      if (version.native != demote.native) continue;
+      is_news |= catalog.demoted[version.artifact].try_emplace(demote.stage, demote.why).second;
+    }
+  }
+  if (!is_news) return {};
+  std::erase_if(catalog.demoted,
+                [listed = catalog.artifacts()](const auto& each) { return !listed.contains(each.first); });
+  ++catalog.version;
+  return {};
+}
+
 }  // namespace
 
 Result<> apply_command(Catalog& catalog, const CatalogCommand& command) {

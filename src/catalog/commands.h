@@ -71,7 +71,15 @@ struct FinishTableJob {
   TableJob job;
 };
 
-using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog>;
+// A host has proof that a stage's mark is wrong. See shard/reuse_audit.h.
+struct DemoteStage {
+  Digest native{};
+  std::uint32_t stage = 0;
+  std::string why;
+};
+
+using CatalogCommand =
+    std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog, DemoteStage>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.

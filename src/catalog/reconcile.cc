@@ -36,6 +36,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.version = std::max(group.version, copy.version) + 1;
   merged.lineage = {seed | 1U};
   merged.intents.clear();
+  for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;

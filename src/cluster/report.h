@@ -42,6 +42,7 @@ struct Stock {
 struct DemotedStage {
   Digest native{};
   std::string why;  // A sentence that starts with the stage's name.
+  std::uint32_t stage = 0;
 };
 
 // How the latest calls of one route ended, of those that entered through one node.

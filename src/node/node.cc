@@ -57,7 +57,7 @@ struct Node::Parts {
   WriteAger write_ager{env, replicas};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
-  ShardHost shard_host{env, bus, replicas, artifacts, cluster.meter()};
+  ShardHost shard_host{env, bus, replicas, artifacts, cluster};
   Waves waves{env, bus, cluster};
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
@@ -84,7 +84,7 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_coming_partitions(
       std::bind_front(&slices::Standby::prepare_to_lead, &parts_->shard_host.standby()));
   parts_->cluster.on_inspection([this](NodeReport& report) {
-    report.demoted = parts_->shard_host.audit().demoted();
+    report.demoted = parts_->shard_host.demotions().all();
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();
     if (parts_->inspect_machine) parts_->inspect_machine(report);

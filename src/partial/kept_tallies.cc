@@ -155,6 +155,7 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
       whole_ = [this]() -> Result<std::shared_ptr<const Tallies>> {
         std::shared_ptr<const Tallies> whole = TH_TRY(TH_TRY(abridgement_.whole()).freeze());
         TH_TRY(check_leaders(tallies_->views(), abridgement_, whole->views()));
+        TH_TRY(whole_lease_.adopt(whole->bytes().capacity()));
         return whole;
       }();
     });
@@ -165,14 +166,9 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
 }
 
 std::uint64_t KeptTallies::size_bytes() const {
-  // Unlisted keys are an overestimate, and a host stops abridging tallies that are often made whole.
-  constexpr std::uint64_t kMadeWholeOneIn = 8;
   std::uint64_t total = tallies_->bytes().capacity();
-  std::uint32_t position = 0;
   for (const abi::TallyView& tally : tallies_->views()) {
     total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
-    if (const auto* unlisted = abridgement_.of(position++))
-      total += unlisted->keys * bytes_per_key(tally) / kMadeWholeOneIn;
   }
   return total;
 }

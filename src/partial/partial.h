@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
 #include "tallyhost/abi/partial.h"
@@ -45,7 +46,7 @@ class KeptTallies {
       : tallies_(std::move(tallies)), abridgement_(std::move(abridgement)) {}
 
   Result<Bytes> answer(std::string_view question) const;
-  // Never changes.
+  // Never changes. Whole tallies take a lease of their own when they are made.
   std::uint64_t size_bytes() const;
 
  private:
@@ -53,6 +54,7 @@ class KeptTallies {
   const Abridgement abridgement_;
   mutable std::once_flag made_whole_;
   mutable Result<std::shared_ptr<const Tallies>> whole_;
+  mutable MemoryAccount::Lease whole_lease_;
 };
 
 struct Disclosure {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/metrics.h"
+#include "shard/slices/habit.h"
 
 namespace th {
 namespace {
@@ -41,6 +42,12 @@ void DryRuns::note(const Bytes& job) {
   noted_.emplace_back(env_.loop.now(), job);
 }
 
+void DryRuns::forget() {
+  noted_.clear();
+  pass_.clear();
+  deaf_until_ = env_.loop.now() + slices::kDeafAfterForgetting;
+}
+
 // The newest first.
 std::vector<Bytes> DryRuns::recent_jobs() const {
   std::vector<Bytes> jobs;
@@ -72,8 +79,9 @@ void DryRuns::begin_pass() {
   };
   std::vector<Bytes> own = recent_jobs();
   if (!own.empty() || !teacher_) return begin(std::move(own));
-  bus_.ask(teacher_, AskRecentJobs{}, kAskTimeout,
-           [begin](Result<AskRecentJobs::Reply> theirs) { begin(std::move(theirs).value_or(std::vector<Bytes>())); });
+  bus_.ask(teacher_, AskRecentJobs{}, kAskTimeout, [this, begin](Result<AskRecentJobs::Reply> theirs) {
+    begin(theirs && env_.loop.now() >= deaf_until_ ? *std::move(theirs) : std::vector<Bytes>());
+  });
 }
 
 void DryRuns::run_next() {

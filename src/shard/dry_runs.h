@@ -31,6 +31,8 @@ class DryRuns {
 
   // Of a real order that has no keys and an additive stage.
   void note(const Bytes& job);
+  // Forgets the jobs so far, which would bring back the habits that a purge has ended.
+  void forget();
   // Call it several times a second with all that this host is about to lead. It asks `teacher` for jobs if it has none
   // of its own. Returns whether the change should wait for it.
   bool prepare(std::vector<PartitionId> partitions, NodeId teacher);
@@ -47,6 +49,7 @@ class DryRuns {
   std::vector<PartitionId> partitions_;
   NodeId teacher_;
   Instant wanted_until_;
+  Instant deaf_until_;
   std::vector<Bytes> pass_;  // What is left of it, to be run from the back.
   bool running_ = false;
   bool warm_ = false;  // A whole pass has ended for these partitions.

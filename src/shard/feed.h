@@ -3,8 +3,24 @@
 #include "partition/partition.h"
 #include "sandbox/program.h"
 #include "shard/protocol.h"
+#include "tallyhost/abi/chunk.h"
 
 namespace th {
+
+// Room for a chunk of an input. It is as small as a guest's may be, so that the chunk fits any.
+class ChunkBuffer {
+ public:
+  explicit ChunkBuffer(const ScanSpec& input)
+      : lines_(abi::chunk_buffer_bytes(static_cast<std::uint32_t>(input.columns.size())) / sizeof(Line)) {}
+
+  std::span<std::byte> bytes() { return std::as_writable_bytes(std::span(lines_)); }
+
+ private:
+  struct alignas(abi::kChunkAlignment) Line {
+    std::array<std::byte, abi::kChunkAlignment> bytes;
+  };
+  std::vector<Line> lines_;
+};
 
 // The rows of one partition at a time, for all inputs of a job. One thread.
 class Feed {

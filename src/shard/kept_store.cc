@@ -23,10 +23,10 @@ Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Insta
 }
 
 Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
-  // The last eighth is for the tallies of cheap calls.
+  // The last eighth is for the tallies of cheap calls. An empty store takes any, or no retry would ever find room.
   const std::uint64_t most = env_.limits.kept_tally_bytes;
-  const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes && !kept_.empty();
-  if (kept_bytes_ + holding.size_bytes > most - (dear ? most / 8 : 0)) {
+  const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes;
+  if (!kept_.empty() && kept_bytes_ + holding.size_bytes > most - (dear ? most / 8 : 0)) {
     return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
   }
   MemoryAccount::Lease lease;

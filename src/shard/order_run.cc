@@ -56,6 +56,7 @@ class OrderRun::Slice final : RowSource {
     Partial partial;
     while (std::exchange(claimed_ahead_, false) || claim()) {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+      if (setup_.warms) TH_TRY(warm());
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
       const Allowance whole{setup_.job.budget, setup_.deadline - now_};
@@ -86,6 +87,21 @@ class OrderRun::Slice final : RowSource {
     }
     ++taken_;
     return true;
+  }
+
+  Result<> warm() {
+    const Shard& shard = setup_.shards[shard_];
+    Feed feed(setup_.job);
+    TH_TRY(feed.open(*shard.version, setup_.order.targets, shard.position));
+    for (std::uint32_t input = 0; input < setup_.job.inputs.size(); ++input) {
+      ChunkBuffer buffer(setup_.job.inputs[input]);
+      while (TH_TRY(feed.next_chunk(input, buffer.bytes())) != 0) {
+        now_ = run_.env_.loop.now();
+        if (now_ >= setup_.deadline)
+          return fail(Code::deadline, "slow_partitions", "the deadline passed while reading");
+      }
+    }
+    return {};
   }
 
   void close_shard() {
@@ -128,7 +144,7 @@ class OrderRun::Slice final : RowSource {
     } else if (!fresh) {
       close_shard();
       price_closed();
-      if (!stage().combine || setup_.plain || !claim()) return false;
+      if (!stage().combine || setup_.plain || setup_.warms || !claim()) return false;
     }
     first_fed_ = last_fed_ = shard_;
     prefetch();
@@ -148,7 +164,7 @@ class OrderRun::Slice final : RowSource {
   // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
     const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
-    if (!stage().additive || !stage().combine || setup_.plain || !quick) return false;
+    if (!stage().additive || !stage().combine || setup_.plain || setup_.warms || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();
@@ -277,7 +293,8 @@ bool OrderRun::start_again() {
     setup_.memory_pause = std::max(2 * setup_.memory_pause, Scheduler::kLongTask);
     if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
   } else if (setup_.dear) {
-    return false;
+    if (!cold_ || std::exchange(setup_.warms, true)) return false;
+    TH_PROBE("order_warmed_its_rows");
   } else {
     scheduler_.note_stopped(setup_.job.flow, Scheduler::Place::back);
   }

@@ -17,6 +17,7 @@ namespace th {
 //
 // An order with a partition that takes long runs in Scheduler::Place::dear, and starts again there if that shows only
 // on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
+// One that passes `cpu_ms` while it reads cold blocks, as on a new leader, starts again and reads them beforehand.
 // A dear order that has waited too long to be likely to finish gives way to those behind it.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
@@ -34,6 +35,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool guessed = false;     // `expected` rests on no measurement.
     bool plain = false;       // Each partition gets a fresh instance and all its rows, whatever the stage allows.
     bool dear = false;
+    bool warms = false;       // Each partition's rows are read once beforehand, which does not count against `cpu_ms`.
     Duration dear_cost{};     // What the flow's last dear order took, if there was one.
     Duration memory_pause{};  // Before this run, if the last one found no memory.
   };

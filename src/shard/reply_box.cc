@@ -9,10 +9,19 @@ namespace {
 
 constexpr Duration kTestimonyHold = 2ms;  // Lets a relay pass on that of its hosts together.
 
+std::size_t size_of(const Result<Bytes>& bytes) { return bytes ? bytes->size() : 0; }
+bool is_large(const Result<Bytes>& bytes) { return size_of(bytes) > ReplyPiece::kMostBytes; }
+
 }  // namespace
 
 ReplyBox::ReplyBox(Env& env, Bus& bus, Scheduler& scheduler, const KeptStore& kept, NodeId coordinator)
-    : env_(env), bus_(bus), scheduler_(scheduler), kept_(kept), coordinator_(coordinator), timer_(env.loop) {}
+    : env_(env),
+      bus_(bus),
+      scheduler_(scheduler),
+      kept_(kept),
+      coordinator_(coordinator),
+      stream_(env, bus, coordinator),
+      timer_(env.loop) {}
 
 void ReplyBox::owe(std::size_t replies, Duration hold) {
   hold_ = hold;
@@ -21,14 +30,27 @@ void ReplyBox::owe(std::size_t replies, Duration hold) {
   flush_within(longest_silence());
 }
 
-void ReplyBox::add(Report report) {
-  ready_.reports.push_back(std::move(report));
-  paid_one();
+void ReplyBox::add(Report report, Instant deadline) {
+  if (is_large(report.partial)) {
+    Replies alone{.crowded = kept_.crowded()};
+    alone.reports.push_back(std::move(report));
+    Result<> taken = stream_.send(alone, deadline);
+    if (taken) return paid_one(0);
+    report = std::move(alone.reports[0]);
+    report.partial = std::unexpected(std::move(taken).error());
+  }
+  paid_one(size_of(ready_.reports.emplace_back(std::move(report)).partial));
 }
 
-void ReplyBox::add(Answer answer) {
-  ready_.answers.push_back(std::move(answer));
-  paid_one();
+void ReplyBox::add(Answer answer, Instant deadline) {
+  if (is_large(answer.bytes)) {
+    Replies alone{.crowded = kept_.crowded()};
+    alone.answers.push_back(std::move(answer));
+    Result<> taken = stream_.send(alone, deadline);
+    if (taken) return paid_one(0);
+    answer = {alone.answers[0].id, std::unexpected(std::move(taken).error())};
+  }
+  paid_one(size_of(ready_.answers.emplace_back(std::move(answer)).bytes));
 }
 
 void ReplyBox::add(Testimony testimony) {
@@ -38,7 +60,9 @@ void ReplyBox::add(Testimony testimony) {
 
 Duration ReplyBox::longest_silence() const { return std::max(hold_, env_.limits.heartbeat_interval); }
 
-void ReplyBox::paid_one() {
+void ReplyBox::paid_one(std::size_t ready_bytes) {
+  ready_bytes_ += ready_bytes;
+  if (ready_bytes_ > ReplyPiece::kMostBytes) flush();
   if (--owed_.front() > 0) return flush_within(hold_);
   owed_.pop_front();
   if (std::exchange(flush_queued_, true)) return;
@@ -62,8 +86,9 @@ void ReplyBox::flush() {
   ready_.reports.clear();
   ready_.answers.clear();
   ready_.testimonies.clear();
+  ready_bytes_ = 0;
   timer_.cancel();
-  if (!owed_.empty()) flush_within(longest_silence());
+  if (!owed_.empty() || !stream_.idle()) flush_within(longest_silence());
 }
 
 }  // namespace th

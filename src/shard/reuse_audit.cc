@@ -73,11 +73,19 @@ std::shared_ptr<ReuseAudit::Record> ReuseAudit::record_of(const Setup& setup) {
     return found->second;
   }
   std::erase_if(records_, [](const auto& each) { return each.second->program.expired(); });
-  return records_[name] = std::make_shared<Record>(Record{.program = setup.program, .credit = kAdvance});
+  const auto record = std::make_shared<Record>(Record{.program = setup.program, .credit = kAdvance});
+  record->whole = std::make_shared<WholeAudit>(
+      env_, scheduler_, [this, weak = std::weak_ptr(record)](const StageFinding& finding, Duration took) {
+        audit_s_.Increment(std::chrono::duration<double>(took).count());
+        if (const auto still = weak.lock()) learn(*still, finding);
+      });
+  return records_[name] = record;
 }
 
 void ReuseAudit::run(Setup setup, Fn<void(Outcome)> done) {
-  if (!stage_of(setup).combine && !stage_of(setup).additive) return runner_(std::move(setup), std::move(done));
+  setup.plain = setup.job.plain;
+  if (setup.plain || (!stage_of(setup).combine && !stage_of(setup).additive))
+    return runner_(std::move(setup), std::move(done));
   const std::shared_ptr<Record> record = record_of(setup);
   const bool may_reuse = stage_of(setup).additive && !setup.order.targets.keys;
   if (record->trust == Trust::on_trial && may_reuse &&
@@ -123,6 +131,7 @@ void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup
   const bool plain = setup.plain = record->trust != Trust::trusted;
   const std::string_view name = stage_of(setup).name;
   auto program = setup.program;  // It holds the name.
+  if (!plain && stage_of(setup).additive) done = once_vouched(record, setup, std::move(done));
   runner_(std::move(setup), [this, name, program = std::move(program), record, plain,
                              done = std::move(done)](Outcome outcome) mutable {
     const std::int64_t one_in = record->trust == Trust::on_trial ? kTriedOneIn : kAuditedOneIn;
@@ -137,6 +146,19 @@ void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup
     }
     done(std::move(outcome));
   });
+}
+
+Fn<void(ReuseAudit::Outcome)> ReuseAudit::once_vouched(std::shared_ptr<Record> record, Setup setup,
+                                                       Fn<void(Outcome)> done) {
+  return [this, record = std::move(record), setup = std::move(setup), done = std::move(done)](Outcome outcome) mutable {
+    if (!outcome.disclosure) return done(std::move(outcome));
+    const auto held = std::make_shared<std::pair<Setup, Outcome>>(std::move(setup), std::move(outcome));
+    record->whole->vouch(held->first, held->second, [this, record, held, done = std::move(done)](bool sound) mutable {
+      if (sound && record->trust == Trust::trusted) return done(std::move(held->second));
+      held->first.plain = true;
+      runner_(std::move(held->first), std::move(done));
+    });
+  };
 }
 
 // A trial may run up a debt. So may the first reuse with new arguments, since a function may be additive for some
@@ -213,14 +235,18 @@ void ReuseAudit::examine(std::shared_ptr<Record> record, Setup setup, std::optio
 }
 
 void ReuseAudit::learn(Record& record, const StageFinding& finding) {
+  if (record.trust == Trust::plain) return;
   if (finding.slip) {
     record.trust = Trust::plain;
     record.slip = printable_guest_text(*finding.slip);
     TH_PROBE("reuse_audit.difference");
     differences_.Increment();
+    if (on_demotion_) on_demotion_();
     return log::warn("a stage now runs without shortcuts: {}{}", record.slip, printable_guest_text(finding.quote));
   }
-  if (record.trust != Trust::on_trial || finding.rows == 0) return;
+  if (finding.rows == 0) return;
+  record.whole->note_tried(finding.members);
+  if (record.trust != Trust::on_trial) return;
   if (record.trial_samples.insert(finding.fingerprint).second) record.trial_rows += finding.rows;
   if (record.trial_rows < env_.limits.trial_rows) return;
   TH_PROBE("reuse_audit.trusted");
@@ -232,7 +258,8 @@ void ReuseAudit::learn(Record& record, const StageFinding& finding) {
 std::vector<DemotedStage> ReuseAudit::demoted() const {
   std::vector<DemotedStage> stages;
   for (const auto& [name, record] : records_) {
-    if (record->trust == Trust::plain && !record->program.expired()) stages.push_back({name.first, record->slip});
+    if (record->trust == Trust::plain && !record->program.expired())
+      stages.push_back({name.first, record->slip, name.second});
   }
   return stages;
 }

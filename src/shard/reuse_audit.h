@@ -7,7 +7,7 @@
 
 #include "cluster/report.h"
 #include "shard/order_run.h"
-#include "shard/stage_check.h"
+#include "shard/whole_audit.h"
 
 namespace prometheus {
 class Counter;
@@ -24,9 +24,9 @@ namespace th {
 //              run.
 //   trusted    Orders take shortcuts. Now and then one is held back for the same check, and if it reused anything, to
 //              compare its partial with a plain run of the same versions. Of a large order, a part of the window is
-//              run both ways instead.
+//              run both ways instead. WholeAudit looks after what samples miss.
 //   plain      After any difference, for as long as this host has the service loaded. The order that showed it runs
-//              again plainly.
+//              again plainly. Demotions tells the other hosts.
 class ReuseAudit {
  public:
   using Setup = OrderRun::Setup;
@@ -39,6 +39,11 @@ class ReuseAudit {
   // Calls `done` on the loop, later.
   void run(Setup setup, Fn<void(Outcome)> done);
   std::vector<DemotedStage> demoted() const;
+  bool has_demoted(const Digest& native, std::uint32_t stage) const {
+    const auto found = records_.find({native, stage});
+    return found != records_.end() && found->second->trust == Trust::plain;
+  }
+  void on_demotion(Task listener) { on_demotion_ = std::move(listener); }
 
  private:
   enum class Trust : std::uint8_t { on_trial, trusted, plain };
@@ -53,6 +58,7 @@ class ReuseAudit {
     std::uint64_t trial_rows = 0;
     std::set<std::uint64_t> trial_samples;  // The fingerprints of those rows.
     std::set<std::uint64_t> audited_args;   // The checksums of recent arguments whose reuse was audited.
+    std::shared_ptr<WholeAudit> whole;
   };
 
   // An order whose partial is to be compared with a plain run.
@@ -64,6 +70,7 @@ class ReuseAudit {
   std::shared_ptr<Record> record_of(const Setup& setup);
   void try_held(const std::shared_ptr<Record>& record);
   void run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done);
+  Fn<void(Outcome)> once_vouched(std::shared_ptr<Record> record, Setup setup, Fn<void(Outcome)> done);
   bool is_due(const Record& record, const Setup& setup, bool reused) const;
   void audit(const std::shared_ptr<Record>& record, Setup setup, Outcome outcome, Fn<void(Outcome)> done);
   void examine(std::shared_ptr<Record> record, Setup setup, std::optional<Reused> reused, Duration longest, Task done);
@@ -72,6 +79,7 @@ class ReuseAudit {
   Env& env_;
   Scheduler& scheduler_;
   Runner runner_;
+  Task on_demotion_;
   std::map<std::pair<Digest, std::uint32_t>, std::shared_ptr<Record>> records_;  // By artifact and stage.
   prometheus::Counter& audits_;
   prometheus::Counter& audit_s_;

@@ -8,10 +8,6 @@
 namespace th {
 namespace {
 
-struct alignas(abi::kChunkAlignment) ChunkLine {
-  std::array<std::byte, abi::kChunkAlignment> bytes;
-};
-
 std::size_t value_bytes(abi::ColumnType type) {
   using enum abi::ColumnType;
   return type == boolean ? 1 : type == string ? 2 : type == int32 ? 4 : 8;
@@ -98,18 +94,14 @@ Result<RowSample> RowSample::take(const Program& program, const Job& job, const 
                                   std::span<const Feed::Shard> shards, std::size_t most_chunks,
                                   absl::FunctionRef<bool(const RowSample&)> enough) {
   RowSample sample(program, job);
-  // As small as a guest's may be, so that a chunk fits any.
-  std::vector<std::vector<ChunkLine>> buffers;
-  for (const ScanSpec& input : job.inputs) {
-    buffers.emplace_back(abi::chunk_buffer_bytes(static_cast<std::uint32_t>(input.columns.size())) / sizeof(ChunkLine));
-  }
+  std::vector<ChunkBuffer> buffers(job.inputs.begin(), job.inputs.end());
   Feed feed(job);
   for (const Feed::Shard& shard : shards) {
     if (enough(sample)) break;
     TH_TRY(feed.open(*shard.version, targets, shard.position));
     Taken taken;
     for (std::uint32_t input = 0; input < buffers.size(); ++input) {
-      const std::span<std::byte> buffer = std::as_writable_bytes(std::span(buffers[input]));
+      const std::span<std::byte> buffer = buffers[input].bytes();
       std::vector<Chunk>& chunks = taken.inputs.emplace_back();
       for (std::uint64_t first_row = 0; chunks.size() < most_chunks; first_row += chunks.back().rows) {
         const std::uint32_t rows = TH_TRY(feed.next_chunk(input, buffer));

@@ -35,24 +35,31 @@ struct ShardHost::FencedWave {
   std::vector<Entry> entries;
 };
 
-ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, LoadMeter& meter)
+ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster)
     : env_(env),
       bus_(bus),
       replicas_(replicas),
       artifacts_(artifacts),
-      meter_(meter),
+      meter_(cluster.meter()),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
       runner_(env, scheduler_,
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
+      demotions_(env, cluster, audit_),
       standby_(env, bus, replicas, artifacts, runner_.slicer()),
       dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
-  meter.watch([this] { return scheduler_.busy(); });
+  meter_.watch([this] { return scheduler_.busy(); });
+  bus.serve<slices::ForgetHabits>([this](NodeId /*from*/, slices::ForgetHabits /*order*/, Done<bool> done) {
+    dry_runs_.forget();
+    standby_.forget([done = std::move(done)](const Result<>& gone) mutable {
+      gone ? done(true) : done(std::unexpected(gone.error()));
+    });
+  });
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 
@@ -104,8 +111,10 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
   for (const KeptId id : wave.releases) kept_.release(id);
   for (Question& question : wave.questions) {
     const AskId id = question.id;
-    kept_.answer(std::move(question),
-                 [&replies, id](Result<Bytes> bytes) { replies.add(Answer{id, std::move(bytes)}); });
+    const Instant deadline = env_.loop.now() + Duration(question.time_left_us);
+    kept_.answer(std::move(question), [&replies, id, deadline](Result<Bytes> bytes) {
+      replies.add(Answer{id, std::move(bytes)}, deadline);
+    });
   }
   for (const Poll& poll : wave.polls) {
     if (poll.hosts.empty()) {
@@ -194,12 +203,21 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
+  // Other hosts may have taken shortcuts for the same call.
+  const auto should_be_plain = [this, native = accepted.job.native, stage = accepted.job.stage,
+                                plain = accepted.job.plain](Report& refused) {
+    if (plain || !audit_.has_demoted(native, stage)) return false;
+    refused.partial = fail(Code::unavailable, kStageDemoted, "the stage's shortcuts have proved wrong");
+    return true;
+  };
+  if (should_be_plain(report)) return reply(accepted.coordinator, std::move(report));
+
   if (!accepted.order.targets.keys && program->manifest().stages[accepted.job.stage].additive)
     dry_runs_.note(accepted.order.job);
-  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
+  auto on_outcome = [this, deadline, should_be_plain, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
-    complete(report, std::move(outcome), deadline, wants_receipt);
-    reply(coordinator, std::move(report));
+    if (!should_be_plain(report)) complete(report, std::move(outcome), deadline, wants_receipt);
+    reply(coordinator, std::move(report), deadline);
   };
   audit_.run({.order = std::move(accepted.order),
               .job = std::move(accepted.job),
@@ -238,9 +256,9 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant dead
   }();
 }
 
-void ShardHost::reply(NodeId coordinator, Report report) {
+void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {
   --open_orders_;
-  box(coordinator).add(std::move(report));
+  box(coordinator).add(std::move(report), deadline);
 }
 
 }  // namespace th

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "deploy/deployer.h"
+#include "shard/demotions.h"
 #include "shard/dry_runs.h"
 #include "shard/kept_store.h"
 #include "shard/order_runner.h"
@@ -21,7 +22,7 @@ namespace th {
 // The fence starts after the wave arrived, and so after each of its calls was accepted. Loop thread only.
 class ShardHost {
  public:
-  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, LoadMeter& meter);
+  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster);
 
   bool idle() const { return open_orders_ == 0; }
 
@@ -39,7 +40,7 @@ class ShardHost {
   bool prepare_to_lead(std::vector<PartitionId> partitions);
   slices::Standby& standby() { return standby_; }
   KeptStore& kept() { return kept_; }
-  const ReuseAudit& audit() const { return audit_; }
+  const Demotions& demotions() const { return demotions_; }
 
  private:
   // What a wave's fence found, and the versions taken after it.
@@ -60,7 +61,7 @@ class ShardHost {
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
   void complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt);
-  void reply(NodeId coordinator, Report report);
+  void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
 
   Env& env_;
   Bus& bus_;
@@ -71,6 +72,7 @@ class ShardHost {
   KeptStore kept_;
   OrderRunner runner_;
   ReuseAudit audit_;
+  Demotions demotions_;
   slices::Standby standby_;
   DryRuns dry_runs_;
   std::map<NodeId, ReplyBox> boxes_;

@@ -30,6 +30,7 @@ class Check {
     std::vector<Bytes> plain;
     for (const Visit& visit : visits) plain.push_back(TH_TRY(sample_.run({&visit, 1}, 1, time_left_())));
     if (TH_TRY(adds_something(plain))) count_evidence(plain);
+    for (const Bytes& partial : plain) TH_TRY(finding_.members.note(partial));
 
     if (stage_.combine) TH_TRY(expect(plain, {visits}, 1, "one instance takes several partitions"));
     if (stage_.additive) TH_TRY(try_cuts(plain));

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "partial/members.h"
 #include "shard/row_sample.h"
 
 namespace th {
@@ -15,6 +16,7 @@ struct StageFinding {
   std::uint64_t fingerprint = 0;  // Of their result, to tell a repeat from new evidence.
   // The failure that the slip speaks of, after a colon. It may quote rows, so it is only for those who can read them.
   std::string quote;
+  Members members;  // Of the partial, and which of them those rows added to.
 };
 
 // Tests what a stage promises with `combine` and `additive`. It runs the function plainly, with a fresh instance for

@@ -6,6 +6,9 @@
 namespace th::slices {
 namespace {
 
+// An attempt that runs out of time sooner has spent it in the queue. A usual one takes a few milliseconds.
+constexpr Duration kLongAttempt = 2 * Scheduler::kLongTask;
+
 Scope scope_of(Shelf& shelf, const SliceOrder& order) {
   const TableId table = order.family->table();
   const auto& shards = order.setup.shards;
@@ -85,6 +88,7 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
     family->note_failure(rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
     if (!whole) {
       // The coordinator then orders the partitions again, and that order does not abridge.
+      family->keep_whole(window);
       sums.forget(scope, window);
       return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
     }
@@ -120,18 +124,26 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const double rows = order.rows = scope.moment->guess_rows(order.window);
   // Doubts go by this estimate, however poor, since the next such order will look them up by it.
   const auto expected_rows = [&] { return rows * family.selectivity(); };
-  if (!order.abridges) order.abridges = family.should_abridge(expected_rows());
+  if (!order.abridges) order.abridges = family.should_abridge(expected_rows(), order.window);
 
   WindowSum sums(
       *shelf, scope,
       {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
-  if (*order.abridges && !sums.abridge(scope, order.window)) return Plainly{};
+  const auto note_error = [&](const Error& error) {
+    const bool out_of_time = error.code == Code::deadline || error.reason == "cpu";
+    if (out_of_time && loop.now() - began > kLongAttempt) family.note_overrun(began, loop.now());
+  };
+  if (const Result<> ready = *order.abridges ? sums.abridge(scope, order.window) : Result<>(); !ready) {
+    note_error(ready.error());
+    return Plainly{};
+  }
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {
     return job.wants_receipt ? sum_apart(sums, scope, order, details) : sum_and_remember(sums, scope, order.window);
   };
   const auto recalled = job.wants_receipt ? std::nullopt : sums.recall(scope, order.window).value_or(std::nullopt);
   Result<Slice> sum = recalled ? *recalled : add_up();
+  sum ? family.note_answer() : note_error(sum.error());
   if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
   if (sum && rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
   // Bounds that would not prove this host's own top will not prove that of all hosts.

@@ -18,10 +18,16 @@ constexpr int kGentleRest = 3;  // Times as long as the turn before it.
 
 // A window that is asked for this often is no one-off.
 constexpr int kRepeatedWishes = 2;
+// It stays so for this long after its last order's deadline, which leaves time for a retry or two.
+constexpr Duration kRepeatsLast = 3s;
 // Each turn looks at all of them. It is several for each habit of a busy host.
 constexpr std::size_t kMostChores = 512;
 
 }  // namespace
+
+bool Builder::Chore::is_repeated(Instant now) const {
+  return wishes == kRepeatedWishes && wish.wanted_until > now - kRepeatsLast;
+}
 
 Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
     : shelf_(std::move(shelf)),
@@ -58,7 +64,7 @@ bool Builder::is_building(const Family& family, Range window) const {
 // Their waiters have all given up.
 void Builder::drop_abandoned() {
   std::erase_if(chores_, [now = shelf_->env.loop.now()](const auto& each) {
-    return !each.second.running && each.second.wishes < kRepeatedWishes && each.second.wish.wanted_until < now;
+    return !each.second.running && !each.second.is_repeated(now) && each.second.wish.wanted_until < now;
   });
 }
 
@@ -67,7 +73,7 @@ void Builder::start_turns() {
   while (running_ < env.executor.width(Pool::scan) && !chores_.empty()) {
     const auto urgency = [now = env.loop.now()](const auto& each) {
       const Chore& chore = each.second;
-      const bool repeated = chore.wishes == kRepeatedWishes;
+      const bool repeated = chore.is_repeated(now);
       return std::tuple(!chore.running, chore.wish.pace, repeated, repeated || chore.wish.wanted_until > now,
                         chore.reached(), each.first.timeline);
     };

@@ -55,6 +55,7 @@ class Builder {
   using Leaf = std::optional<WindowSum::Stall>;
   struct Chore {
     std::int64_t reached() const { return next ? next->leaf.max : INT64_MAX; }
+    bool is_repeated(Instant now) const;
 
     Wish wish;  // Its window contains those of all its waiters.
     std::shared_ptr<Timeline> timeline;

@@ -20,6 +20,8 @@ constexpr Duration kChangeLife = 5min;
 constexpr std::size_t kRangesOfAChunk = 64;
 // Beyond this, neighbouring ranges are joined. It is about the number of smallest slices in a partition's year.
 constexpr std::size_t kMostForgotten = 2048;
+// A log is trimmed once a second, so this is 200,000 rows a second of five columns.
+constexpr std::uint64_t kMostUntrimmedBytes = 8_MiB;
 
 // Ranges that contain all the orders, split at the widest gaps.
 std::vector<Range> ranges_over(std::span<const std::int64_t> sorted) {
@@ -77,7 +79,7 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
   const rows::Shape& shape = *shape_;
   const std::vector<std::uint32_t>& columns = *columns_;
   const auto block = change.block.lock();
-  if (!change.memory && !block) return false;
+  if ((!change.memory && !block) || untrimmed_bytes_ > kMostUntrimmedBytes) return false;
   std::deque<rows::OwnedColumn> read;  // Of the change's rows alone.
   std::vector<const rows::ColumnView*> views;
   for (std::uint32_t at = 0; at < columns.size(); ++at) {
@@ -93,8 +95,11 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
 
   std::vector<Value> row(views.size());
   for (std::uint32_t i = 0; i < change.rows.size(); ++i) {
+    if (untrimmed_bytes_ > kMostUntrimmedBytes) return false;
     for (std::uint32_t at = 0; at < row.size(); ++at) {
       row[at] = views[at]->value_at(change.memory ? change.rows[i] : i, shape.type(at));
+      const auto* const text = std::get_if<std::string_view>(&row[at]);
+      untrimmed_bytes_ += sizeof(std::int64_t) + (text != nullptr ? text->size() : 0);
     }
     const std::int64_t order = shape.order ? std::get<std::int64_t>(row[*shape.order]) : 0;
     std::deque<Chunk>& lane = lanes_[change.kind == Change::Kind::removed ? kRemoved : lane_of_added(order)];
@@ -178,6 +183,7 @@ void ChangeLog::forget_oldest(std::deque<Chunk>& lane) {
 }
 
 void ChangeLog::trim(std::uint64_t position, std::uint64_t most_rows, Instant now) {
+  untrimmed_bytes_ = 0;
   if (now - last_checkpoint_ >= kChangeLife / 4) {
     lasting_from_ = std::max(lasting_from_, std::exchange(checkpoint_, position));
     last_checkpoint_ = now;

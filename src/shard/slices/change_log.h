@@ -33,7 +33,8 @@ class ChangeLog {
   bool keeps(std::span<const std::uint32_t> columns) const;
   // From now on it keeps these columns of the table too. The rows so far lack them, and are forgotten.
   void widen(const rows::Shape& table, std::span<const std::uint32_t> columns);
-  // `position` is the log's position before the change. Returns the one after it.
+  // `position` is the log's position before the change. Returns the one after it. Of a flood of changes between two
+  // calls of trim(), it copies only the first few megabytes and forgets the rest.
   std::uint64_t add(const rows::Change& change, std::uint64_t position, Instant now);
   // Nothing is known of these orders before this position.
   void forget(rows::Range orders, std::uint64_t position);
@@ -76,6 +77,7 @@ class ChangeLog {
   std::int64_t late_below_ = INT64_MIN;  // Their median, when there were last enough of them.
   // From each order up to the next: the position of the last change there that is forgotten.
   std::map<std::int64_t, std::uint64_t> forgotten_;
+  std::uint64_t untrimmed_bytes_ = 0;  // Of the rows that were added since trim().
   std::uint64_t last_forgotten_ = 0;
   std::uint64_t lasting_from_ = 0;  // Later changes have at least half of their time in the log left.
   std::uint64_t checkpoint_ = 0;    // The position at the time below.

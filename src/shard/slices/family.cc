@@ -25,6 +25,10 @@ constexpr double kLeavesWorthAnEra = 16;
 // Each step shrinks the ceiling about as much, and multiplies a slice's size. Beyond the last, the data counts as flat.
 constexpr std::uint32_t kFinerBy = 4;
 constexpr std::uint32_t kFinest = 16;
+// A door starts this many calls of a route at once.
+constexpr std::size_t kMostKeptWhole = 64;
+// Times the overruns in a row. Each costs one call its deadline.
+constexpr Duration kRestAfterAnOverrun = 1min;
 
 }  // namespace
 
@@ -82,9 +86,28 @@ bool Family::deserves_fine_slices(std::uint64_t all) const {
   return odd_windows_ >= kOddWindowsForFineSlices && odd_windows_ * kMostFineFamilies + all_odd_before_ >= all;
 }
 
-bool Family::should_abridge(double rows) {
+void Family::note_overrun(Instant began, Instant ended) {
+  const std::lock_guard lock(mutex_);
+  if (began < overran_at_) return;
+  overran_at_ = ended;
+  if (const int overruns = ++overruns_; overruns > 1) rest_until(ended + overruns * kRestAfterAnOverrun);
+}
+
+void Family::keep_whole(rows::Range window) {
+  const std::lock_guard lock(mutex_);
+  if (kept_whole_.size() == kMostKeptWhole) kept_whole_.pop_front();
+  kept_whole_.push_back(window);
+}
+
+bool Family::should_abridge(double rows, rows::Range window) {
   if (rows < sizes_.abridged) return false;
   const std::lock_guard lock(mutex_);
+  const auto repeated = std::ranges::find_if(
+      kept_whole_, [&](rows::Range each) { return each.min == window.min && each.max == window.max; });
+  if (repeated != kept_whole_.end()) {
+    kept_whole_.erase(repeated);
+    return false;
+  }
   int& doubt = doubts_[octave(rows)];
   const bool trusted = doubt <= kDoubtOfAFailure;
   doubt = std::max(doubt - (trusted ? kTrustOfASuccess : 1), 0);

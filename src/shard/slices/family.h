@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <set>
 
@@ -59,9 +60,15 @@ class Family {
   // While its slices do not fit the store, its orders scan.
   bool rests(Instant now) const { return now < rests_until_.load(); }
   void rest_until(Instant end) { rests_until_ = end; }
+  // An attempt that ran for long and then out of time. After two in a row the family rests, since a plain run has all
+  // the workers. Attempts that ran side by side count as one, as a pause of the process ends them all.
+  void note_overrun(Instant began, Instant ended);
+  void note_answer() { overruns_ = 0; }
 
   // Whether an order with about this many matching rows should abridge its tops. Counts the order.
-  bool should_abridge(double rows);
+  bool should_abridge(double rows, rows::Range window);
+  // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
+  void keep_whole(rows::Range window);
   // True from the first sample of its tops, and false from a failure over a long window until the next success.
   bool abridges_long_windows() const { return abridges_long_; }
   void note_success(double rows) {
@@ -98,9 +105,12 @@ class Family {
   std::atomic<std::uint64_t> odd_windows_ = 0;
   std::atomic<std::uint64_t> all_odd_before_ = 0;  // Its first.
   std::atomic<bool> abridges_long_ = false;
+  std::atomic<int> overruns_ = 0;
 
   std::mutex mutex_;  // Guards the rest.
+  Instant overran_at_;
   std::array<int, kOctaves> doubts_{};
+  std::deque<rows::Range> kept_whole_;  // The latest few.
   std::shared_ptr<const Rosters> rosters_;
   std::set<PartitionId> sampled_;
   std::vector<PartitionId> last_served_;  // All among those.

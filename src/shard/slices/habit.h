@@ -18,4 +18,12 @@ struct AskHabits {
   using Reply = std::vector<Habit>;
 };
 
+// A habit holds the values that calls filtered by, so a purge sends this. The reply comes once none is on the disk.
+struct ForgetHabits {
+  static constexpr MessageKind kKind{306, Lane::calls};
+  using Reply = bool;
+};
+// For this long after that, a node learns nothing from its peers, whom the same purge may not have reached yet.
+inline constexpr Duration kDeafAfterForgetting = 1min;
+
 }  // namespace th::slices

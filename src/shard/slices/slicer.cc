@@ -14,6 +14,8 @@ constexpr Duration kIdleLife = 2h;
 constexpr double kLivesOfALeaf = 16;
 // A family takes 2 KiB and its rosters. With more, the half that was asked for longest ago goes.
 constexpr std::size_t kMostFamilies = 4096;
+// It also does once their arguments and filters take this much, as long lists may.
+constexpr std::uint64_t kMostFamilyBytes = 16_MiB;
 // An order can stall on its partitions, then on its host, and on both again once it stops abridging.
 constexpr int kMostStalls = 4;
 // A first order costs less on the plain way, which has all the workers, while each reads at most this many turns.
@@ -30,6 +32,15 @@ bool suits(const Job& job, const Program& program) {
   const std::vector<abi::Stage>& stages = program.manifest().stages;
   return job.stage < stages.size() && stages[job.stage].additive && stages[job.stage].combine &&
          job.inputs.size() == 1 && !job.inputs[0].grouped;
+}
+
+// Its name and its job each hold the arguments and filters.
+std::uint64_t bytes_of(const Bytes& name, const Family& family) {
+  std::uint64_t values = 0;
+  for (const BoundFilter& filter : family.job().inputs[0].filters) {
+    values += std::visit([](const auto& list) { return std::span(list).size_bytes(); }, filter.values);
+  }
+  return 2 * name.size() + values;
 }
 
 double stored_rows(const OrderRun::Setup& setup) {
@@ -94,21 +105,26 @@ Slicer::Known* Slicer::family_of(const Setup& setup, Question& question, std::op
 }
 
 Slicer::Known& Slicer::add_family(const Job& job, const Question& question, const rows::Shape& shape) {
-  if (families_.size() >= kMostFamilies) {
+  while (families_.size() >= kMostFamilies || family_bytes_ > kMostFamilyBytes) {
     std::vector<Instant> asked;
     for (const auto& [name, each] : families_) asked.push_back(each.asked);
-    std::ranges::nth_element(asked, asked.begin() + kMostFamilies / 2);
-    drop_families([median = asked[kMostFamilies / 2]](const Known& each) { return each.asked <= median; });
+    const auto median = asked.begin() + std::ssize(asked) / 2;
+    std::ranges::nth_element(asked, median);
+    drop_families([median](const Known& each) { return each.asked <= *median; });
   }
   if (!tender_.pending() && !tending_) tender_.start(kTendEvery, [this] { tend(); });
   auto family = std::make_shared<Family>(++last_family_, job, question, shape, shelf_->sizes);
+  family_bytes_ += bytes_of(question.name, *family);
   return families_.emplace(question.name, Known{std::move(family), env_.loop.now()}).first->second;
 }
 
 void Slicer::drop_families(absl::FunctionRef<bool(const Known&)> unwanted) {
   std::set<std::uint64_t> dropped;
   std::erase_if(families_, [&](const auto& each) {
-    return unwanted(each.second) && dropped.insert(each.second.family->id()).second;
+    if (!unwanted(each.second)) return false;
+    family_bytes_ -= bytes_of(each.first, *each.second.family);
+    dropped.insert(each.second.family->id());
+    return true;
   });
   if (dropped.empty()) return;
   scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, [shelf = shelf_, dropped = std::move(dropped)] {
@@ -147,6 +163,10 @@ std::vector<Habit> Slicer::habits() const {
     all.push_back({known->family->job(), known->covered.min, known->covered.max, known->abridges});
   }
   return all;
+}
+
+void Slicer::forget_habits() {
+  for (auto& [name, known] : families_) known.long_orders = 0;
 }
 
 bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,

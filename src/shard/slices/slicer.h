@@ -26,6 +26,8 @@ class Slicer {
   void run(Setup setup, Done done);
 
   std::vector<Habit> habits() const;
+  // The slices stay, and further orders make habits of their families again.
+  void forget_habits();
   // Makes the habit its own, and the habit's slices of these partitions. It returns true if it is to call `done`.
   bool build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,
              Builder::Pace pace, Task done);
@@ -68,6 +70,7 @@ class Slicer {
   Builder builder_;
   Bands bands_{shelf_->sizes};
   std::map<Bytes, Known> families_;  // By name.
+  std::uint64_t family_bytes_ = 0;
   std::uint64_t last_family_ = 0;
   Timer tender_;
   bool tending_ = false;

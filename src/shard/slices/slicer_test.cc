@@ -89,24 +89,33 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
 }
 
 // Their leaves are made side by side, and those of the family with the most odd windows from finer slices.
-TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
-  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Host host(seed);
-    slice_by(host, host.random().one_of<std::uint32_t>({16, 64, 256}));
-    if (host.random().chance(0.5)) host.world().limits().row_cache_bytes = 16_KiB;
-    const std::array<std::string, 4> filters{"", R"(,"least":5)", R"(,"label":"1")", R"(,"lowest_grade":90)"};
-    const auto job = [&](std::uint32_t route, const std::string& filter) {
-      return Host::job_for(route, R"("k":2)" + random_window(host, 1 + host.below(kSpan)) + filter);
-    };
-    for (int burst = 0; burst < 4; ++burst) {
-      std::vector<Job> jobs;
-      for (int i = 0; i < 8; ++i) jobs.push_back(job(seed % kRoutes, ""));
-      for (int i = 0; i < 16; ++i) jobs.push_back(job(host.below(kRoutes), host.random().pick(filters)));
-      host.expect_same_in_a_burst(jobs, 1);
-      for (int i = 0; i < 20; ++i) change_rows(host, 0.5);
-    }
+// Up to `repeats` orders of each burst may have to be ordered once more.
+void start_families_together(std::uint64_t seed, int repeats) {
+  SCOPED_TRACE(seed);
+  Host host(seed);
+  slice_by(host, host.random().one_of<std::uint32_t>({16, 64, 256}));
+  if (host.random().chance(0.5)) host.world().limits().row_cache_bytes = 16_KiB;
+  const std::array<std::string, 4> filters{"", R"(,"least":5)", R"(,"label":"1")", R"(,"lowest_grade":90)"};
+  const auto job = [&](std::uint32_t route, const std::string& filter) {
+    return Host::job_for(route, R"("k":2)" + random_window(host, 1 + host.below(kSpan)) + filter);
+  };
+  for (int burst = 0; burst < 4; ++burst) {
+    std::vector<Job> jobs;
+    for (int i = 0; i < 8; ++i) jobs.push_back(job(seed % kRoutes, ""));
+    for (int i = 0; i < 16; ++i) jobs.push_back(job(host.below(kRoutes), host.random().pick(filters)));
+    host.expect_same_in_a_burst(jobs, repeats);
+    for (int i = 0; i < 20; ++i) change_rows(host, 0.5);
   }
+}
+
+TEST(Slices, OneRepeatOfAnOrderIsEnough) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(1); ++seed) start_families_together(seed, INT_MAX);
+  // In the first, two orders of a burst are repeated. In the second, only its family keeps a repeat from abridging.
+  for (const std::uint64_t seed : {381, 692}) start_families_together(seed, INT_MAX);
+}
+
+TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
   for (const char* probe : {"slices.leaf_shared", "slices.leaf_made_finely"})
     EXPECT_GT(probe_counter(probe), 0) << probe;
 }

@@ -88,7 +88,7 @@ void Standby::ask_for_habits(PartitionId partition, Task done) {
   const NodeId leader = replicas_.hint(group_of(partition)).leader;
   if (!habits().empty() || !leader || leader == env_.self) return done();
   bus_.ask(leader, AskHabits{}, kAskTimeout, [this, done = std::move(done)](Result<AskHabits::Reply> theirs) mutable {
-    if (theirs && inherited_.empty()) inherited_ = *std::move(theirs);
+    if (theirs && inherited_.empty() && env_.loop.now() >= deaf_until_) inherited_ = *std::move(theirs);
     done();
   });
 }
@@ -116,6 +116,7 @@ void Standby::prepare_successor(const Digest& live, const Digest& next, Task don
 
 void Standby::start_round() {
   slicer_.keep_families_of([this](const Digest& native) { return artifacts_.find(native) != nullptr; });
+  round_forgotten_ = false;
   std::vector<Habit> all = habits();
   save(all);
   std::vector<PartitionId> partitions = all.empty() ? std::vector<PartitionId>() : held_partitions();
@@ -126,7 +127,7 @@ void Standby::start_round() {
 
 // One partition at a time, so that its habits share the decoding of its rows.
 void Standby::continue_round(std::vector<Habit> habits, std::vector<PartitionId> partitions) {
-  if (partitions.empty()) {
+  if (partitions.empty() || round_forgotten_) {
     if (!slicer_.habits().empty() || env_.loop.now() > started_ + env_.limits.slicing_patience) inherited_.clear();
     if (!habits.empty()) rounds_.Increment();
     return next_round_.start(kBetweenRounds, [this] { start_round(); });
@@ -143,12 +144,29 @@ void Standby::continue_round(std::vector<Habit> habits, std::vector<PartitionId>
 void Standby::save(const std::vector<Habit>& habits) {
   Bytes bytes = encode(habits);
   if (bytes == saved_ || saving_) return;
+  write(std::move(bytes), [](const Result<>&) {});
+}
+
+void Standby::forget(Done<> done) {
+  slicer_.forget_habits();
+  inherited_.clear();
+  round_forgotten_ = true;
+  deaf_until_ = env_.loop.now() + kDeafAfterForgetting;
+  if (saving_) return forgetting_.push_back(std::move(done));
+  write(encode(std::vector<Habit>()), std::move(done));
+}
+
+void Standby::write(Bytes bytes, Done<> done) {
   saving_ = true;
   saved_ = bytes;
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, bytes = std::move(bytes)] { std::ignore = write_sealed(disk, kPath, kFormat, bytes); },
-      [this] { saving_ = false; });
+      [&disk = env_.disk, bytes = std::move(bytes)] { return write_sealed(disk, kPath, kFormat, bytes); },
+      [this, done = std::move(done)](Result<> written) mutable {
+        saving_ = false;
+        done(std::move(written));
+        for (Done<>& waiting : std::exchange(forgetting_, {})) forget(std::move(waiting));
+      });
 }
 
 }  // namespace th::slices

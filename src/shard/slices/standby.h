@@ -17,6 +17,8 @@ class Standby {
   bool prepare_to_lead(std::span<const PartitionId> partitions);
   // Carries the habits of one artifact over to the one that is to replace it. Calls `done`, perhaps at once.
   void prepare_successor(const Digest& live, const Digest& next, Task done);
+  // Calls `done` once the habits so far are in no file.
+  void forget(Done<> done);
 
  private:
   struct Preparation {
@@ -31,6 +33,7 @@ class Standby {
   void start_round();
   void continue_round(std::vector<Habit> habits, std::vector<PartitionId> partitions);
   void save(const std::vector<Habit>& habits);
+  void write(Bytes bytes, Done<> done);
 
   Env& env_;
   Bus& bus_;
@@ -42,6 +45,9 @@ class Standby {
   const Instant started_;
   Bytes saved_;
   bool saving_ = false;
+  std::vector<Done<>> forgetting_;  // They wait for that.
+  Instant deaf_until_;
+  bool round_forgotten_ = false;  // The habits of the round under way are.
   Timer next_round_;
   prometheus::Counter& rounds_;
 };

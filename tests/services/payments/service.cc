@@ -1,0 +1,150 @@
+// Routes for the tests of wrong marks, shortcuts and calls under faults.
+
+#include <tallyhost/service.h>
+
+#include <map>
+
+using namespace tallyhost;
+
+constexpr PartitionColumn<"pay.account", std::int64_t> account;
+constexpr Column<"pay.ts", std::int64_t> ts;
+constexpr Column<"pay.amount", std::int64_t> amount;
+constexpr Column<"pay.card", std::int64_t> card;
+constexpr Column<"pay.payee", std::string> payee;
+constexpr Column<"pay.disputed", bool> disputed;
+
+struct Window {
+  std::int64_t from, to;
+  TH_FIELDS(from, to)
+};
+
+// Wrongly marked: the accounts with at least this many disputes do not add up. With `Mixed` they are counted into the
+// same member as the payments.
+template <int Least, bool Mixed = false>
+struct InDispute {
+  using Args = Window;
+  struct Partial {
+    Count payments, accounts;
+    TH_FIELDS(payments, accounts)
+  };
+  static constexpr bool additive = true;
+  static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
+  static void partition(Rows<account, disputed> rows, Partial& out) {
+    std::map<std::int64_t, int> seen;
+    for (auto [who, is_disputed] : rows) {
+      ++out.payments;
+      if (Mixed) ++out.accounts;
+      if (is_disputed && ++seen[who] == Least) ++out.accounts;
+    }
+  }
+  static Response reduce(const Args&, const Partial& all) {
+    return json(all.accounts.value() - (Mixed ? all.payments.value() : 0));
+  }
+};
+TH_ROUTE("POST /disputed-once", InDispute<1>);
+TH_ROUTE("POST /disputed-thrice", InDispute<3>);
+TH_ROUTE("POST /disputed-mixed", InDispute<1, true>);
+
+// Rightly marked, though few rows or none add to its second member.
+struct Disputes {
+  using Args = Window;
+  struct Partial {
+    Count payments, disputes;
+    TH_FIELDS(payments, disputes)
+  };
+  static constexpr bool additive = true;
+  static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
+  static void partition(Rows<disputed> rows, Partial& out) {
+    for (auto [is_disputed] : rows) {
+      ++out.payments;
+      if (is_disputed) ++out.disputes;
+    }
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.disputes); }
+};
+TH_ROUTE("POST /disputes", Disputes);
+
+struct Paid {
+  struct Args {
+    std::vector<std::string> payees;
+    TH_FIELDS(payees)
+  };
+  struct Partial {
+    Sum<> total;
+    TH_FIELDS(total)
+  };
+  static constexpr bool additive = true;
+  static Plan handle(const Request&, const Args& args) { return scan(payee.in(args.payees)); }
+  static void partition(Rows<amount> rows, Partial& out) {
+    for (auto [amounts] : rows.chunks()) out.total.add(amounts);
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.total); }
+};
+TH_ROUTE("POST /paid", Paid);
+
+// Every host sends its whole tally.
+template <std::uint64_t CallBytes>
+struct Payees {
+  using Args = NoArgs;
+  struct Partial {
+    Tally<std::string, Sum<>> spend;
+    TH_FIELDS(spend)
+  };
+  static constexpr bool combine = true;
+  static constexpr Budget budget{.call_bytes = CallBytes};
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(Rows<payee, amount> rows, Partial& out) {
+    for (auto [payees, amounts] : rows.chunks()) out.spend.add(payees, amounts);
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.spend.size()); }
+};
+TH_ROUTE("POST /payees", Payees<0>);
+TH_ROUTE("POST /few-payees", Payees<140'000>);
+
+struct TopCard {
+  using Args = NoArgs;
+  struct Partial {
+    Top<std::int64_t, Sum<>> spend;
+    TH_FIELDS(spend)
+  };
+  static constexpr bool combine = true;
+  static constexpr Budget budget{.keys = 11'000};
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(Rows<card, amount> rows, Partial& out) {
+    out.spend.keep(1);
+    for (auto [cards, amounts] : rows.chunks()) out.spend.add(cards, amounts);
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(table(all.spend, "card", "sum")); }
+};
+TH_ROUTE("POST /top-card", TopCard);
+
+struct TopCardWithAccounts {
+  using Args = Window;
+  struct Value {
+    Sum<> spend;
+    ApproxDistinct accounts;
+    TH_FIELDS(spend, accounts)
+  };
+  struct Partial {
+    Top<std::int64_t, Value> top;
+    TH_FIELDS(top)
+  };
+  static constexpr bool additive = true;
+  static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
+  static void partition(Rows<account, card, amount> rows, Partial& out) {
+    out.top.keep(1);
+    for (auto [who, which, spent] : rows) {
+      Value& value = out.top[which];
+      value.spend += spent;
+      value.accounts += who;
+    }
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(table(all.top, "card")); }
+};
+TH_ROUTE("POST /top-card-with-accounts", TopCardWithAccounts);
+
+struct Secret {
+  using Args = NoArgs;
+  static Response handle(const Request& request, const Args&) { return json(accepted_at(request)); }
+};
+TH_ROUTE("POST /secret", Secret);

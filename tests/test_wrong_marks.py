@@ -1,0 +1,91 @@
+"""A wrong `additive` mark that shows only on rare rows."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+import payments
+import pytest
+from conftest import StartCluster
+from harness import Cluster, eventually
+from payments import Payment
+
+ROWS = 120_000
+ACCOUNT = 7
+# No sample has these: it takes the rows at one end of the window.
+DISPUTED = {40_000, 60_000, 80_000}
+LIMITS = {"slice_rows": 4096, "audited_rows": 2000, "block_rows": 4096, "memory_table_rows": 1024}
+
+
+@pytest.fixture(scope="module")
+def wasm(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return payments.build(tmp_path_factory.mktemp("service"))
+
+
+def serve(start_cluster: StartCluster, wasm: Path, disputed: set[int]) -> Cluster:
+    rows = (Payment(ACCOUNT, n, disputed=1) if n in disputed else Payment(n % 500, n) for n in range(ROWS))
+    return payments.serve(start_cluster(partitions=3, limits=LIMITS), wasm, rows)
+
+
+def answers(cluster: Cluster, route: str, calls: int = 30) -> set[int]:
+    windows = ({"from": 10 * n, "to": ROWS - 1000 + 10 * n} for n in range(calls))
+    return {cluster.call(f"payments/{route}", window).ok() for window in windows}
+
+
+def demotions(cluster: Cluster) -> str:
+    return "\n".join(each["what"] for each in cluster.status()["problems"] if "shortcuts" in each["what"])
+
+
+def slice_orders(cluster: Cluster) -> float:
+    return sum(cluster.metric("slice_orders_total", node) for node in cluster.ids)
+
+
+def test_a_member_that_only_rare_rows_add_to_is_tried_before_any_answer(
+    start_cluster: StartCluster, wasm: Path
+) -> None:
+    cluster = serve(start_cluster, wasm, DISPUTED)
+    assert answers(cluster, "disputed-once") == {1}
+    assert answers(cluster, "disputed-thrice") == {1}
+
+
+def test_rare_rows_that_come_after_trust_are_tried_too_and_a_right_mark_keeps_its_slices(
+    start_cluster: StartCluster, wasm: Path
+) -> None:
+    cluster = serve(start_cluster, wasm, set())
+    assert answers(cluster, "disputed-once") == answers(cluster, "disputes") == {0}
+    for n in sorted(DISPUTED):
+        # The ordinary rows push the other into a block, out of the samples' sight.
+        payments.insert(cluster, [Payment(ACCOUNT, n, disputed=1)])
+        payments.insert(cluster, (Payment(ACCOUNT, ts) for ts in range(n + 1, n + 2000)))
+        assert answers(cluster, "disputed-once", 10) == {1}
+    before = slice_orders(cluster)
+    assert answers(cluster, "disputes") == {len(DISPUTED)}
+    assert slice_orders(cluster) > before
+    assert "Disputes" not in demotions(cluster)
+
+
+def test_proof_holds_on_every_host_and_outlives_restarts(start_cluster: StartCluster, wasm: Path) -> None:
+    """Only one partition has the rows that show the slip."""
+    cluster = serve(start_cluster, wasm, DISPUTED)
+    assert answers(cluster, "disputed-once") == {1}
+    eventually(lambda: "on nodes 1, 2, 3" in demotions(cluster), "every node to know")
+    for node in cluster.ids:
+        cluster.stop(node)
+    for node in cluster.ids:
+        cluster.start(node)
+    eventually(lambda: "sets additive" in demotions(cluster), "the proof to be named")
+    assert answers(cluster, "disputed-once") == {1}
+    assert slice_orders(cluster) == 0
+
+
+def test_rare_rows_that_add_to_a_common_member_are_caught_in_the_end(start_cluster: StartCluster, wasm: Path) -> None:
+    cluster = serve(start_cluster, wasm, DISPUTED)
+    eventually(lambda: answers(cluster, "disputed-mixed", 3) == {1} and demotions(cluster), "a check of a whole window")
+    assert answers(cluster, "disputed-mixed") == {1}
+
+
+@pytest.mark.xfail(reason="only a later check of a whole window finds it", raises=AssertionError, strict=False)
+def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
+    start_cluster: StartCluster, wasm: Path
+) -> None:
+    assert answers(serve(start_cluster, wasm, DISPUTED), "disputed-mixed") == {1}
