@@ -185,3 +185,9 @@ def test_drain_does_not_believe_a_removal_from_before_it(start_cluster, scripted
     scripted.script += [(200, headers, {**view, "version": version - 1}), (200, headers, view)]
     tallyhost("drain", 4, "--url", scripted.url, env={"TALLYHOST_TOKEN": cluster.token})
     assert not scripted.script
+
+    # It does not stay with a node that is behind, either. With several URLs, it first asks for /healthz.
+    scripted.script = [(200, {}, "ok"), (200, {**headers, "Tallyhost-Catalog-Version": str(version)}, {})]
+    scripted.script += [(200, headers, {**view, "version": version - 1})] * 10
+    tallyhost("drain", 4, "--url", f"{scripted.url},{cluster.url(1)}", env={"TALLYHOST_TOKEN": cluster.token})
+    assert scripted.script

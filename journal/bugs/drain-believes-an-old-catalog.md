@@ -11,6 +11,8 @@ been cut off since the first removal, and said that they could be stopped.
 
 **Fix:** The answer to a drain names the catalog's version, and the command passes over older views.
 
+**What failed:** Only passing them over left the command with the node that was cut off, for good. It now moves on to the next.
+
 **Test:** `test_drain_does_not_believe_a_removal_from_before_it`.
 
 **Cost:** A new header, `Tallyhost-Catalog-Version`.

@@ -24,7 +24,10 @@ struct Arguments {
 Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids, std::uint64_t drained_at) {
   for (std::string shown;; std::this_thread::sleep_for(kPollGap)) {
     const ClusterView view = TH_TRY(view_cluster(client, kPatience));
-    if (view.version < drained_at) continue;
+    if (view.version < drained_at) {
+      client.move_on();
+      continue;
+    }
     std::size_t removed = 0;
     std::size_t replicas = 0;
     for (const ClusterView::Node& node : view.nodes) {
