@@ -125,11 +125,17 @@ def restored(exchange):
     return dataclasses.replace(exchange, request=dataclasses.replace(exchange.request, restored=True))
 
 
+def followed_up(exchange):
+    request = dataclasses.replace(exchange.request, kind=f"restored {exchange.request.kind}", restored=True)
+    return dataclasses.replace(exchange, request=request)
+
+
 OLD, E, F = ({**row(3, at, 7**at, 0, at), "ts": time_text(time_us)} for at, time_us in ((1, 5), (2, 100), (3, 999)))
 MOVED = {**F, "mark": 11, "ts": time_text(1000)}
 PADDED = dataclasses.replace(result("padded", 58, A, B, C, D), request=census("padded", None, 2, pad=2))
 PADDED.answer = json.dumps(json.loads(PADDED.answer) | {"accepted": time_text(58), "pad": [58, 59]})
 DROP = keyed("change", "DELETE", "")
+LOOK = fresh("dropped table", "GET", "/table")
 NEWER = update(VERSIONED, 81, {"updated": 1}, version=3, a=7)
 CALL = result("call", 5, A, B, C)
 SETUP = {"partitions": 2, "homes": {1: 0, 2: 1}, "retention_s": 60, "artifacts": {"one": 1, "two": 2}}
@@ -142,8 +148,9 @@ EVENTS += [{"event": "backup", "began": 4, "at": 5, "failure": None}, {"event": 
 PURGE = {"event": "purge", "began": 60, "at": 61, "failure": None, "before": ["log"], "after": []}
 SAMPLE = {"event": "metrics", "at": 60, "url": "node", "values": {"reuse_differences_total": 0}}
 EVENTS += [PURGE, SAMPLE]
+OLD_DEPLOY = Request("deploy", "d1", "PUT", "", "one", "d1")
 CORRECT = {
-    "old deploy": answered(Request("deploy", "d1", "PUT", "", "one"), 0, {}),
+    "old deploy": answered(OLD_DEPLOY, 0, {}),
     "deploy": answered(Request("deploy", "d2", "PUT", "", "two"), 1, {}),
     "first write": answered(insert("w1", A, B), 2, {"inserted": 2, "duplicates": 0}),
     "second write": answered(insert("w2", C), 3, {"inserted": 1, "duplicates": 0}),
@@ -180,6 +187,15 @@ CORRECT = {
     "hurried": Exchange(Request("hurried", "h", "POST", "", '[{"account": 1, "id": 9}]', deadline_ms=200), "", 35, 35),
     "past its deadline": hurried_rows(37),
     "long past it": hurried_rows(38),
+    "hurried drop": Exchange(fresh("hurried drop", "DELETE", LOOK.path), "", 35, 35),
+    "past the drop's deadline": answered(LOOK, 56, {}),
+    "right taken": refused(fresh("without the right", "POST", ""), 44, 403, "forbidden"),
+    "principal removed": refused(fresh("of a removed principal", "POST", ""), 45, 401, "unauthenticated"),
+    "service removed": refused(fresh("to a removed service", "POST", ""), 45, 404, "not_found"),
+    "restored call": followed_up(again(CALL, 122)),
+    "restored drop": followed_up(answered(DROP, 122, {})),
+    "restored erasure": followed_up(refused(Request("erase", "id-padded", "GET", ""), 122, 410, "expired")),
+    "restored revocation": followed_up(refused(Request("revoke", "t1", "GET", ""), 122, 401, "unauthenticated")),
     "overloaded": refused(census("burst", None), 57, 503, "unavailable", "overloaded"),
     "padded": PADDED,
     "erasure": answered(Request("erase", "id-padded", "DELETE", ""), 59, {}),
@@ -216,6 +232,10 @@ def edited(name, headers=None, **answer):
     exchange = CORRECT[name]
     text = json.dumps(json.loads(exchange.answer) | answer)
     return {name: dataclasses.replace(exchange, answer=text, headers=exchange.headers | (headers or {}))}
+
+
+def honoured(name):
+    return {name: answered(CORRECT[name].request, CORRECT[name].sent, {})}
 
 
 def verdict_on(changes, events=EVENTS):
@@ -260,8 +280,32 @@ DOCTORED = {
     "another answer to a change": ("change once", edited("drop again", version=2)),
     "a drop applied again": ("change once", edited("table after the drop", rows=[])),
     "a write applied late": ("not late", {"long past it": hurried_rows(38, 9)}),
+    "a write just past its deadline": (
+        "not late",
+        {"past its deadline": hurried_rows(35.3), "long past it": hurried_rows(36, 9)},
+    ),
+    "a drop applied late": ("not late", {"look": refused(LOOK, 90, 404, "not_found")}),
+    "a right that stays": ("revoked", honoured("right taken")),
+    "a principal that stays": ("revoked", honoured("principal removed")),
+    "a service that stays": ("deploy", honoured("service removed")),
+    "a restored call that runs again": ("restore", edited("restored call", accepted=122)),
+    "a restored drop that applies again": ("restore", edited("restored drop", version=2)),
+    "a restored result that was erased": ("restore", honoured("restored erasure")),
+    "a restored token that was revoked": ("restore", honoured("restored revocation")),
+    "an outdated epoch": ("P4 receipt", edited("receipt", partitions=[entry(0, 2) | {"epoch": 2}, entry(1, 1)])),
+    "a slow stale schema": (
+        "columns",
+        {"schema": Exchange(CORRECT["schema"].request, "", 41, 43, 200, {}, notes_schema(0))},
+    ),
+    "an old version after a lost answer": (
+        "deploy",
+        {
+            "lost deploy": Exchange(OLD_DEPLOY, "node", -1, -0.5),
+            **edited("last call", {"tallyhost-artifact": "one"}, versions=[1] * 4),
+        },
+    ),
     "an erased result": ("erased", {"erased": again(PADDED, 60)}),
-    "an expiry without an erasure": ("P3 expiry", {"erasure": None}),
+    "an expiry without an erasure": ("P3 expiry", {"erasure": None, "restored erasure": None}),
     "an overload without a pause": ("overload", edited("overloaded", retryable=False)),
     "a short receipt": ("P4 receipt", edited("receipt", partitions=[entry(0, 2)])),
     "two leaders": ("P4 receipt", edited("last rows", node=3)),
@@ -321,7 +365,7 @@ def test_a_window_must_show_a_replace(amount, shown, broken):
         "replace": answered(insert("w4", new), 30, {"replaced": 1}),
         "read": window("w-next", 31, [(1000, 100)][: len(shown)], *shown, **{"from": 0, "to": 2, "least": 0}),
         "expired": None,
-        **dict.fromkeys(("padded", "erasure", "erased")),
+        **dict.fromkeys(("padded", "erasure", "erased", "restored erasure")),
         "last rows": listing(1, 101, new, C),
         "last call": result("last", 103, new, B, C, D),
     }
@@ -333,3 +377,18 @@ def test_a_window_must_show_a_replace(amount, shown, broken):
 )
 def test_a_crash_or_an_unfinished_record_fails(events):
     assert set(verdict_on({}, events).violations) == {"progress"}
+
+
+@pytest.mark.parametrize(("shown", "broken"), [([], set()), ([A, B], set()), ([A], {"write once"})])
+def test_half_a_write_within_a_partition_is_caught(shown, broken):
+    setup = {"event": "setup", **SETUP, "homes": {1: 0, 2: 0}}
+    slow = dataclasses.replace(answered(insert("w1", A, B), 2, {"inserted": 2}), done=9)
+    record = Record([CORRECT["deploy"], slow, result("call", 5, *shown)], [setup])
+    assert set(judge(record).violations) - {"progress"} == broken
+
+
+def test_a_record_without_a_case_of_a_promise_does_not_pass():
+    assert verdict_on({}).passes()
+    verdict = verdict_on(dict.fromkeys(("columns", "schema")))
+    assert not verdict.violations
+    assert not verdict.passes()

@@ -24,7 +24,7 @@ def check(path: Path) -> int:
     record = read_record(path)
     verdict = judge(record)
     print(f"\n{summary(record)}\n\n{verdict}")
-    return 1 if verdict.violations else 0
+    return 0 if verdict.passes() else 1
 
 
 def run_local(options: argparse.Namespace) -> int:

@@ -1,7 +1,10 @@
 """P3, receipts and artifacts: compares the answers to one call with each other."""
 
 import collections
+import heapq
 import json
+import math
+from typing import NamedTuple
 
 from .check_rows import asked_accounts
 from .history import History, by_op
@@ -19,16 +22,48 @@ def identity(result: Exchange) -> tuple[str | None, ...]:
     return call_id(result), result.headers.get("content-type"), result.headers.get("tallyhost-artifact"), result.answer
 
 
+class Epochs(NamedTuple):
+    """The epochs under which a read or a call was served, by partition."""
+
+    began: float
+    ended: float
+    exchange: Exchange
+    epochs: dict[int, int]
+
+
+def check_epochs_rise(served: list[Epochs], verdict: Verdict) -> None:
+    """A deposed leader that names its own old epoch shows by a newer one in an answer that ended earlier."""
+    newest: dict[int, int] = {}
+    running: list[tuple[float, int]] = []
+    served = sorted(served, key=lambda each: each.began)
+    for number, each in enumerate(served):
+        while running and running[0][0] < each.began:
+            for partition, epoch in served[heapq.heappop(running)[1]].epochs.items():
+                newest[partition] = max(newest.get(partition, 0), epoch)
+        check_not_deposed(each, newest, verdict)
+        heapq.heappush(running, (each.ended, number))
+
+
+def check_not_deposed(each: Epochs, newest: dict[int, int], verdict: Verdict) -> None:
+    old = [(partition, epoch) for partition, epoch in each.epochs.items() if epoch < newest.get(partition, 0)]
+    verdict.expect("P4 receipt", not old, lambda: f"{each.exchange}: an outdated (partition, epoch) {old}")
+
+
 class CallChecker:
     def __init__(self, record: Record, history: History, verdict: Verdict) -> None:
         self._record = record
         self._history = history
         self._verdict = verdict
         self._deploys = record.of_kind("deploy")
+        self._settled_keys: dict[str | None, float] = {}  # When each key of a deploy was first acknowledged.
+        for deploy in self._deploys:
+            if deploy.status == 200 and deploy.request.key:
+                self._settled_keys.setdefault(deploy.request.key, deploy.done)
         self._erasures = by_op(record.of_kind("erase"))  # By call id.
         self._results: dict[str | None, Exchange] = {}  # By call id.
         self._began: dict[str | None, float] = {}
         self._leaders: dict[tuple[int, int], int] = {}
+        self._epochs: list[Epochs] = []
 
     def check(self) -> None:
         keys = collections.defaultdict(list)
@@ -42,7 +77,8 @@ class CallChecker:
         for read in self._record.of_kind("rows"):
             if read.status == 200:
                 answer = json.loads(read.answer)
-                self._check_leaders(read, [{**answer, "id": answer["partition"]}])
+                self._check_leaders(read, [{**answer, "id": answer["partition"]}], read.sent, read.done)
+        check_epochs_rise(self._epochs, self._verdict)
 
     def _check_key(self, attempts: list[Exchange]) -> None:
         results = [attempt for attempt in attempts if attempt.status == 200]
@@ -69,10 +105,13 @@ class CallChecker:
     def _maybe_live(self, began: float, ended: float) -> set[str]:
         settled = max((each.sent for each in self._deploys if each.status == 200 and each.done < began), default=0.0)
         return {
-            deploy.request.body
-            for deploy in self._deploys
-            if deploy.sent < ended and deploy.done + (OPEN_DEPLOY_S if deploy.inconclusive() else 0) >= settled
+            deploy.request.body for deploy in self._deploys if deploy.sent < ended and self._closed(deploy) >= settled
         }
+
+    def _closed(self, deploy: Exchange) -> float:
+        """From when the attempt can take no effect. Once its key has been acknowledged, it is only a repeat."""
+        unkeyed = deploy.done + (OPEN_DEPLOY_S if deploy.inconclusive() else 0)
+        return min(unkeyed, self._settled_keys.get(deploy.request.key, math.inf))
 
     def _check_repeat(self, attempt: Exchange, first: Exchange | None, attempts: list[Exchange]) -> None:
         expect = self._verdict.expect
@@ -129,9 +168,10 @@ class CallChecker:
         self._verdict.expect("P4 receipt", listed == expected, lambda: f"{lookup}: {listed}, not {expected}")
         same = receipt["artifact"] == result.headers.get("tallyhost-artifact")
         self._verdict.expect("artifact", same, lambda: f"{lookup}: names another artifact than {result}")
-        self._check_leaders(lookup, receipt["partitions"])
+        self._check_leaders(lookup, receipt["partitions"], self._began[lookup.request.op], result.done)
 
-    def _check_leaders(self, exchange: Exchange, entries: list[dict[str, int]]) -> None:
+    def _check_leaders(self, exchange: Exchange, entries: list[dict[str, int]], began: float, ended: float) -> None:
+        self._epochs.append(Epochs(began, ended, exchange, {entry["id"]: entry["epoch"] for entry in entries}))
         second = [
             (entry["id"], entry["epoch"])
             for entry in entries

@@ -1,4 +1,4 @@
-"""Columns, revoked tokens and detours: what the steward was told."""
+"""Columns, tokens, rights, removed services and detours: what the steward and the withdrawer were told."""
 
 import json
 import math
@@ -7,7 +7,13 @@ from .history import by_op
 from .record import Exchange, Record
 from .verdict import Verdict
 
-STALE_LIST_S = 0.5  # A node that has waited this long for the catalog's leader may show what it last heard.
+DUE_AFTER_A_CHANGE = {
+    "with a new right": ("errors", 200),
+    "without the right": ("revoked", 403),
+    "of a removed principal": ("revoked", 401),
+    "to a new service": ("deploy", 200),
+    "to a removed service": ("deploy", 404),
+}
 
 
 def column_names(schema: str) -> set[str]:
@@ -17,7 +23,7 @@ def column_names(schema: str) -> set[str]:
 def check_columns(record: Record, verdict: Verdict) -> None:
     alters = [(each.done, column_names(each.request.body)) for each in record.of_kind("alter") if each.status == 200]
     for read in record.of_kind("columns", "schema"):
-        if read.status == 200 and (read.request.kind == "columns" or read.done - read.sent < STALE_LIST_S):
+        if read.status == 200:
             due = max((names for done, names in alters if done < read.sent), key=len, default={"account"})
             check_shown(read, due, verdict)
 
@@ -55,6 +61,18 @@ class TokenChecker:
         since = math.inf if last.inconclusive() else last.sent
         if any(since <= each.sent and each.done < use.sent for each in self._acknowledged):
             self._verdict.expect("revoked", use.status == 401, lambda: f"{use}: honoured after {last}")
+
+
+def check_withdrawals(record: Record, verdict: Verdict) -> None:
+    """The withdrawer sends these only after the change was acknowledged, and before it makes the next."""
+    for kind, (promise, status) in DUE_AFTER_A_CHANGE.items():
+        for use in record.of_kind(kind):
+            if not use.inconclusive():
+                check_status(use, promise, status, verdict)
+
+
+def check_status(use: Exchange, promise: str, status: int, verdict: Verdict) -> None:
+    verdict.expect(promise, use.status == status, lambda: f"{use}: not {status}: {use.answer}")
 
 
 def check_detours(record: Record, verdict: Verdict) -> None:

@@ -95,7 +95,7 @@ def check_restore(record: Record, history: History, verdict: Verdict) -> None:
     for failure in (event["failure"] for event in record.named("restore")):
         verdict.expect("restore", not failure, functools.partial(str, failure))
     for exchange in record.restored:
-        if exchange.status == 200 and exchange.request.kind != "update":
+        if exchange.status == 200 and exchange.request.kind in ("call", "rows"):
             with verdict.also_under("restore"):
                 read = Read(exchange, backups[-1]["began"], backups[-1]["at"])
                 check_read(read, history, verdict)
@@ -127,8 +127,19 @@ def check_read(read: Read, history: History, verdict: Verdict) -> States:
     verdict.expect("P2", not stale, lambda: f"{exchange}: {stale}")
     verdict.expect("P4", not wrong, lambda: f"{exchange}: {wrong}")
     if is_call and not stale and not wrong:
+        check_whole_writes(exchange, states, history, verdict)
         check_measures(exchange, answer, view, {account: matching[0] for account, matching in states.items()}, verdict)
     return states
+
+
+def check_whole_writes(call: Exchange, states: States, history: History, verdict: Verdict) -> None:
+    torn = [
+        (account, other)
+        for account, (earliest, _) in states.items()
+        for other, reached in history.accounts[account].implies[earliest].items()
+        if other in states and states[other][1] < reached
+    ]
+    verdict.expect("write once", not torn, lambda: f"{call}: has a write for only the first of the accounts {torn}")
 
 
 def check_measures(

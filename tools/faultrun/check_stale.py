@@ -5,7 +5,7 @@ import json
 
 from .check_rows import account_of
 from .history import by_op
-from .record import LATE_AFTER_S, Exchange, Record
+from .record import CHANGE_DEADLINE_S, Exchange, Record
 from .verdict import Verdict
 
 
@@ -48,9 +48,23 @@ def check_late_writes(record: Record, verdict: Verdict) -> None:
         check_late_write(write, [(read, row["id"] in ids) for read, ids in reads[row["account"]]], verdict)
 
 
+def check_late_drops(record: Record, verdict: Verdict) -> None:
+    """A table that is still there a deadline after its drop was given up must stay."""
+    for drop in record.of_kind("hurried drop"):
+        looks = [look for look in record.of_kind("dropped table") if look.request.path == drop.request.path]
+        due = drop.done + (0 if drop.status == 200 else CHANGE_DEADLINE_S)
+        check_late_drop(drop, [look for look in looks if look.sent >= due and not look.inconclusive()], verdict)
+
+
+def check_late_drop(drop: Exchange, looks: list[Exchange], verdict: Verdict) -> None:
+    statuses = {look.status for look in looks} | ({404} if drop.status == 200 else set())
+    if looks:
+        verdict.expect("not late", len(statuses) == 1, lambda: f"{drop}: then {', '.join(map(str, looks))}")
+
+
 def check_late_write(write: Exchange, sightings: list[tuple[Exchange, bool]], verdict: Verdict) -> None:
     """It had arrived when its client gave up, if ever. A row that is absent a deadline later must stay so."""
-    due = write.done + (0 if write.status == 200 else write.request.deadline_ms / 1000 + LATE_AFTER_S)
+    due = write.done + (0 if write.status == 200 else write.request.deadline_ms / 1000)
     absent = [read for read, seen in sightings if read.sent >= due and not seen]
     if write.status == 200:
         verdict.expect("P1", not absent, lambda: f"{write}: missing from {absent[0]}")

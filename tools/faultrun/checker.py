@@ -6,9 +6,10 @@ import math
 from typing import Any
 
 from .check_calls import CallChecker
-from .check_catalog import TokenChecker, check_columns, check_detours
+from .check_catalog import TokenChecker, check_columns, check_detours, check_withdrawals
+from .check_repeats import check_repeats
 from .check_rows import account_of, check_last_rows, check_reads, check_restore, check_writes
-from .check_stale import check_changes, check_late_writes
+from .check_stale import check_changes, check_late_drops, check_late_writes
 from .check_updates import check_updates
 from .history import History, by_op
 from .meter import ALARMS, totals
@@ -29,6 +30,13 @@ FINAL = {
     "revoke": {(404, "not_found")},
     "guest read": {(401, "unauthenticated")},
     "guest change": {(401, "unauthenticated"), (404, "not_found")},
+    "without the right": {(403, "forbidden")},
+    "of a removed principal": {(401, "unauthenticated")},
+    "to a removed service": {(404, "not_found")},
+    "dropped table": {(404, "not_found")},
+    "restored call": {(410, "expired")},
+    "restored erase": {(404, "not_found"), (410, "expired")},
+    "restored revoke": {(401, "unauthenticated")},
 }
 ROUTED_AFTER_S = 2  # The first part of a cut is spent on noticing it.
 SWAP_S = 1  # From the note of an old disk until the node has been killed for it.
@@ -43,10 +51,13 @@ def judge(record: Record) -> Verdict:
     CallChecker(record, history, verdict).check()
     check_columns(record, verdict)
     TokenChecker(record, verdict).check()
+    check_withdrawals(record, verdict)
     check_detours(record, verdict)
     check_changes(record, verdict)
     check_late_writes(record, verdict)
+    check_late_drops(record, verdict)
     check_updates(record, verdict)
+    check_repeats(record, verdict)
     check_restore(record, history, verdict)
     for purge in record.named("purge"):
         check_purge(purge, record, verdict)

@@ -1,5 +1,6 @@
 """Sends requests to nodes and records each attempt."""
 
+import collections
 import http.client
 import random
 import ssl
@@ -13,7 +14,8 @@ from .record import Exchange, RecordWriter, Request
 
 RETRY_PAUSE_S = 0.05
 TIMEOUT_S = {"deploy": 30.0, "setup": 30.0, "alter": 8.0, "grant": 8.0, "issue": 8.0, "revoke": 8.0}
-TIMEOUT_S |= {"change": 8.0, "shorten": 8.0}
+TIMEOUT_S |= {"change": 8.0, "shorten": 8.0, "withdraw": 8.0, "removal": 8.0, "second deploy": 30.0}
+REMEMBERED_SUCCESSES = 40
 USUAL_TIMEOUT_S = 3.0
 # Most writes give up early, or one paused node would soon hold every writer, and leave nothing for a read to miss.
 HASTY_TIMEOUT_S = 0.3
@@ -55,6 +57,7 @@ class Client:
         self.record = record
         self.out_of_patience = threading.Event()
         self._token = token
+        self._successes: dict[str, collections.deque[Exchange]] = {}
         self._tls = ssl.create_default_context(cafile=ca)
 
     def once(self, request: Request, url: str | None = None, payload: bytes | None = None, token: str = "") -> Exchange:
@@ -75,17 +78,27 @@ class Client:
         response = http_request(url, request.method, request.path, headers, body, timeout_s, self._tls)
         exchange = Exchange(request, url, sent, self.record.now(), *response)
         self.record.exchange(exchange)
+        if exchange.status == 200:
+            self._successes.setdefault(request.kind, collections.deque(maxlen=REMEMBERED_SUCCESSES)).append(exchange)
         return exchange
 
+    def latest_successes(self, kind: str) -> list[Exchange]:
+        return list(self._successes.get(kind, collections.deque()).copy())
+
     def retry(
-        self, request: Request, attempts: int = 1_000_000, url: str | None = None, payload: bytes | None = None
+        self,
+        request: Request,
+        attempts: int = 1_000_000,
+        url: str | None = None,
+        payload: bytes | None = None,
+        token: str = "",
     ) -> Exchange:
         """Repeats the request, through any node unless one is given, until an answer is final."""
-        exchange = self.once(request, url, payload)
+        exchange = self.once(request, url, payload, token)
         for attempt in range(1, attempts):
             if not exchange.inconclusive() or self.out_of_patience.wait(RETRY_PAUSE_S * min(attempt, 6)):
                 break
-            exchange = self.once(request, url, payload)
+            exchange = self.once(request, url, payload, token)
         return exchange
 
     def metrics(self, url: str) -> str:

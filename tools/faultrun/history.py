@@ -76,6 +76,8 @@ class Account:
     acknowledged: list[float] = field(default_factory=lambda: [-math.inf])
     lives: list[Life] = field(default_factory=list)  # By order.
     living: dict[int, Life] = field(default_factory=dict)  # By id.
+    # For each state, the states that other accounts of the partition have reached by the same writes.
+    implies: list[dict[int, int]] = field(default_factory=lambda: [{}])
 
     def apply(self, changes: dict[int, Row | None], sent: float, acknowledged: float) -> None:
         marks, digits = self.fingerprints[-1][1], self.digits[-1]
@@ -92,6 +94,7 @@ class Account:
         self.digits.append(digits)
         self.sent.append(sent)
         self.acknowledged.append(acknowledged)
+        self.implies.append(self.implies[-1])
 
     def passing(self, filters: dict[str, int]) -> list[Life]:
         first, end = (bisect.bisect_left(self.lives, filters[name], key=BY_ORDER) for name in ("from", "to"))
@@ -162,4 +165,9 @@ class History:
             stored = self.accounts[account].rows
             counts.update("deleted" if not new else changed if at in stored else "inserted" for at, new in rows.items())
             self.accounts[account].apply(rows, attempts[0].sent, acknowledged)
+        for account in changes:
+            beside = [other for other in changes if other != account and self.homes[other] == self.homes[account]]
+            if beside:
+                implies = self.accounts[account].implies
+                implies[-1] = implies[-1] | {other: len(self.accounts[other].sent) - 1 for other in beside}
         return Write(attempts, dict(counts))

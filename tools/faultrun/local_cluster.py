@@ -9,6 +9,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -113,6 +114,11 @@ class LocalCluster:
         token_file.touch(mode=0o600)
         token_file.write_text(self.token)
 
+    def note(self, fault: str, nodes: Iterable[Node], detail: str = "") -> None:
+        ids = [node.id for node in nodes]
+        self._record.event("fault", fault=fault, nodes=ids, detail=detail)
+        print(f"{self._record.now():7.1f} s  {fault} {ids} {detail}", flush=True)
+
     def urls(self) -> list[str]:
         return [node.url for node in self.nodes.values()]
 
@@ -164,6 +170,9 @@ class LocalCluster:
             if status // 100 == 2:
                 return dict(json.loads(answer or "{}"))
         return None
+
+    def is_ready(self, node: Node) -> bool:
+        return http_request(node.url, "GET", "/readyz", {})[0] == 200
 
     def ailment(self) -> str | None:
         """What keeps the cluster from having every replica in place and caught up."""

@@ -59,8 +59,7 @@ class LocalRun:
             stopping.set()
             recorder.finish()
             operating.result()
-            if not operator.has_backup():
-                record.event("restore", failure="no backup succeeded, even after the faults")
+            if not operator.finish():
                 return
             running.close()  # The new cluster takes its addresses.
             heir = LocalCluster(self.build / "bin/tallyhost", self.folder / "restored", limits, record, self.replicas)

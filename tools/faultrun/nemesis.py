@@ -9,11 +9,12 @@ import functools
 import random
 import signal
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from .client import Client
 from .local_cluster import LocalCluster, Node
+from .reshaper import Reshaper
 
 HEAL_PATIENCE_S = 120
 FIRST_SCRUB_S = 12  # After a start. Until then a flipped bit may lie unnoticed, and no other disk may be harmed.
@@ -38,6 +39,7 @@ class Nemesis:
         self._random = random.Random(seed)
         self._passing: list[Fault] = [self._kill, self._terminate, self._pause, self._isolate, self._cut_some]
         self._passing.append(self._wake_cut_off)
+        self._reshaper = Reshaper(cluster, client, self._random, lambda: self._mix(self._kill), self.await_health)
         self._deck: list[Callable[[], None]] = []
 
     def run(self, seconds: float) -> None:
@@ -80,7 +82,13 @@ class Nemesis:
             mixes += [self._cut_one_link, self._depose_unnoticed, self._strike_while_leaders_move]
             mixes += [functools.partial(self._cut_off_coordinator, followers) for followers in (False, True)]
             mixes += [functools.partial(self._cut_coordinator_from_host, way) for way in WAYS]
-        return [*mixes, self._kill_all, self._split, self._ambush, self._swap_node]
+            mixes += [
+                self._reshaper.swap_two_nodes,
+                self._reshaper.lose_node,
+                self._reshaper.lose_newcomer,
+                self._reshaper.replace_disks_while_moving,
+            ]
+        return [*mixes, self._kill_all, self._split, self._ambush, self._reshaper.swap_node]
 
     def _mix(self, fault: Fault) -> None:
         """One fault, and up to two passing ones on other nodes at about the same time."""
@@ -99,11 +107,6 @@ class Nemesis:
         draws = [random.Random(self._random.random()) for _ in faults]
         with ThreadPoolExecutor() as pool:
             list(pool.map(later, faults, victims, draws))
-
-    def _note(self, fault: str, nodes: Iterable[Node], detail: str = "") -> None:
-        ids = [node.id for node in nodes]
-        self._client.record.event("fault", fault=fault, nodes=ids, detail=detail)
-        print(f"{self._client.record.now():7.1f} s  {fault} {ids} {detail}", flush=True)
 
     def _restart(self, node: Node, draw: random.Random) -> None:
         time.sleep(draw.choice((0, 0.3, 2, 5)))
@@ -125,24 +128,24 @@ class Nemesis:
     # ---- Faults that pass
 
     def _kill(self, node: Node, draw: random.Random) -> None:
-        self._note("kill -9", [node])
+        self._cluster.note("kill -9", [node])
         self._cluster.stop(node)
         self._restart(node, draw)
 
     def _terminate(self, node: Node, draw: random.Random) -> None:
-        self._note("SIGTERM", [node])
+        self._cluster.note("SIGTERM", [node])
         self._cluster.stop(node, signal.SIGTERM)
         self._restart(node, draw)
 
     def _pause(self, node: Node, draw: random.Random) -> None:
-        self._note("SIGSTOP", [node])
+        self._cluster.note("SIGSTOP", [node])
         node.signal(signal.SIGSTOP)
         time.sleep(draw.choice((0.3, 0.7, 2, 6)))
         node.signal(signal.SIGCONT)
 
     def _wake_cut_off(self, node: Node, draw: random.Random) -> None:
         """It wakes to waiting requests, and no one tells it that it no longer leads."""
-        self._note("SIGSTOP, waking cut off", [node])
+        self._cluster.note("SIGSTOP, waking cut off", [node])
         cut = links([node], self._others(node))
         node.signal(signal.SIGSTOP)
         self._cluster.switchboard.cut(cut)
@@ -160,14 +163,14 @@ class Nemesis:
 
     def _cut(self, name: str, side: list[Node], rest: list[Node], draw: random.Random) -> None:
         way = draw.choice(("both ways", "both ways", "outbound", "inbound"))
-        self._note(f"{name}, {way}", side, f"from {[node.id for node in rest]}")
+        self._cluster.note(f"{name}, {way}", side, f"from {[node.id for node in rest]}")
         cut = links(side, rest, way)
         self._cluster.switchboard.cut(cut)
         time.sleep(draw.choice((0.4, 1, 3, 6)))
         self._cluster.switchboard.heal(cut)
 
     def _reboot(self, node: Node, draw: random.Random) -> None:
-        self._note("reboot", [node])
+        self._cluster.note("reboot", [node])
         self._cluster.stop(node)
         node.forget_boot()
         self._restart(node, draw)
@@ -175,7 +178,7 @@ class Nemesis:
     # ---- Faults of one disk
 
     def _empty_disk(self, node: Node, draw: random.Random) -> None:
-        self._note("empty disk", [node])
+        self._cluster.note("empty disk", [node])
         self._cluster.stop(node)
         node.wipe()
         if draw.random() < 0.5:
@@ -195,7 +198,7 @@ class Nemesis:
         self._restart(node, draw)
 
     def _restore(self, node: Node, taken: str, draw: random.Random) -> None:
-        self._note(f"old disk, copied {taken}", [node])
+        self._cluster.note(f"old disk, copied {taken}", [node])
         self._cluster.stop(node)
         node.restore_copy()
         if draw.random() < 0.5:
@@ -211,7 +214,7 @@ class Nemesis:
         offset = draw.randrange(len(content.rstrip(b"\0")) or 1)
         content[offset] ^= 1 << draw.randrange(8)
         path.write_bytes(content)
-        self._note("flipped bit", [node], f"{path.relative_to(node.data)} at {offset}")
+        self._cluster.note("flipped bit", [node], f"{path.relative_to(node.data)} at {offset}")
         self._cluster.start(node)
         time.sleep(FIRST_SCRUB_S)
 
@@ -220,7 +223,7 @@ class Nemesis:
     def _kill_all(self) -> None:
         nodes = self._others()
         reboot = self._random.random() < 0.6
-        self._note("reboot all" if reboot else "kill all", nodes)
+        self._cluster.note("reboot all" if reboot else "kill all", nodes)
         for node in nodes:
             node.signal(signal.SIGSTOP)
         for node in nodes:
@@ -243,7 +246,7 @@ class Nemesis:
         governor = self._cluster.nodes[state["catalog"]["leader"]]
         coordinators = {group["leader"] for group in state["result_groups"]}
         other = max(self._others(governor), key=lambda node: node.id in coordinators)
-        self._note("long cut of one link", [governor, other])
+        self._cluster.note("long cut of one link", [governor, other])
         cut = links([governor], [other])
         self._cluster.switchboard.cut(cut)
         self._hold_cut([governor, other], LONG_CUT_S)
@@ -267,7 +270,7 @@ class Nemesis:
         """Nothing else fails, so calls can go around it."""
         coordinator = self._a_leader("result_groups")
         host = self._a_leader("partitions", coordinator)
-        self._note(f"cut of a coordinator's link, {way}", [coordinator, host])
+        self._cluster.note(f"cut of a coordinator's link, {way}", [coordinator, host])
         cut, since = links([coordinator], [host], way), self._client.record.now()
         self._cluster.switchboard.cut(cut)
         self._hold_cut([coordinator, host], LONE_CUT_S)
@@ -279,7 +282,7 @@ class Nemesis:
         for _ in range(3):
             leader, *followers = self._replicas_of_a_group()[:3]
             side = [leader, self._a_leader("result_groups", leader, *followers)]
-            self._note("leader deposed unnoticed", side, f"by {[node.id for node in followers]}")
+            self._cluster.note("leader deposed unnoticed", side, f"by {[node.id for node in followers]}")
             cut = links(side, followers)
             leader.signal(signal.SIGSTOP)
             self._cluster.switchboard.cut(cut)
@@ -299,7 +302,7 @@ class Nemesis:
         group = min(groups, key=lambda group: (group["leader"] in catalog, len(catalog & set(group["replicas"]))))
         ids = sorted(group["replicas"], key=lambda node: (node != group["leader"], node in catalog))
         side = [node for node in self._others() if node.id in ids[: len(ids) // 2 + 1 if with_followers else 1]]
-        self._note("long cut across a deploy", side)
+        self._cluster.note("long cut across a deploy", side)
         cut = links(side, self._others(*side))
         self._cluster.switchboard.cut(cut)
         time.sleep(DEPLOY_CUT_S)
@@ -316,7 +319,7 @@ class Nemesis:
         def leaders() -> list[int]:
             return [group["leader"] for group in (self._cluster.ask("GET", "/v1/cluster") or {}).get("partitions", [])]
 
-        self._note("calm", [])
+        self._cluster.note("calm", [])
         draw = random.Random(self._random.random())
         time.sleep(CALM_S / 2)
         before, end = leaders(), time.monotonic() + CALM_S / 2
@@ -337,7 +340,7 @@ class Nemesis:
             b.swap_folders(moved == "machine")
             self._cluster.start(b)
             self.await_health()
-        self._note("ambush", [a, b, c])
+        self._cluster.note("ambush", [a, b, c])
         without_a, without_c = links([a], self._others(a)), links([c], self._others(c))
         self._cluster.switchboard.cut(without_c)
         if not moved:
@@ -345,7 +348,7 @@ class Nemesis:
         time.sleep(3)
         self._cluster.switchboard.cut(without_a)
         if moved:
-            self._note(f"old disk, left behind for another {moved}", [b])
+            self._cluster.note(f"old disk, left behind for another {moved}", [b])
             self._cluster.stop(b)
             b.swap_folders(moved == "machine")
         else:
@@ -357,26 +360,6 @@ class Nemesis:
         self._cluster.start(c)
         time.sleep(4)
         self._cluster.switchboard.heal(without_a)
-
-    def _swap_node(self) -> None:
-        old = self._random.choice(self._others())
-        new = self._cluster.new_node()
-        self._note("add", [new])
-        self._cluster.start(new)
-        self._client.urls = self._cluster.urls()
-        self._mix(self._kill)
-        if not self.await_health():
-            return
-        self._note("drain", [old])
-        if self._cluster.ask("POST", f"/v1/nodes/{old.id}/drain") is None:
-            return
-        self._mix(self._kill)
-        if not self.await_health():
-            return
-        del self._cluster.nodes[old.id]
-        self._client.urls = self._cluster.urls()
-        self._cluster.stop(old, signal.SIGTERM)
-        old.wipe()
 
 
 def links(side: list[Node], rest: list[Node], way: str = "both ways") -> set[tuple[int, int]]:

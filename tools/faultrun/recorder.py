@@ -19,9 +19,10 @@ from .client import Client
 from .ledger import LEDGER, LONG_RETENTION_DAYS, Analyst, Bookkeeper, Keeper, dear_call, ledger_schema
 from .meter import Meter
 from .record import PLAIN, VERSIONED, Request
-from .stale import LATE, PLAIN_SCHEMA, SCRATCH, Latecomer, Repeater
+from .stale import LATE, PLAIN_SCHEMA, SCRATCH, Dropper, Latecomer, Repeater
 from .steward import GUEST, NOTES, RIGHTS, Steward, notes_schema
 from .updater import Updater, updates_schema
+from .withdrawer import Withdrawer
 from .writer import SCHEMA, TABLE, Writer, read_rows
 
 WRITERS = 12
@@ -33,7 +34,7 @@ BOOKKEEPERS = 6
 ANALYSTS = 24
 LATECOMERS = 12
 UPDATERS = 12
-LONE_CLIENTS = 8
+LONE_CLIENTS = 11
 FIRST_LEDGER_ACCOUNT = 10**6
 KEEPER_EVERY_S = 5
 BURST_EVERY_S, BURST_OF_S = 25, 5  # A burst has as many calls as the callers make in that time.
@@ -72,6 +73,7 @@ class Recorder:
         self._workload = workload
         self._run = uuid.uuid4().hex[:6]
         self._artifacts = [(workload.services / f"witness_{version}.wasm").read_bytes() for version in (1, 2)]
+        self._stopping = threading.Event()
         self._deploys = 0
         self._numbers: dict[str, int] = {}  # The version number that the cluster gave each artifact.
         self._node_urls: dict[int, str] = {}
@@ -79,11 +81,11 @@ class Recorder:
         self._ledger_accounts: list[int] = []
         self._bookkeepers: list[Bookkeeper] = []  # The first is the keeper.
         self._latecomer = Latecomer(client, [])
+        self._dropper = Dropper(client, self._stopping)
         self._last_keyed_deploy: tuple[Request, bytes] | None = None
         self._writers: list[Writer] = []
         self._updaters: list[Updater] = []
         self._steward = Steward(client, [])
-        self._stopping = threading.Event()
         self._pool = ThreadPoolExecutor(
             WRITERS + CALLERS + BROWSERS + READERS + BOOKKEEPERS + ANALYSTS + LATECOMERS + UPDATERS + LONE_CLIENTS
         )
@@ -162,6 +164,9 @@ class Recorder:
         loops: list[tuple[Callable[[], bool], float]] = [(deploy, DEPLOY_EVERY_S)]
         loops += [(Meter(self._client).step, METER_EVERY_S)]
         loops += [(step, STEWARD_EVERY_S) for step in (self._steward.add_column, self._steward.rotate_token)]
+        withdrawer = Withdrawer(self._client, self._artifacts[0], self._accounts)
+        loops += [(step, DEPLOY_EVERY_S) for step in (withdrawer.take_rights, withdrawer.remove_service)]
+        loops += [(self._dropper.step, STEWARD_EVERY_S)]
         loops += [(writer.step, WRITERS / rate) for writer in self._writers]
         loops += [(caller.step, CALLERS / rate) for caller in callers]
         loops += [(browser.step, browser_gap_s) for browser in browsers]
@@ -186,6 +191,7 @@ class Recorder:
         jobs = [self._pool.submit(self._last_read, account, TABLE) for account in self._accounts]
         jobs += [self._pool.submit(self._last_read, account, LEDGER) for account in self._ledger_accounts]
         jobs += [self._pool.submit(self._latecomer.read, account) for account in self._accounts]
+        jobs += [self._pool.submit(self._dropper.look_again)]
         jobs += [self._pool.submit(updater.read_all) for updater in self._updaters]
         jobs += [self._pool.submit(self._last_call, at, url) for at, url in enumerate(self._client.urls)]
         self._within_patience(jobs)
@@ -235,7 +241,8 @@ class Recorder:
     def _deploy(self) -> bool:
         """The versions alternate. Two in three are new bytes, so that a result tells which; some others roll back.
 
-        Half have a key. Each of those is sent again after the next deploy, which it must not undo.
+        Each that has a key is sent again after the next deploy, which it must not undo. Few have none, because an
+        attempt without a key or an answer may apply much later, and until then excuses calls that run it.
         """
         version = self._deploys % 2 + 1
         wasm = stamped(self._artifacts[version - 1], self._deploys - (2 if self._deploys % 3 == 2 else 0))
@@ -243,7 +250,7 @@ class Recorder:
         self._client.record.event("artifact", sha256=sha256, version=version)
         self._deploys += 1
         op = f"{self._run}-d{self._deploys}"
-        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256, op if self._deploys % 4 < 2 else None)
+        request = Request("deploy", op, "PUT", f"/v1/services/{SERVICE}", sha256, op if self._deploys % 7 else None)
         if sha256 in self._numbers and self._deploys % 2:
             request = dataclasses.replace(request, method="POST", path=f"{request.path}/rollback")
             payload = json.dumps({"version": self._numbers[sha256]}).encode()

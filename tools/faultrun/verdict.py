@@ -12,7 +12,7 @@ PROMISES = {
     "P3 reuse": "a used key with another body is refused",
     "P3 expiry": "a result is kept for the retention, and only then refused",
     "P4": "a result counts each account once, in a state that it had",
-    "P4 receipt": "a receipt lists each partition once, and an epoch has one leader",
+    "P4 receipt": "a receipt lists each partition once; an epoch has one leader, and is never an outdated one",
     "top-K": "a ranking is exact for the rows that its call counted",
     "slices": "a call over any window of the ledger is exact and fresh",
     "key lists": "so is one with a list of keys",
@@ -21,22 +21,24 @@ PROMISES = {
     "restore": "a restored cluster has all that was acknowledged before its backup, and answers exactly",
     "audits": "no node finds a shortcut wrong, or breaks an assertion",
     "change once": "a change that is repeated under its key changes nothing, and gets its first answer",
-    "not late": "a write that is not applied by its deadline never is",
+    "not late": "a write or drop that is not applied by its deadline never is",
     "erased": "a result is refused everywhere once its erasure is acknowledged",
     "purge": "after a purge, no file holds a row that was deleted before it",
     "overload": "a call that is refused as overloaded is told so as documented",
-    "write once": "a write applies once and repeats its counts; an altered one is refused",
+    "write once": "a write applies once, whole within a partition, and repeats its counts; an altered one is refused",
     "updates": "racing updates lose no column, and their counts are those of one order",
     "versions": "so it is with versions: a lower or equal one never wins, and counts as stale",
     "update once": "an update that is repeated under its key gets its first answer",
     "artifact": "a call runs one artifact, the one that it names",
-    "deploy": "a call runs the last acknowledged deploy, or a later one",
+    "deploy": "a call runs the last acknowledged deploy or a later one, and none after a removal",
     "columns": "a read of a key or a schema has every acknowledged column",
-    "revoked": "a token is refused everywhere once its revocation is acknowledged",
+    "revoked": "a token, right or principal is refused everywhere once its removal is acknowledged",
     "detour": "both ends of one cut link serve calls, writes, reads and changes of the catalog",
     "errors": "refusals and headers are as documented",
     "progress": "no node crashes, and all serve again when the faults end",
 }
+# A run may have no case of these: they need a certain fault, a rare draw of a client, or an operator.
+BY_CHANCE = {"large answer", "expiry", "restore", "erased", "purge", "overload", "detour", "P3 expiry"}
 SHOWN_VIOLATIONS = 5
 
 
@@ -64,12 +66,20 @@ class Verdict:
         if promise:
             self.expect(promise, not new, lambda: new[0])
 
+    def unchecked(self) -> list[str]:
+        return [promise for promise in PROMISES if not self.checked[promise]]
+
+    def passes(self) -> bool:
+        return not self.violations and set(self.unchecked()) <= BY_CHANCE
+
     def __str__(self) -> str:
         lines = [f"{'promise':<12} {'checked':>9} {'broken':>7}"]
         for promise, meaning in PROMISES.items():
             lines.append(
                 f"{promise:<12} {self.checked[promise]:>9} {len(self.violations.get(promise, [])):>7}  {meaning}"
             )
+        if unchecked := self.unchecked():
+            lines.append(f"\nNOT CHECKED, for want of a case: {', '.join(unchecked)}")
         for promise, found in self.violations.items():
             lines += [f"\nBROKEN {promise}: {violation[:700]}" for violation in found[:SHOWN_VIOLATIONS]]
         return "\n".join(lines)
