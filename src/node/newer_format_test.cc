@@ -93,8 +93,8 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer{4}));
-  expect_refusal("the catalog has format 4, and this release reads up to 3");
+  store(kCatalogGroup, "", encode(Newer{5}));
+  expect_refusal("the catalog has format 5, and this release reads up to 4");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
