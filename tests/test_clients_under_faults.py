@@ -77,7 +77,7 @@ def always(answer):
 )
 def test_only_a_nodes_answer_is_a_success(answer):
     with always(answer) as url:
-        for words in CHANGES:
+        for words in (*CHANGES, "token create bob", "table show t"):
             done = tallyhost(*words.split(), f"--url={url}", "--token=t", check=False)
             assert (done.returncode, done.stdout) == (1, ""), words
         client = python.Client(url, "t")

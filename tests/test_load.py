@@ -5,6 +5,7 @@ import gzip
 import json
 import os
 import pty
+import re
 import subprocess
 from decimal import Decimal
 
@@ -130,6 +131,20 @@ def test_a_large_file_names_its_own_lines_and_can_be_loaded_again(cluster, table
     refusal = load(cluster, tmp_path / "big.csv", [*lines[:-1], "1,2,never,4,"], check=False)
     assert f"line {MANY + 1}, column ts" in refusal.stderr
     assert f"{MANY} inserted, 0 already there" in load(cluster, tmp_path / "big.csv", lines).stdout
+
+
+def test_a_load_that_was_cut_short_is_finished_by_its_rerun(cluster, table, tmp_path):
+    lines = many_lines()
+    rival = lines[-1].split(",")
+    rival[3] = "987.65"
+    load(cluster, tmp_path / "rival.csv", [lines[0], ",".join(rival)])
+    refusal = load(cluster, tmp_path / "big.csv", lines, check=False)
+    assert refusal.returncode == 1 and "primary key of a row with other values" in refusal.stderr
+    cluster.cli("table", "delete", table, "--rows", tmp_path / "rival.csv")
+    counts = re.search(r"(\d+) inserted, (\d+) already there", load(cluster, tmp_path / "big.csv", lines).stdout)
+    inserted, stored = map(int, counts.groups())
+    assert 0 < stored < MANY and inserted + stored == MANY
+    assert f"0 inserted, {MANY} already there" in load(cluster, tmp_path / "big.csv", lines).stdout
 
 
 def test_the_last_row_wins_with_replace(cluster, table, tmp_path):

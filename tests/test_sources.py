@@ -4,7 +4,10 @@ import functools
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+import tallyhost as python
 from small_tables import create, refusal, stored
 
 CSV = {"Content-Type": "text/csv"}
@@ -31,6 +34,10 @@ def items(cluster, table):
 
 def post(cluster, table, body, query="", **headers):
     return cluster.retrying("POST", f"/v1/tables/{table}/rows{query}", body, headers={**CSV, **headers})
+
+
+def delete(cluster, table, body, query="", **headers):
+    return cluster.retrying("POST", f"/v1/tables/{table}/deletions{query}", body, headers={**CSV, **headers})
 
 
 @pytest.mark.parametrize("partition_by", ["k", "_digest", "_row"])
@@ -143,11 +150,108 @@ def test_of_two_files_that_start_alike_and_come_at_once_one_is_refused(cluster, 
         with ThreadPoolExecutor(2) as pool:
             answers = list(pool.map(functools.partial(post, cluster, table), (TILL_A, TILL_B)))
         assert sorted(answer.status for answer in answers) == [200, 409]
-        kept = TILL_A if answers[0].status == 200 else TILL_B
-        path = f"/v1/tables/{table}/deletions"
-        assert cluster.retrying("POST", path, kept, headers=CSV).ok() == {"deleted": 3}
+        kept, refused = (TILL_A, TILL_B) if answers[0].status == 200 else (TILL_B, TILL_A)
+        delete(cluster, table, refused).ok()  # As the refusal advises.
+        assert post(cluster, table, refused, "?source=second").ok()["inserted"] == 3
+        assert delete(cluster, table, kept).ok() == {"deleted": 3}
+        assert delete(cluster, table, refused, "?source=second").ok() == {"deleted": 3}
         for text in (TILL_A, TILL_B):
-            assert cluster.retrying("POST", path, text, headers=CSV).ok() == {"deleted": 0, "missing": 3}
+            assert delete(cluster, table, text, "?source=").ok() == {"deleted": 0, "missing": 3}
+
+
+def test_a_refused_file_takes_no_row_of_its_acknowledged_twin(cluster):
+    bodies = ["k,item\n1,coffee\n" + "".join(f"{k},{name}\n" for k in range(1, 21)) for name in "aba"]
+    for _ in range(20):
+        table = create(cluster, schema())
+        with ThreadPoolExecutor(3) as pool:
+            answers = list(pool.map(functools.partial(post, cluster, table), bodies))
+        assert {answer.status for answer in answers} == {200, 409}
+        for body in {body for body, answer in zip(bodies, answers, strict=True) if answer.status == 200}:
+            assert post(cluster, table, body, "?skipped_lines=0").ok()["duplicates"] == 21
+
+
+def test_a_repeated_deletion_gives_its_first_counts_and_deletes_nothing(cluster):
+    table, grown = create(cluster, schema()), TILL_A + "1,bun\n"
+    first, second = {"Idempotency-Key": "first"}, {"Idempotency-Key": "second"}
+    post(cluster, table, grown).ok()
+    assert delete(cluster, table, TILL_A, **first).ok() == {"deleted": 0, "shared": 3}
+    delete(cluster, table, grown).ok()
+    post(cluster, table, TILL_A).ok()
+    assert delete(cluster, table, TILL_A, **first).ok() == {"deleted": 0, "shared": 3}
+    assert delete(cluster, table, TILL_A, **second).ok() == {"deleted": 3}
+    post(cluster, table, grown).ok()
+    assert delete(cluster, table, TILL_A, **second).ok() == {"deleted": 3}
+    assert len(stored(cluster, table)) == 4
+
+
+@pytest.mark.parametrize("before", ["k,item\n2,other\n", "k,item\n1,coffee\n"])
+def test_a_repeated_insert_gives_its_first_counts_after_its_file_was_corrected(cluster, before):
+    table, key = create(cluster, schema()), {"Idempotency-Key": "once"}
+    post(cluster, table, before).ok()
+    first = post(cluster, table, TILL_A, "?source=", **key).ok()
+    delete(cluster, table, TILL_A).ok()
+    post(cluster, table, TILL_B).ok()
+    assert post(cluster, table, TILL_A, "?source=", **key).ok() == first
+    assert items(cluster, table) == ["cake", "coffee", "coffee"]
+
+
+def test_a_deletion_keeps_another_files_rows_however_late_they_part(cluster):
+    table, start = create(cluster, schema()), "k,item\n" + "1,coffee\n" * 20_000
+    first, second = (start + f"1,{item}\n" * 20_000 for item in ("typo", "right"))
+    for text in (first, second):
+        post(cluster, table, text, "?skipped_lines=0").ok()  # As an earlier release stored any body.
+    assert delete(cluster, table, first).ok() == {"deleted": 20_000, "shared": 20_000}
+    assert delete(cluster, table, second).ok() == {"deleted": 40_000}
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "plain", "other"),
+    [
+        ("till=a/a.csv", "k,item\n1,tea\n1,bun\n", "--folders=ignore", "--folders=columns"),
+        ("a.tsv", "k\titem\n1\ttea\n1\tC:\\\\tmp\n", "--backslashes=text", "--backslashes=escape"),
+    ],
+)
+def test_a_file_that_was_read_plainly_is_not_doubled_by_an_option(cluster, tmp_path, name, text, plain, other):
+    table = create(cluster, schema("till"))
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    file = write(tmp_path / name, text)
+    cluster.cli("load", table, file, plain)
+    assert plain in refusal(cluster, table, file, other)
+    assert "2 deleted" in cluster.cli("table", "delete", table, "--rows", file, plain).stdout
+    assert "2 inserted" in cluster.cli("load", table, file, other).stdout
+    assert "0 inserted, 2 already" in cluster.cli("load", table, file, other).stdout
+
+
+def test_a_deletion_by_content_does_not_pass_over_keyed_rows_in_silence(cluster):
+    table, sales = create(cluster, schema()), [{"k": 1, "item": "tea"}, {"k": 1, "item": "typo"}]
+    with python.Client(cluster.url(), cluster.token) as client:
+        client.insert(table, sales)
+        assert cluster.retrying("POST", f"/v1/tables/{table}/deletions", sales).json().get("reason") == "row_missing"
+        for options in ({}, {"source": ""}):
+            with pytest.raises(python.TallyhostError, match="_digest|rows\\(\\)"):
+                client.delete_rows(table, sales, **options)
+        rows = client.rows(table, 1)
+        assert [client.delete_rows(table, rows) for _ in range(2)] == [2, 0]
+        assert client.insert(table, (row for row in rows if row["k"] == 2), key="an empty day").inserted == 0
+
+
+def test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it(cluster):
+    table = create(cluster, {**schema(), "columns": [*schema("debit", "credit")["columns"][-2:], *schema()["columns"]]})
+    other = "debit,credit,k,item\n,403,1,tea\n"
+    post(cluster, table, "debit,credit,k,item\n400,,1,tea\n").ok()
+    answers = [post(cluster, table, other, f"?on_conflict={rule}") for rule in ("skip", "replace")]
+    assert [answer.status for answer in (*answers, delete(cluster, table, other))] == [409] * 3
+    post(cluster, table, other, "?source=other").ok()
+    assert {(row["debit"], row["credit"]) for row in stored(cluster, table)} == {("400", None), (None, "403")}
+
+
+@pytest.mark.xfail(reason="earlier releases spelt such floats otherwise", raises=AssertionError, strict=True)
+def test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled(cluster, tmp_path):
+    table = create(cluster, schema())
+    post(cluster, table, "k,item\n1,1e+05\n").ok()
+    pq.write_table(pa.table({"k": [1], "item": [100000.0]}), tmp_path / "a.parquet")
+    cluster.cli("load", table, tmp_path / "a.parquet", check=False)
+    assert len(stored(cluster, table)) == 1
 
 
 @pytest.mark.xfail(reason="stored digests rest on a hash with neighbouring seeds", raises=AssertionError, strict=True)
@@ -157,9 +261,17 @@ def test_rows_with_short_texts_in_neighbouring_columns_get_two_digests(cluster):
     assert post(cluster, table, "debit,credit,k,item\n,403,1,tea\n").status == 200
 
 
-@pytest.mark.xfail(reason="the second look covers 8,192 rows, and only once", raises=AssertionError, strict=False)
 def test_files_that_come_at_once_may_part_late(cluster):
     table, start = create(cluster, schema()), "k,item\n" + "1,coffee\n" * 9000
     with ThreadPoolExecutor(2) as pool:
         answers = pool.map(functools.partial(post, cluster, table), (start + "1,tea\n", start + "1,cake\n"))
     assert sorted(answer.status for answer in answers) == [200, 409]
+
+
+@pytest.mark.xfail(reason="a file whose rows are all stored passes for loaded", raises=AssertionError, strict=False)
+def test_a_file_that_lost_a_race_is_refused_when_it_is_sent_again(cluster):
+    for _ in range(10):
+        table = create(cluster, schema())
+        with ThreadPoolExecutor(2) as pool:
+            answers = list(pool.map(functools.partial(post, cluster, table), (TILL_A, TILL_B)))
+        assert post(cluster, table, TILL_B if answers[0].status == 200 else TILL_A).status == 409

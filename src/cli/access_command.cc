@@ -17,7 +17,7 @@ struct AccessOptions {
 
 Result<> list_principals(const AccessOptions& options) {
   std::vector<std::vector<std::string>> rows{{"PRINCIPAL", "ADMIN", "CALL", "WRITE", "READ", "DEPLOY", "TOKENS"}};
-  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}));
+  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}, "principals"));
   for (const Json& one : body.at("principals")) {
     rows.push_back({one.at("name"), one.at("admin") == true ? "yes" : "no", comma_list(one.at("call")),
                     comma_list(one.at("write")), comma_list(one.at("read")), comma_list(one.at("deploy")),
@@ -43,7 +43,7 @@ Result<> remove_principal(const AccessOptions& options) {
 
 Result<> list_tokens(const AccessOptions& options) {
   std::vector<std::vector<std::string>> rows{{"PRINCIPAL", "TOKEN ID", "CREATED"}};
-  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}));
+  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/principals"}, "principals"));
   for (const Json& one : body.at("principals")) {
     for (const Json& token : one.at("tokens"))
       rows.push_back({one.at("name"), token.at("id"), utc_time(token.at("created_us"))});
@@ -53,7 +53,7 @@ Result<> list_tokens(const AccessOptions& options) {
 }
 
 Result<> create_token(const AccessOptions& options) {
-  const Json made = TH_TRY(request_json(options.client, {"POST", options.path() + "/tokens"}));
+  const Json made = TH_TRY(request_json(options.client, {"POST", options.path() + "/tokens"}, "token"));
   fmt::print("{}\n", made.value("token", ""));
   fmt::print(stderr, "Its id is {}. The token cannot be shown again.\n", made.value("id", ""));
   return {};

@@ -37,7 +37,7 @@ void print_timing(std::string_view header) {
 }
 
 Result<> print_receipt(const ClientOptions& client, const std::string& id) {
-  const Json receipt = TH_TRY(request_json(client, {"GET", "/v1/calls/" + url_escape(id) + "/receipt"}));
+  const Json receipt = TH_TRY(request_json(client, {"GET", "/v1/calls/" + url_escape(id) + "/receipt"}, "partitions"));
   auto partitions = receipt.at("partitions").get<std::vector<Json>>();
   std::ranges::sort(partitions, std::greater(), [](const Json& one) { return one.value("run_us", 0.0); });
   fmt::print("Call {} ran artifact {} over {} partitions. The slowest:\n", id,

@@ -89,11 +89,6 @@ Code code_of(unsigned status) {
   }
 }
 
-std::unexpected<Error> not_from_a_node() {
-  return fail(Code::failed, "bad_answer",
-              "the answer is not a node's, but perhaps a proxy's login page; check the URL");
-}
-
 Result<HttpResponse> successful(const HttpRequest& request, Result<HttpResponse> response) {
   if (!response) return response;
   if (response->status >= 300) return std::unexpected(to_error(*response));
@@ -212,6 +207,11 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
 
 Result<> Client::change(HttpRequest request, Duration patience) {
   return check_change(TH_TRY(send_retrying(std::move(request), patience)));
+}
+
+std::unexpected<Error> not_from_a_node() {
+  return fail(Code::failed, "bad_answer",
+              "the answer is not a node's, but perhaps a proxy's login page; check the URL");
 }
 
 Result<> check_change(const HttpResponse& success) {

@@ -67,6 +67,9 @@ class Client {
 // Refuses a success that says more than a node says of a change.
 Result<> check_change(const HttpResponse& success);
 
+// For a success that lacks what a node would have sent.
+std::unexpected<Error> not_from_a_node();
+
 // The error that a problem+json response, or any other failed one, describes.
 Error to_error(const HttpResponse& response);
 

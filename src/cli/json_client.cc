@@ -16,9 +16,9 @@ Result<> request_change(const ClientOptions& options, HttpRequest request) {
   return TH_TRY(Client::open(options)).change(std::move(request), kPatience);
 }
 
-Result<Json> request_json(const ClientOptions& options, HttpRequest request) {
+Result<Json> request_json(const ClientOptions& options, HttpRequest request, std::string_view field) {
   Json body = Json::parse(TH_TRY(send_request(options, std::move(request))).body, nullptr, /*allow_exceptions=*/false);
-  if (!body.is_object()) return fail(Code::failed, "bad_answer", "the answer is not a JSON object");
+  if (!body.contains(field)) return not_from_a_node();
   return body;
 }
 

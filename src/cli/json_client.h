@@ -13,7 +13,8 @@ using Json = nlohmann::ordered_json;
 // All retry, under one key.
 Result<> request_change(const ClientOptions& options, HttpRequest request);
 Result<HttpResponse> send_request(const ClientOptions& options, HttpRequest request);
-Result<Json> request_json(const ClientOptions& options, HttpRequest request);
+// A node's answer has the `field`. Any other may be a gateway's.
+Result<Json> request_json(const ClientOptions& options, HttpRequest request, std::string_view field);
 
 // Adds a subcommand that takes the cluster's options and calls `run` with all of them.
 template <class Options>

@@ -27,18 +27,18 @@ void print_versions(const Json& versions, const std::string& name) {
 }
 
 Result<> list(const ServiceOptions& options) {
-  print_versions(TH_TRY(request_json(options.client, {"GET", "/v1/services"})).at("services"), "");
+  print_versions(TH_TRY(request_json(options.client, {"GET", "/v1/services"}, "services")).at("services"), "");
   return {};
 }
 
 Result<> versions(const ServiceOptions& options) {
-  print_versions(TH_TRY(request_json(options.client, {"GET", options.path()})).at("versions"), options.name);
+  print_versions(TH_TRY(request_json(options.client, {"GET", options.path()}, "versions")).at("versions"), options.name);
   return {};
 }
 
 // A deploy that was retried may be listed twice, so the version just before the live one can be the same code.
 Result<unsigned> previous_version(const ServiceOptions& options) {
-  const Json versions = TH_TRY(request_json(options.client, {"GET", options.path()})).at("versions");
+  const Json versions = TH_TRY(request_json(options.client, {"GET", options.path()}, "versions")).at("versions");
   for (const Json& version : std::views::reverse(versions)) {
     if (version.at("artifact") != versions.back().at("artifact")) return version.at("version").get<unsigned>();
   }
@@ -49,7 +49,7 @@ Result<unsigned> previous_version(const ServiceOptions& options) {
 Result<> roll_back(const ServiceOptions& options) {
   const unsigned number = options.version != 0 ? options.version : TH_TRY(previous_version(options));
   const auto live =
-      request_json(options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", number}}.dump()});
+      request_json(options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", number}}.dump()}, "version");
   if (!live && live.error().retryable()) {
     return fail(live.error().code, live.error().reason,
                 "{}. It may still take effect, so repeat it with its number: tallyhost service rollback {} {}",

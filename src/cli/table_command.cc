@@ -34,7 +34,7 @@ Result<Bytes> read_input(const std::string& path, const Result<load::Input>& inp
 
 Result<> list(const TableOptions& options) {
   std::vector<std::vector<std::string>> rows{{"TABLE", "COLUMNS", "PARTITION BY", "PRIMARY KEY", "RETENTION"}};
-  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/tables"}));
+  const Json body = TH_TRY(request_json(options.client, {"GET", "/v1/tables"}, "tables"));
   for (const Json& table : body.at("tables")) {
     const Json& schema = table.at("schema");
     rows.push_back({table.at("name"), std::to_string(schema.at("columns").size()), schema.at("partition_by"),
@@ -46,7 +46,7 @@ Result<> list(const TableOptions& options) {
 }
 
 Result<> show(const TableOptions& options) {
-  fmt::print("{}\n", TH_TRY(request_json(options.client, {"GET", options.path()})).dump(2));
+  fmt::print("{}\n", TH_TRY(request_json(options.client, {"GET", options.path()}, "columns")).dump(2));
   return {};
 }
 
@@ -137,7 +137,7 @@ Result<> erase(const TableOptions& options) {
   HttpRequest request = options.key ? HttpRequest{"DELETE", options.path() + "/rows?key=" + url_escape(*options.key)}
                                     : TH_TRY(deletion_of_rows(options));
   const Settling settling;
-  const Json answer = TH_TRY(request_json(options.client, std::move(request)));
+  const Json answer = TH_TRY(request_json(options.client, std::move(request), "deleted"));
   const auto deleted = answer.at("deleted").get<std::uint64_t>();
   const auto shared = answer.value("shared", std::uint64_t{0});
   fmt::print("{}: {} deleted{}\n", options.name, deleted,

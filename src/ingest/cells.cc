@@ -124,29 +124,30 @@ std::string format_decimal(std::int64_t unscaled, int scale) {
 }  // namespace
 
 Result<Value> CellReader::read(const Column& column, std::string_view text, std::uint64_t line) {
-  Result<Value> value = convert(column, text, options_.decimal_mark, line);
+  Result<Value> value = convert(column, text, options_.decimal_mark, line, /*literal=*/false);
   if (!value) return about(text, std::move(value).error());
   return value;
 }
 
 Result<Value> CellReader::read_number(const Column& column, std::string_view text) {
-  Result<Value> value = convert(column, text, '.', 0);
+  Result<Value> value = convert(column, text, '.', 0, /*literal=*/true);
   if (!value) return about(text, std::move(value).error());
   return value;
 }
 
-Result<Value> CellReader::convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line) {
+Result<Value> CellReader::convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal) {
   if (column.type == ColumnType::string) return read_text(text);
   text = trimmed(text);
   if (column.type == ColumnType::timestamp) return read_time(text, options_);
   if (column.type == ColumnType::boolean) return read_bool(text);
   if (const auto plain = plain_integer(column, text)) return *plain;
-  return convert_number(column, text, decimal_mark, line);
+  return convert_number(column, text, decimal_mark, line, literal);
 }
 
 Result<Value> CellReader::convert_number(const Column& column, std::string_view text, char decimal_mark,
-                                         std::uint64_t line) {
-  const Numeral numeral = TH_TRY(parse_numeral(text, decimal_mark));
+                                         std::uint64_t line, bool literal) {
+  Numeral numeral = TH_TRY(parse_numeral(text, decimal_mark));
+  if (literal) numeral.rounded = false;  // No spreadsheet writes JSON.
   marks_.saw_point = marks_.saw_point || numeral.decimal_mark == '.';
   marks_.saw_comma = marks_.saw_comma || numeral.decimal_mark == ',';
   if (numeral.doubtful && !takes_doubtful_numbers(column)) return point_in_doubt();

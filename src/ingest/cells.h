@@ -49,8 +49,9 @@ class CellReader {
   const DecimalMarks& marks() const { return marks_; }
 
  private:
-  Result<Value> convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line);
-  Result<Value> convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line);
+  // `literal` is for a JSON number.
+  Result<Value> convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal);
+  Result<Value> convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal);
 
   const ReadOptions& options_;
   DecimalMarks marks_;

@@ -20,6 +20,11 @@ bool looks_like_value(const Column& column, std::string_view text, const ReadOpt
                                               : parse_numeral(text, 0).has_value();
 }
 
+bool has_spaces_after_delimiters(std::span<const CsvField> fields) {
+  return std::ranges::all_of(fields.subspan(1),
+                             [](const CsvField& field) { return field.spaced || field.text.starts_with(' '); });
+}
+
 }  // namespace
 
 CsvShapes::CsvShapes(const Schema& schema, const ReadOptions& options, const CsvHeader& header)
@@ -99,17 +104,19 @@ Result<std::uint64_t> CsvShapes::check_title(std::string_view title) const {
   return with_text;
 }
 
-// An address of two lines has neither the header's width in both, nor values of the right types in its second.
+// A line of an address, such as `10, High St, London`, may have the width and the types of a row. Its spaces give it
+// away, unless the file's rows have them too.
 Result<> CsvShapes::check_lines(std::string_view record, std::uint64_t line) const {
   if (options_.quotes != Quotes::unknown || header_.columns.size() == 1) return {};
   CsvRecords lines(record, header_.delimiter, Quotes::text, line);
   const auto as_wide = [&] { return lines.fields().size() == header_.columns.size(); };
   if (!lines.next() || !as_wide()) return {};
+  const bool rows_have_spaces = header_.padded || has_spaces_after_delimiters(lines.fields());
   bool has_row = false;
   bool ends_as_wide = false;
   while (lines.next().value_or(false)) {
     ends_as_wide = as_wide();
-    if (has_row || !ends_as_wide) continue;
+    if (has_row || !ends_as_wide || (!rows_have_spaces && has_spaces_after_delimiters(lines.fields()))) continue;
     const Fit fit = fit_of(lines.fields());
     has_row = fit.misfitting == 0 && !fit.lacks_value;
   }

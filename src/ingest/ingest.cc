@@ -49,7 +49,6 @@ struct Ingest::Job {
   std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
-  bool undoing = false;  // It takes its rows back, and is then refused with `conflict`.
 
   const TableInfo& table() const { return noted ? *noted : catalog->tables.at(write.request().table); }
 };
@@ -147,6 +146,7 @@ void Ingest::submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(
 void Ingest::look_up(const JobPtr& job) {
   job->noted.reset();
   job->note_seen = false;
+  job->write.forget_checks();
   job->catalog = cluster_.catalog();
   const std::string& name = job->write.request().table;
   const auto table = job->catalog->tables.find(name);
@@ -178,7 +178,7 @@ void Ingest::parse(const JobPtr& job) {
       job->admitted = true;
     }
     promise(*job, job->proposals->size());
-    job->write.lineage().empty() ? claim(job) : check_source(job);
+    job->write.needs_check() ? check_source(job) : claim(job);
   });
 }
 
@@ -186,15 +186,15 @@ void Ingest::check_source(const JobPtr& job) {
   const WriteRequest& request = job->write.request();
   sources_.find_shared(job->catalog->tables.at(request.table).id, job->catalog->partitions, job->write.lineage(),
                        request.kind != WriteKind::insert, job->deadline, [this, job](Result<std::uint64_t> shared) {
-                         if (!shared) return refuse_unless_repeated(job, shared.error());
-                         if (*shared == 0) return claim(job);
-                         const Result<> allowed = job->write.share_rows(*shared);
-                         allowed ? parse(job) : finish(job, std::unexpected(allowed.error()));
+                         const Result<> allowed = job->write.note_shared(shared);
+                         if (!allowed) return refuse_unless_repeated(job, allowed.error());
+                         *shared == 0 ? claim(job) : parse(job);
                        });
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
-  if (!job->write.request().idempotency_key || job->note_seen || job->table().version == 1 || error.retryable())
+  const bool may_have_passed = job->table().version > 1 || error.reason == "same_start";
+  if (!job->write.request().idempotency_key || job->note_seen || !may_have_passed || error.retryable())
     return finish_if_current(job, std::unexpected(std::move(error)));
   submit(job, job->write.claims(/*only_look=*/true), [this, job, error = std::move(error)](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
@@ -204,12 +204,13 @@ void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
 }
 
 bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note) {
-  if (std::exchange(job->note_seen, true) || !note || note->version == job->table().version) return false;
+  if (std::exchange(job->note_seen, true) || !note) return false;
+  if (!job->write.follow(*note) && note->version == job->table().version) return false;
   if (note->version > job->table().version) {
     finish(job, fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table"));
     return true;
   }
-  job->noted = table_as_noted(job->table(), *note);
+  if (note->version < job->table().version) job->noted = table_as_noted(job->table(), *note);
   parse(job);
   return true;
 }
@@ -247,7 +248,7 @@ void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
     submit(job, std::move(opening), [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
       outcomes.insert(outcomes.begin() + at, last.front());
       const Result<WriteOutcome> there = decode_outcome(last.front());
-      const bool second = there && job->write.lineage().came_second(there->duplicates + there->replaced +
+      const bool second = there && job->write.came_second(there->duplicates + there->replaced +
                                                                     there->skipped + there->stale);
       second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
     });
@@ -256,17 +257,19 @@ void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
   submit(job, std::move(others), std::move(open));
 }
 
-// Another body has stored the same first row meanwhile. If the two part, this one takes its own rows back.
+// Another body has stored the same first row meanwhile. If the two part, this one is refused. Its rows stay, as a copy
+// of it that came at the same time may have been acknowledged for them.
 void Ingest::check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes) {
   const TableId table = job->catalog->tables.at(job->write.request().table).id;
-  sources_.find_forks(table, job->catalog->partitions, job->write.lineage().early_places(), job->deadline,
+  sources_.find_forks(table, job->catalog->partitions, job->write.lineage().later_places(), job->deadline,
                       [this, job, outcomes = std::move(outcomes)](Result<std::uint64_t> shared) {
                         if (!shared) return finish(job, std::unexpected(shared.error()));
                         if (*shared == 0) return conclude(job, outcomes);
-                        job->conflict = job->write.share_rows(*shared).error();
-                        job->write.turn_into_deletion();
-                        job->undoing = true;
-                        parse(job);
+                        finish(job, fail(Code::conflict, "same_start",
+                                         "its first {} rows are also those of another file that was loaded at the same "
+                                         "moment. Its other rows are stored: delete it as it is, and then load it "
+                                         "again and set source=NAME, with a name of its own",
+                                         *shared));
                       });
 }
 
@@ -288,10 +291,6 @@ void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   job->finished = true;
   release(*job);
   promise(*job, 0);
-  if (job->undoing) {
-    if (!outcome) job->conflict.detail += ". Some of its rows may be stored, so first delete it with the same options";
-    outcome = std::unexpected(job->conflict);
-  }
   count(env_.metrics, outcome, env_.loop.now() - job->start);
   if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
   job->done(std::move(outcome));

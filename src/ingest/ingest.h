@@ -47,7 +47,7 @@ class Ingest {
   void note_tables();
   // For a body that the table does not take. It may be the repeat of a write that an earlier version took.
   void refuse_unless_repeated(const JobPtr& job, Error error);
-  // Reads the body again by the table as it was at the key's first use. False if it was read so already.
+  // Reads the body again as it was read at the key's first use. False if it was read so already.
   bool read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note);
   void promise(Job& job, std::size_t shares);
   void submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(std::vector<Result<Bytes>>)> done);

@@ -8,6 +8,14 @@
 
 namespace th {
 
+// What the check of a body's source found; see Lineage.
+struct SourceVerdict {
+  std::uint64_t last_shared_row = 0;
+  std::optional<std::uint64_t> stored_in_opening;
+
+  bool operator==(const SourceVerdict&) const = default;
+};
+
 // The table as a keyed write was first read by it. It is kept with the key, and a repeat is read in the same way. Its
 // rows then go to the partitions that remember them, whatever the table has gained since.
 struct KeyNote {
@@ -15,9 +23,10 @@ struct KeyNote {
   std::uint64_t version = 0;
   std::uint32_t columns = 0;
   ColumnId version_by;
+  std::optional<SourceVerdict> source;  // Which rows are sent rests on it too.
 };
 
-KeyNote note_of(const TableInfo& table);
+KeyNote note_of(const TableInfo& table, std::optional<SourceVerdict> source);
 // The table as it was when the note was made. The note must be of that table, and not of a later version.
 TableInfo table_as_noted(TableInfo table, const KeyNote& note);
 

@@ -5,9 +5,6 @@
 namespace th {
 namespace {
 
-// Every partition is sent these places, so there are few. Files that agree for longer are versions of one file.
-constexpr std::size_t kMostPlaces = 16384;
-
 template <class Key>
 void add_key(abi::Values& keys, Key key, bool first) {
   if (first) keys = std::vector<Key>();
@@ -30,6 +27,7 @@ void Lineage::add(const Schema& schema, const ReadRow& row, std::uint32_t partit
   if (!numbering || !row.numbered_after) return;
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
   links_.push_back({row.numbered_after->rows + 1, digest, row.numbered_after->digest});
+  hashes_.push_back(hashes_of(schema, row.values));
   const PartitionId partition = seek(schema, row.values, digest, partitions);
   if (links_.size() == 1) opening_ = partition;
   if (partition == opening_) opening_digests_.push_back(digest);
@@ -68,10 +66,26 @@ void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const 
     earlier[numbering.row] = earlier[numbering.digest] = Value();
     RowRun run{link.row - 1, link.digest_before};
     run.append(schema, earlier);
-    older_.push_back({link, run.digest, schema.columns[at - 1].name});
+    const std::string& last = schema.columns[at - 1].name;
+    older_.push_back({link, run.digest, fmt::format("without the columns after {}, as from before it had them", last),
+                      "numbered_through=" + last});
     seek(schema, row.values, run.digest, partitions);
     columns_with_values_ = at + 1;
   }
+}
+
+bool Lineage::add_other_reading(const Schema& schema, const ReadRow& row, std::uint32_t partitions,
+                                std::span<const std::string_view> options) {
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  if (!numbering || !row.numbered_after) return false;
+  const auto link = std::ranges::lower_bound(links_, row.numbered_after->rows + 1, {}, &Link::row);
+  const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
+  if (link == links_.end() || link->digest == digest) return false;
+  older_.push_back({*link, digest,
+                    "as they read under other options. To store them anew, first delete them with those options",
+                    fmt::to_string(fmt::join(options, " and "))});
+  seek(schema, row.values, digest, partitions);
+  return true;
 }
 
 void Lineage::finish() {
@@ -82,34 +96,45 @@ void Lineage::finish() {
   }
 }
 
-std::size_t Lineage::size_bytes() const { return links_.size() * sizeof(Link) + sought_bytes_; }
+std::size_t Lineage::size_bytes() const { return links_.size() * (sizeof(Link) + sizeof(RowHashes)) + sought_bytes_; }
 
-bool Lineage::is_stored(std::uint64_t digest) const { return std::ranges::binary_search(stored_, digest); }
+const StoredRow* Lineage::find_stored(std::uint64_t digest) const {
+  const auto found = std::ranges::lower_bound(stored_, digest, {}, &StoredRow::digest);
+  return found != stored_.end() && found->digest == digest ? &*found : nullptr;
+}
 
-Result<> Lineage::note_stored(std::vector<std::uint64_t> digests) {
-  stored_ = std::move(digests);
-  std::ranges::sort(stored_);
+Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
+  stored_ = std::move(rows);
+  std::ranges::sort(stored_, {}, &StoredRow::digest);
+  for (std::size_t at = 0; at < links_.size(); ++at) {
+    // A row that was updated differs in both hashes.
+    const StoredRow* stored = find_stored(links_[at].digest);
+    if (stored == nullptr || stored->hashes.in_digest != hashes_[at].in_digest ||
+        stored->hashes.check == hashes_[at].check)
+      continue;
+    return fail(Code::conflict, "same_start",
+                "its row {} has the digest of another file's stored row, so this file is not stored. To load it, set "
+                "source=NAME, with a name of its own",
+                links_[at].row);
+  }
   stored_in_opening_ = static_cast<std::uint64_t>(
       std::ranges::count_if(opening_digests_, [this](std::uint64_t digest) { return is_stored(digest); }));
   for (const Older& older : older_) {
     if (!is_stored(older.digest) || is_stored(older.link.digest)) continue;
     return fail(Code::conflict, "same_start",
-                "the table holds these rows up to row {} without the columns after {}, as from before it had them. If "
-                "they are the same rows, set numbered_through={}; if they are others, set source=NAME, with a name of "
-                "their own",
-                older.link.row, older.last_column, older.last_column);
+                "the table holds these rows up to row {} {}. If they are the same rows, set {}; if they are others, "
+                "set source=NAME, with a name of their own",
+                older.link.row, older.how, older.options);
   }
   return {};
 }
 
-std::optional<PartitionId> Lineage::opening_partition() const {
+std::optional<std::uint64_t> Lineage::stored_in_opening() const {
   if (empty() || first_row() != 1 || is_stored(links_.front().digest)) return std::nullopt;
-  return opening_;
+  return stored_in_opening_;
 }
 
-std::vector<Link> Lineage::early_places() const {
-  return {links_.begin() + 1, links_.begin() + static_cast<std::ptrdiff_t>(std::min(links_.size(), kMostPlaces / 2))};
-}
+std::vector<Link> Lineage::later_places() const { return {links_.begin() + 1, links_.end()}; }
 
 std::vector<Link> Lineage::places_to_check(bool deleting) const {
   std::vector<Link> places;
@@ -118,8 +143,7 @@ std::vector<Link> Lineage::places_to_check(bool deleting) const {
   for (const Link& link : links_) {
     const bool stored = is_stored(link.digest);
     // Earlier releases stored both sides of a fork, so for a deletion there may be one at a stored row too.
-    const bool early = deleting && link.row > 1 && link.row < first_row() + kMostPlaces / 2;
-    if ((early || (before_is_stored && !stored)) && places.size() < kMostPlaces) places.push_back(link);
+    if (deleting ? link.row > 1 : before_is_stored && !stored) places.push_back(link);
     before_is_stored = stored;
   }
   if (deleting) places.push_back({last_row() + 1, 0, links_.back().digest});

@@ -13,6 +13,11 @@ struct Link {
   std::uint64_t digest_before = 0;
 };
 
+struct StoredRow {
+  std::uint64_t digest = 0;
+  RowHashes hashes;
+};
+
 // The rows of one body that were numbered by their content, and which of them a table holds. It does no I/O.
 //
 // Two files that start alike get the same keys for those rows. Say that a table holds `coffee, coffee, tea`. Of the
@@ -29,6 +34,10 @@ class Lineage {
 
   // With `altered`, it also looks for the rows under the digests that they had before the table gained columns.
   void add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
+  // Takes the body's rows once more, as they read under other options. At the first one that gets another digest, it
+  // looks for that too, and gives true.
+  bool add_other_reading(const Schema& schema, const ReadRow& row, std::uint32_t partitions,
+                         std::span<const std::string_view> options);
   void finish();
 
   bool empty() const { return links_.empty(); }
@@ -37,31 +46,34 @@ class Lineage {
   std::uint64_t last_row() const { return links_.back().row; }
   std::map<PartitionId, Sought> take_sought() { return std::exchange(sought_, {}); }
 
-  // Takes the digests that were found. Refuses rows that are stored under those of fewer columns.
-  Result<> note_stored(std::vector<std::uint64_t> digests);
+  // Takes the rows that were found. Refuses rows that are stored under other digests, or whose digests other rows have.
+  Result<> note_stored(std::vector<StoredRow> rows);
   // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
   std::vector<Link> places_to_check(bool deleting) const;
 
   // Two files that come at once both find nothing stored. So each commits the partition of its first row last: the one
   // that then finds more of its rows there than it expected comes second, and can see all of the other.
-  //
-  // That partition, unless the first row was stored already or is not in this body.
-  std::optional<PartitionId> opening_partition() const;
-  bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > stored_in_opening_; }
-  std::vector<Link> early_places() const;
+  PartitionId opening_partition() const { return opening_; }
+  // How many it expects there. Nothing if the first row was stored already, or is not in this body.
+  std::optional<std::uint64_t> stored_in_opening() const;
+  // Those of all rows but the first.
+  std::vector<Link> later_places() const;
 
  private:
   struct Older {
     Link link;
     std::uint64_t digest = 0;
-    std::string last_column;
+    std::string how;      // In which way the table holds the rows, if it has this digest.
+    std::string options;  // Those that read them so.
   };
 
   PartitionId seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions);
   void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, std::uint32_t partitions);
-  bool is_stored(std::uint64_t digest) const;
+  const StoredRow* find_stored(std::uint64_t digest) const;
+  bool is_stored(std::uint64_t digest) const { return find_stored(digest) != nullptr; }
 
   std::vector<Link> links_;
+  std::vector<RowHashes> hashes_;  // Beside the links.
   std::map<PartitionId, Sought> sought_;
   std::size_t sought_bytes_ = 0;
   PartitionId opening_;
@@ -69,7 +81,7 @@ class Lineage {
   std::uint64_t stored_in_opening_ = 0;
   std::vector<Older> older_;
   std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
-  std::vector<std::uint64_t> stored_;    // Sorted.
+  std::vector<StoredRow> stored_;        // Sorted by digest.
 };
 
 }  // namespace th

@@ -26,7 +26,9 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
 bool take_exponent(std::string_view& text, Numeral& numeral) {
   const std::size_t at = text.find_first_of("eE");
   if (at == std::string_view::npos) return true;
-  numeral.rounded = text.substr(at).starts_with("E+") && at >= std::string_view("1.23").size();
+  // A spreadsheet's exponent has two digits, as in 1.25E+03.
+  numeral.rounded = text.substr(at).starts_with("E+") && at >= std::string_view("1.23").size() &&
+                    text.size() - at >= std::string_view("E+03").size();
   std::string_view digits = text.substr(at + 1);
   text = text.substr(0, at);
   const bool negative = take_prefix(digits, "-");

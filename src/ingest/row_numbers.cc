@@ -28,8 +28,10 @@ std::optional<std::size_t> key_named(const Schema& schema, std::string_view name
 }
 
 // Nulls add nothing, so a column that the table gains later changes no key. Nor does the empty text.
+bool counts(const Value& value) { return value != Value() && value != Value(std::string_view()); }
+
 std::uint64_t hash_on(std::uint64_t hash, const Column& column, const Value& value) {
-  return value == Value() || value == Value(std::string_view()) ? hash : hash_value(value, hash + column.id.value);
+  return counts(value) ? hash_value(value, hash + column.id.value) : hash;
 }
 
 }  // namespace
@@ -44,6 +46,19 @@ bool follows(const RowRun& before, const Schema& schema, std::span<const Value> 
     if (before.digest * kMultiplier + hash == digest) return true;
   }
   return false;
+}
+
+RowHashes hashes_of(const Schema& schema, std::span<const Value> row) {
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  RowHashes hashes{.in_digest = 1};
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    if (numbering && (at == numbering->row || at == numbering->digest)) continue;
+    const Column& column = schema.columns[at];
+    hashes.in_digest = hash_on(hashes.in_digest, column, row[at]);
+    // Its seeds are far apart.
+    if (counts(row[at])) hashes.check = hash_value(row[at], hash_value(std::int64_t{column.id.value}, hashes.check));
+  }
+  return hashes;
 }
 
 std::uint64_t strong_hash(std::string_view bytes) {

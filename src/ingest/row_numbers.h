@@ -25,6 +25,14 @@ struct RowRun {
   void append(const RowRun& next);
 };
 
+// What a row adds to a digest, and a second hash of the same values. The first can be equal for rows that differ by
+// short texts in neighbouring columns. The second is never stored.
+struct RowHashes {
+  std::uint64_t in_digest = 0;
+  std::uint64_t check = 0;
+};
+RowHashes hashes_of(const Schema& schema, std::span<const Value> row);
+
 // Whether a stored row was numbered as the next one after `before`, under all or the first of its columns. A row whose
 // values have been changed since follows nothing.
 bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored);

@@ -8,6 +8,8 @@ namespace th {
 namespace {
 
 constexpr unsigned kAskedAtOnce = 8;
+// Every partition is sent the places, so this bounds a message. Each round scans only the rows with those numbers.
+constexpr std::size_t kPlacesInARound = 16384;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
@@ -23,18 +25,18 @@ Result<Numbered> find(const PartitionVersion& version, const FindNumbered& reque
   ScanSpec spec{.table = request.table,
                 .filters = {{row_column, abi::Compare::ge, std::vector{request.first_row}},
                             {row_column, abi::Compare::le, std::vector{request.last_row}}}};
+  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
   Numbered found{leader, true};
   if (request.places.empty()) {
     TH_TRY(check_values(*schema.find(schema.partition_by), request.sought.keys));
-    spec.columns = {schema.columns[numbering->digest].id};
     TH_TRY(visit_stored_rows(version, spec, &request.sought.keys, [&](std::span<const Value> row) {
-      if (std::ranges::binary_search(request.sought.digests, as_count(row[0])))
-        found.digests.push_back(as_count(row[0]));
-      return found.digests.size() < request.sought.digests.size();
+      const std::uint64_t digest = as_count(row[numbering->digest]);
+      if (std::ranges::binary_search(request.sought.digests, digest))
+        found.rows.push_back({digest, hashes_of(schema, row)});
+      return found.rows.size() < request.sought.digests.size();
     }));
     return found;
   }
-  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
     const std::uint64_t number = as_count(row[numbering->row]);
     const auto place = std::ranges::lower_bound(request.places, number, {}, &Link::row);
@@ -79,7 +81,7 @@ void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& 
             offload(
                 env_, Pool::storage,
                 [&lineage, deleting, found = std::move(found)]() mutable -> Result<std::vector<Link>> {
-                  TH_TRY(lineage.note_stored(TH_TRY(std::move(found)).digests));
+                  TH_TRY(lineage.note_stored(TH_TRY(std::move(found)).rows));
                   return lineage.places_to_check(deleting);
                 },
                 std::move(scan));
@@ -89,8 +91,11 @@ void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& 
 void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,
                              Done<std::uint64_t> done) {
   if (places.empty()) return done(0);
-  FindNumbered request = spanning(table, places.front().row, places.back().row);
-  request.places = std::move(places);
+  // Only the last fork counts.
+  const std::size_t earlier = places.size() - std::min(places.size(), kPlacesInARound);
+  FindNumbered request = spanning(table, places[earlier].row, places.back().row);
+  request.places.assign(places.begin() + static_cast<std::ptrdiff_t>(earlier), places.end());
+  places.resize(earlier);
   ask_all(
       [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
         if (left == 0) return std::nullopt;
@@ -98,9 +103,11 @@ void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vecto
         return request;
       },
       deadline,
-      [done = std::move(done)](Result<Numbered> found) mutable {
+      [this, table, partitions, places = std::move(places), deadline,
+       done = std::move(done)](Result<Numbered> found) mutable {
         if (!found) return done(std::unexpected(std::move(found).error()));
-        done(found->fork == 0 ? 0 : found->fork - 1);
+        if (found->fork > 0) return done(found->fork - 1);
+        find_forks(table, partitions, std::move(places), deadline, std::move(done));
       });
 }
 
@@ -118,7 +125,7 @@ void SourceCheck::ask_next(const std::shared_ptr<Round>& round) {
   reads_.ask(*std::move(request), round->deadline, [this, round](Result<Numbered> found) {
     Result<Numbered>& joined = round->joined;
     if (joined && found) {
-      joined->digests.insert(joined->digests.end(), found->digests.begin(), found->digests.end());
+      joined->rows.insert(joined->rows.end(), found->rows.begin(), found->rows.end());
       joined->fork = std::max(joined->fork, found->fork);
     } else if (joined) {
       joined = std::move(found);

@@ -8,8 +8,8 @@ namespace th {
 struct Numbered {
   LeaderHint leader;
   bool read = false;
-  std::vector<std::uint64_t> digests;  // Those that were sought and are stored.
-  std::uint64_t fork = 0;              // The last of the places that has another row, or zero.
+  std::vector<StoredRow> rows;  // Those that were sought and are stored.
+  std::uint64_t fork = 0;       // The last of the places that has another row, or zero.
 
   bool served() const { return read; }
 };

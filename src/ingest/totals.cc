@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "base/contains.h"
 #include "ingest/bad_input.h"
+#include "ingest/row_numbers.h"
 
 namespace th {
 namespace {
@@ -26,6 +28,22 @@ bool is_label(const Schema& schema, const Column& column, std::string_view text)
   });
 }
 
+bool has_label(const Schema& schema, std::span<const Value> row) {
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    const auto* text = std::get_if<std::string_view>(&row[at]);
+    if (text != nullptr && is_label(schema, schema.columns[at], *text)) return true;
+  }
+  return false;
+}
+
+bool first_column_is_empty(const Schema& schema, std::span<const Value> row) {
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    if (schema.columns[at].name == kRowColumn || schema.columns[at].name == kDigestColumn) continue;
+    return row[at] == Value() || row[at] == Value(std::string_view());
+  }
+  return false;
+}
+
 long double amount_of(const Column& column, const Value& value) {
   if (const auto* number = std::get_if<double>(&value)) return *number;
   const auto* integer = std::get_if<std::int64_t>(&value);
@@ -37,16 +55,15 @@ long double amount_of(const Column& column, const Value& value) {
 
 void TotalsWatch::see(const Schema& schema, std::span<const Value> row, std::uint64_t line) {
   sums_.resize(row.size());
-  for (std::size_t at = 0; at < row.size(); ++at) {
-    const auto* text = std::get_if<std::string_view>(&row[at]);
-    if (text == nullptr || !is_label(schema, schema.columns[at], *text)) continue;
-    Suspect suspect{line, rows_, {}, sums_};
+  const bool labelled = has_label(schema, row);
+  const bool first_gap = first_column_is_empty(schema, row) && !std::exchange(saw_empty_first_column_, true);
+  if (labelled || (first_gap && numbering_columns(schema))) {
+    Suspect suspect{line, rows_, {}, sums_, labelled};
     for (const Column& column : schema.columns) {
       const Value& value = row[suspect.values.size()];
       suspect.values.push_back(contains(schema.primary_key, column.id) ? 0 : amount_of(column, value));
     }
     keep(std::move(suspect));
-    break;
   }
   for (std::size_t at = 0; at < row.size(); ++at) sums_[at] += amount_of(schema.columns[at], row[at]);
   ++rows_;
@@ -61,12 +78,14 @@ void TotalsWatch::append(const TotalsWatch& next) {
   if (next.rows_ == 0) return;
   sums_.resize(next.sums_.size());
   for (Suspect suspect : next.suspects_) {
+    if (!suspect.labelled && saw_empty_first_column_) continue;
     suspect.rows_above += rows_;
     std::ranges::transform(suspect.sums_above, sums_, suspect.sums_above.begin(), std::plus());
     keep(std::move(suspect));
   }
   std::ranges::transform(sums_, next.sums_, sums_.begin(), std::plus());
   rows_ += next.rows_;
+  saw_empty_first_column_ = saw_empty_first_column_ || next.saw_empty_first_column_;
 }
 
 Result<> TotalsWatch::verdict() const {

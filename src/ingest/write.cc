@@ -126,8 +126,6 @@ void Write::derive_id() {
 }
 
 Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
-  if (table_id_ != table.id) last_shared_row_ = 0;
-  table_id_ = table.id;
   table_ = &table;
   partitions_ = partitions;
   targets_.clear();
@@ -163,20 +161,33 @@ Result<> Write::read_keys(RowSink sink) const {
   return read_rows(keys_only, format_, options, request_.body, sink);
 }
 
-void Write::turn_into_deletion() {
-  request_.kind = WriteKind::delete_rows;
-  request_.idempotency_key.reset();
-  request_.given_up.reset();
-  unkeyed_.id[0] ^= 1U;
+bool Write::needs_check() const {
+  return !lineage_.empty() && !found_ && !(request_.kind == WriteKind::insert && noted_);
 }
 
-Result<> Write::share_rows(std::uint64_t last_row) {
-  last_shared_row_ = last_row;
-  if (request_.kind != WriteKind::insert) return {};
+Result<> Write::note_shared(Result<std::uint64_t> last_row) {
+  const bool inserts = request_.kind == WriteKind::insert;
+  if (last_row && (*last_row == 0 || !inserts)) {
+    found_ = {*last_row, inserts ? lineage_.stored_in_opening() : std::nullopt};
+    return {};
+  }
+  if (!inserts) found_ = {.last_shared_row = lineage_.last_row()};  // In case it goes on as a repeat.
+  if (!last_row) return std::unexpected(std::move(last_row).error());
   return fail(Code::conflict, "same_start",
               "its first {} rows are those that a stored file starts with, and then it differs. If it is another file, "
               "set source=NAME, with a name of its own; if it corrects that one, first delete that one's rows",
-              last_row);
+              *last_row);
+}
+
+bool Write::follow(const KeyNote& note) {
+  noted_ = note.source;
+  if (note.version != table_->version) found_.reset();
+  return noted_ != found_;
+}
+
+std::optional<PartitionId> Write::opening_partition() const {
+  if (lineage_.empty() || !verdict().stored_in_opening) return std::nullopt;
+  return lineage_.opening_partition();
 }
 
 std::optional<std::size_t> Write::needed_version() const {
@@ -210,12 +221,15 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
       return;
     }
-    if (row.numbered_after && row.numbered_after->rows < last_shared_row_) {
+    by_content_ = by_content_ || row.numbered_after;
+    if (row.numbered_after && !old_fingerprint_ && (!options_.piece || options_.check_source))
+      lineage_.add(schema, row, partitions_, table_->version > 1 && options_.numbered_through.empty());
+    if (row.numbered_after && row.numbered_after->rows < verdict().last_shared_row) {
       ++shared_rows_;
       return;
     }
-    if (row.numbered_after && last_shared_row_ == 0 && !old_fingerprint_ && (!options_.piece || options_.check_source))
-      lineage_.add(schema, row, partitions_, table_->version > 1 && options_.numbered_through.empty());
+    // A repeat still asks its partition for the first try's count, but spares a row that has become another file's.
+    const bool spared = row.numbered_after && found_ && row.numbered_after->rows < found_->last_shared_row;
     if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
     const PartitionId partition = partition_of_key(row.values[key], partitions_);
     std::uint32_t& number = batch_numbers[partition.value];
@@ -228,7 +242,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     RowBatchBuilder& batch = batches[number - 1];
     const auto size_bytes = [&] { return batch.size_bytes() + (is_update() ? given[number - 1].bitmaps.size() : 0); };
     const std::size_t bytes_before = size_bytes();
-    batch.append(row.values);
+    if (!spared) batch.append(row.values);
     if (is_update()) {
       given_columns.assign(row.given.begin(), row.given.end());
       if (numbering) given_columns[numbering->digest] = 0;  // So a wrong digest inserts no row.
@@ -244,6 +258,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   });
   options_.sink_verdict = nullptr;
   TH_TRY(was_read);
+  if (!lineage_.empty()) seek_plain_reading();
   lineage_.finish();
   rows_ = total_rows;
   std::vector<Proposal> proposals;
@@ -275,6 +290,24 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   return proposals;
 }
 
+// The same file has other digests if it was loaded without these options, as earlier releases did unasked.
+void Write::seek_plain_reading() {
+  ReadOptions plain = options_;
+  std::vector<std::string_view> advice;
+  if (!std::exchange(plain.folders, {}).empty()) advice.emplace_back("folders=ignore");
+  if (std::exchange(plain.backslashes, Backslashes::text) == Backslashes::escape)
+    advice.emplace_back("backslashes=text");
+  if (advice.empty()) return;
+  Result<> go_on;
+  plain.sink_verdict = &go_on;
+  RowSink compare = [&](const ReadRow& row) {
+    if (go_on && lineage_.add_other_reading(table_->schema, row, partitions_, advice))
+      go_on = bad_value("the readings have parted");
+  };
+  // If the file cannot be read in that way, it was not loaded so.
+  std::ignore = read_rows(table_->schema, format_, plain, request_.body, compare);
+}
+
 Result<std::vector<Proposal>> Write::split_key() {
   PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
   targets_.push_back(key.partition);
@@ -283,7 +316,7 @@ Result<std::vector<Proposal>> Write::split_key() {
 }
 
 std::vector<Proposal> Write::claims(bool only_look) const {
-  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_));
+  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_, found_));
   std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
   // Earlier releases claimed a key with a write of no rows.
   if (old_fingerprint_) claims.front().command = encode(PartitionCommand(WriteRows{key_claim_, table_->id}));
@@ -332,6 +365,15 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema)) {
     total.skipped = static_cast<std::uint32_t>(shared_rows_);
     total.stale = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted));
+  }
+  // Rows that a keyed write stored have other numbers, and a client that reads only the count would not notice.
+  if (!first_error && request_.kind == WriteKind::delete_rows && by_content_ && !options_.source && total.stale > 0 &&
+      total.deleted + total.skipped == 0) {
+    return fail(Code::conflict, "row_missing",
+                "none of these rows is stored as it was read. If they were loaded, give the same options, such as "
+                "timezone and source. If they came with an Idempotency-Key, as from the Python client, give them "
+                "with their {} and {}",
+                kRowColumn, kDigestColumn);
   }
   if (!first_error) return total;
   std::ranges::sort(failed);

@@ -44,17 +44,19 @@ class Write {
   // Reads the body: one command for each partition that it touches. The table outlives the later calls. A row can be
   // 16 times larger than its text, so rows that outgrow the limits are Code::too_large, and are not kept meanwhile.
   Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions, const Limits& limits = {});
-  // Of the rows that split() numbered by their content. Unless it is empty, they must be checked against other files'.
+  // Of the rows that split() numbered by their content.
   Lineage& lineage() { return lineage_; }
-  // The rows up to this number are also another file's. A deletion leaves them out from the next split() on, and an
-  // insert is refused.
-  Result<> share_rows(std::uint64_t last_row);
-  // The partition that must commit after all others, if any.
-  std::optional<PartitionId> opening_partition() const {
-    return request_.kind == WriteKind::insert ? lineage_.opening_partition() : std::nullopt;
-  }
-  // Makes an insert the deletion of the same rows, under an id of its own.
-  void turn_into_deletion();
+  // Whether those have yet to be checked against other files'.
+  bool needs_check() const;
+  // Takes the check's result: the rows up to this number are also another file's. A deletion leaves them out from the
+  // next split() on, and an insert is refused.
+  Result<> note_shared(Result<std::uint64_t> last_row);
+  // Goes by what the key's first use found. True if that differs, so that the body must be split again.
+  bool follow(const KeyNote& note);
+  void forget_checks() { found_ = noted_ = std::nullopt; }
+  // The partition that must commit after all others, if any. See Lineage::opening_partition().
+  std::optional<PartitionId> opening_partition() const;
+  bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > verdict().stored_in_opening; }
   // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
   // key is refused whole, whichever partitions it touches. After split(), even if that failed. With `only_look` they
   // leave the key unused.
@@ -73,6 +75,7 @@ class Write {
  private:
   Write() = default;
   void derive_id();
+  SourceVerdict verdict() const { return noted_.value_or(found_.value_or(SourceVerdict())); }
   bool destroys() const {
     return request_.kind != WriteKind::insert || is_update() || on_conflict_ == OnConflict::replace;
   }
@@ -80,6 +83,7 @@ class Write {
   Result<> read(RowSink sink) const;
   Result<> read_keys(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
+  void seek_plain_reading();
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.
@@ -96,11 +100,12 @@ class Write {
   OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.
 
   const TableInfo* table_ = nullptr;
-  TableId table_id_;  // It outlasts the table of an earlier split().
   std::uint32_t partitions_ = 0;
   Lineage lineage_;
-  std::uint64_t last_shared_row_ = 0;
+  std::optional<SourceVerdict> found_;  // By this try,
+  std::optional<SourceVerdict> noted_;  // and by the first under its key.
   std::uint64_t shared_rows_ = 0;
+  bool by_content_ = false;  // Some row got its numbers from the rows up to it.
   std::uint64_t rows_ = 0;  // In split()'s commands.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;

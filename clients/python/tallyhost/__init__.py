@@ -178,6 +178,34 @@ def _exchange(
     return Answer(response.status, {name.lower(): value for name, value in response.getheaders()}, response.read())
 
 
+def _check_deleted(counts: Mapping[str, int], rows: Sequence[Row]) -> None:
+    """A row that was sought by its content and not found may well be stored, under other numbers."""
+    if counts.get("missing") and any(row.get("_digest") is None for row in rows):
+        raise TallyhostError(
+            f"{counts['deleted']} rows were deleted, and {counts['missing']} were not found by their content; "
+            "pass them as rows() returns them, or give the source that they were inserted with"
+        )
+    if counts.get("shared") and not counts["deleted"]:
+        raise TallyhostError("no row was deleted, as another stored file or body starts with these rows")
+
+
+class _SpentKeys:
+    """The keys of the writes that used an iterator up and then failed. An iterator can outlive its client."""
+
+    def __init__(self) -> None:
+        self._keys: set[str] = set()
+
+    def add(self, key: str) -> None:
+        if len(self._keys) < _MOST_OPEN_KEYS:
+            self._keys.add(key)
+
+    def may_hold(self, key: str) -> bool:
+        return key in self._keys or len(self._keys) >= _MOST_OPEN_KEYS
+
+
+_spent_keys = _SpentKeys()
+
+
 class Client:
     """Stays with one node until it fails, then tries the next. Threads and forked processes may share one.
 
@@ -261,6 +289,7 @@ class Client:
         return Written(**self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key))
 
     def delete_rows(self, table: str, primary_keys: Iterable[Row], *, key: str | None = None, **options: str) -> int:
+        """In a table without a key, pass rows as rows() returns them, or the whole of an insert with its `source`."""
         return int(self._write(_table(table, "/deletions", **options), "deleted", primary_keys, key)["deleted"])
 
     def delete_key(self, table: str, partition_key: int | str, *, key: str | None = None) -> int:
@@ -295,15 +324,20 @@ class Client:
 
     def _write(self, path: str, field: str, rows: Iterable[Row], key: str | None) -> Any:
         listed = list(rows)
-        if key is not None and not listed and not isinstance(rows, Sized):
-            raise ValueError(
-                "the rows are an iterator that is empty or used up; repeat a write with its Unknown's rows"
-            )
+        once_only = not isinstance(rows, Sized)
+        if key is not None and once_only and not listed and _spent_keys.may_hold(key):
+            raise ValueError("an earlier attempt may have used these rows up; repeat a write with its Unknown's rows")
+        key = _key_or_new(key)
         try:
-            return self._request("POST", path, field, listed, _key_or_new(key)).json()
-        except Unknown as unknown:
-            unknown.rows = listed
+            counts = self._request("POST", path, field, listed, key).json()
+        except BaseException as error:
+            if once_only and listed:
+                _spent_keys.add(key)
+            if isinstance(error, Unknown):
+                error.rows = listed
             raise
+        _check_deleted(counts, listed)
+        return counts
 
     def _request(
         self,

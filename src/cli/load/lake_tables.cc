@@ -1,6 +1,7 @@
 #include "cli/load/lake_tables.h"
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -19,7 +20,20 @@ bool has_iceberg_metadata(const fs::path& folder) {
       [](const fs::directory_entry& entry) { return entry.path().string().ends_with(".metadata.json"); });
 }
 
-// The names of the files that the log's commits have added whole, and not removed. A writer makes each name unique.
+// The log spells a path as a URI, from the table's folder.
+std::string unescape(std::string_view uri) {
+  std::string path;
+  for (; !uri.empty(); uri.remove_prefix(1)) {
+    unsigned char byte = 0;
+    const bool escaped = uri.size() > 2 && uri.front() == '%' &&
+                         std::from_chars(uri.begin() + 1, uri.begin() + 3, byte, 16).ptr == uri.begin() + 3;
+    path += escaped ? static_cast<char>(byte) : uri.front();
+    if (escaped) uri.remove_prefix(2);
+  }
+  return path;
+}
+
+// The files that the log's commits have added whole, and not removed. Files in two folders may have one name.
 std::set<std::string> live_in_delta(const fs::path& log) {
   std::error_code ignored;
   std::set<fs::path> commits;
@@ -35,7 +49,7 @@ std::set<std::string> live_in_delta(const fs::path& log) {
       if (!action.is_object()) return {};
       for (const std::string kind : {"add", "remove"}) {
         if (!action.contains(kind) || !action[kind].is_object()) continue;
-        const std::string name = fs::path(action[kind].value("path", "")).filename();
+        const std::string name = unescape(action[kind].value("path", ""));
         live.erase(name);
         if (kind == "add" && action[kind].value("deletionVector", nlohmann::json()).is_null()) live.insert(name);
       }
@@ -50,7 +64,7 @@ bool may_be_dead(const fs::path& file, const fs::path& inner) {
   if (const fs::path log = folder / "_delta_log"; fs::exists(log, ignored)) {
     static std::map<fs::path, std::set<std::string>> live;
     if (!live.contains(log)) live[log] = live_in_delta(log);
-    return !live[log].contains(file.filename());
+    return !live[log].contains(file.lexically_relative(folder));
   }
   return fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder));
 }

@@ -18,8 +18,7 @@ class Unpacker : public Source {
       if (input_.empty()) input_ = held_ = TH_TRY(packed_->read(256_KiB));
       const bool ended = input_.empty();
       if (ended && frame_ended_) return 0;
-      // Tapes and some archivers pad a file with zeros, with which no frame starts.
-      if (frame_ended_ && input_.front() == '\0') {
+      if (frame_ended_ && may_be_padded() && input_.front() == '\0') {
         input_.remove_prefix(std::min(input_.find_first_not_of('\0'), input_.size()));
         padded_ = true;
         continue;
@@ -43,6 +42,8 @@ class Unpacker : public Source {
   };
 
   virtual Result<Step> unpack(std::string_view input, std::span<char> output) = 0;
+  // Whether the format's own tool takes zeros after the last frame. Otherwise they may stand for frames that were lost.
+  virtual bool may_be_padded() const = 0;
 
   static std::unexpected<Error> damaged(std::string_view cause) {
     return fail(Code::bad_request, "damaged", "the compressed file is damaged: {}", cause);
@@ -79,6 +80,8 @@ class Gunzip final : public Unpacker {
     return step;
   }
 
+  bool may_be_padded() const override { return true; }
+
   z_stream stream_{};
 };
 
@@ -94,6 +97,8 @@ class Unzstd final : public Unpacker {
     if (ZSTD_isError(status) != 0) return damaged(ZSTD_getErrorName(status));
     return Step{in.pos, out.pos, status == 0};
   }
+
+  bool may_be_padded() const override { return false; }
 
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };

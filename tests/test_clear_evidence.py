@@ -1,0 +1,79 @@
+"""A file is refused on clear evidence that it would be misread, and on no other."""
+
+import json
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from small_tables import create, create_with, propose, refusal, values
+
+
+def write(path, text):
+    path.write_text(text)
+    return path
+
+
+@pytest.mark.parametrize("keys", ["123", "112", "aab"])
+def test_a_totals_row_with_an_empty_key_is_refused_by_its_proposed_table(cluster, tmp_path, keys):
+    rows = "".join(f"{key},{amount}\n" for key, amount in zip(keys, ("1.50", "2.50", "3.00"), strict=True))
+    file = write(tmp_path / "a.csv", f"id,amount\n{rows},7.00\n")
+    table = create(cluster, propose(file))
+    assert "--totals=keep" in refusal(cluster, table, file)
+    assert "4 inserted" in cluster.cli("load", table, file, "--totals=keep").stdout
+
+
+def test_a_sum_in_a_column_that_often_has_gaps_is_a_row(cluster, tmp_path):
+    file = write(tmp_path / "a.csv", "note,amount\n,1.50\ntea,1.50\n,3.00\n")
+    assert "3 inserted" in cluster.cli("load", create(cluster, propose(file)), file).stdout
+
+
+def test_an_address_over_two_lines_is_one_value(cluster, tmp_path):
+    address = "Flat 2\n10, 4, High St"
+    table = create_with(cluster, v="string")
+    cluster.cli("load", table, write(tmp_path / "a.csv", f'k,id,v\n1,0,"{address}"\n'))
+    assert values(cluster, table) == [address]
+    columns = [{"name": name, "type": "string"} for name in ("name", "address")]
+    table = create(cluster, {"columns": columns, "partition_by": "name", "primary_key": ["name"]})
+    file = write(tmp_path / "b.csv", 'name,address\nBob,"12 High St\nLondon, UK"\n')
+    assert "1 inserted" in cluster.cli("load", table, file).stdout
+    assert "--quotes=text" in refusal(cluster, table, write(file, 'name,address\nAnn,"Zum\nEve,27"\n'))
+
+
+def test_a_value_that_is_its_columns_name_is_told_how_to_pass(cluster, tmp_path):
+    columns = [{"name": "word", "type": "string"}]
+    table = create(cluster, {"columns": columns, "partition_by": "word", "primary_key": ["word"]})
+    assert "put it in quotes" in refusal(cluster, table, write(tmp_path / "a.csv", "word\nthe\nword\n"))
+    assert "2 inserted" in cluster.cli("load", table, write(tmp_path / "a.csv", 'word\nthe\n"word"\n')).stdout
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "value"),
+    [
+        ("a.json", '{"k":1,"id":0,"v":1.25E+3}\n', 1250),
+        ("a.json", '{"k":1,"id":0,"v":1.25E+10}\n', 12_500_000_000),
+        ("a.csv", "k,id,v\n1,0,1.25E+3\n", 1250),
+    ],
+)
+def test_an_exponent_that_no_spreadsheet_wrote_is_exact(cluster, tmp_path, name, text, value):
+    table = create_with(cluster, v="decimal(18,2)")
+    cluster.cli("load", table, write(tmp_path / name, text))
+    assert values(cluster, table) == [Decimal(value)]
+
+
+def test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake(cluster, tmp_path):
+    (tmp_path / "_delta_log").mkdir()
+    actions = [("add", "a b"), ("remove", "a b"), ("add", "c d")]
+    lines = [json.dumps({kind: {"path": f"{folder.replace(' ', '%20')}/0.parquet"}}) for kind, folder in actions]
+    write(tmp_path / f"_delta_log/{0:020}.json", "\n".join(lines))
+    for folder in ("a b", "c d"):
+        (tmp_path / folder).mkdir()
+        pq.write_table(pa.table({"k": [1], "id": [0]}), tmp_path / folder / "0.parquet")
+    table = create_with(cluster)
+    assert "Delta" in refusal(cluster, table, tmp_path / "a b/0.parquet")
+    assert "1 inserted" in cluster.cli("load", table, tmp_path / "c d/0.parquet").stdout
+
+
+def test_zeros_in_place_of_a_zstd_frame_are_damage(cluster, tmp_path):
+    (tmp_path / "a.zst").write_bytes(pa.compress(b"k,id\n1,0\n", "zstd", asbytes=True) + bytes(512))
+    assert "damaged" in refusal(cluster, create_with(cluster), tmp_path / "a.zst")
