@@ -18,7 +18,7 @@ till or a correction, and only the user knows, so the refusal names both ways on
 
 Choosing a source automatically at a fork was rejected: once the first file is deleted the fork is gone, and the second would load twice.
 
-Earlier releases stored both sides of a fork. A deletion therefore also looks for forks among its first 8,192 rows and after its last,
+Earlier releases stored both sides of a fork. A deletion therefore also looks for forks at each of its rows and after its last,
 and leaves the rows before the last fork to the other file.
 
 A body with an `Idempotency-Key` needs none of this. Its digests come from the key and the request, and from no value, so that a repeat gets

@@ -246,6 +246,12 @@ def test_python_sends_numbers_exactly(cluster, scripted):
         assert client.rows(table, 1)[0]["v"] == Decimal("1.085")
 
 
+@pytest.mark.xfail(reason="that is also a node's answer to a change", raises=AssertionError, strict=True)
+def test_a_gateways_empty_object_is_no_success():
+    with always(reply(200, "{}")) as url:
+        assert tallyhost(*CHANGES[0].split(), f"--url={url}", "--token=t", check=False).returncode == 1
+
+
 def test_python_repeats_no_write_without_its_rows(scripted):
     scripted.script = [None, (200, {}, COUNTS)]
     client, rows = python.Client(scripted.url, "t", patience_s=0), iter([{"k": 1}])

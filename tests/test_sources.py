@@ -228,7 +228,7 @@ def test_a_deletion_by_content_does_not_pass_over_keyed_rows_in_silence(cluster)
         client.insert(table, sales)
         assert cluster.retrying("POST", f"/v1/tables/{table}/deletions", sales).json().get("reason") == "row_missing"
         for options in ({}, {"source": ""}):
-            with pytest.raises(python.TallyhostError, match="_digest|rows\\(\\)"):
+            with pytest.raises(python.TallyhostError, match=r"_digest|rows\(\)"):
                 client.delete_rows(table, sales, **options)
         rows = client.rows(table, 1)
         assert [client.delete_rows(table, rows) for _ in range(2)] == [2, 0]

@@ -8,7 +8,7 @@
 
 **Cause** The first attempt used the iterator up.
 
-**Fix** `Unknown.rows` has the rows. An empty iterator under a given key is refused, and so is another body under a key whose outcome this
+**Fix** `Unknown.rows` has the rows. An empty iterator under the key of a failed write that used one up is refused, and so is another body under a key whose outcome this
 client left open.
 
 **Test** `tests/test_clients_under_faults.py`, `test_python_repeats_no_write_without_its_rows`

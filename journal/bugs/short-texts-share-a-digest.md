@@ -1,6 +1,6 @@
 # Rows with a short text in neighbouring columns can get one `_digest`
 
-**Status** Open
+**Status** Fixed in part
 
 **Found by** the `outside` tester, at b4b186c
 
@@ -8,9 +8,11 @@
 
 **Cause** XXH3 of up to three bytes takes a neighbouring seed for a neighbouring input.
 
-**Fix** None was tried for rows that are numbered by content, since stored digests must not change and a table has no mark of its release.
-Keyed bodies and named sources are not affected between each other.
+**Fix** Stored digests must not change, so the two still collide. But the check of sources now compares a second hash of each stored row
+that it finds. Where only that differs, the deletion or the load is refused whole, under any `on_conflict`, and told to give a `source`.
+It cannot see that once the stored row has been updated, or if the two are loaded at the same moment.
 
-**Test** `tests/test_sources.py`, `test_rows_with_short_texts_in_neighbouring_columns_get_two_digests`, expected to fail
+**Test** `tests/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`.
+`test_rows_with_short_texts_in_neighbouring_columns_get_two_digests` is expected to fail.
 
-**Cost** None.
+**Cost** The check hashes each row again, and reads all columns of the stored rows under its keys. Not measured.

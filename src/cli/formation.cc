@@ -9,7 +9,8 @@ Result<std::string> form_cluster(ClientOptions options, std::string_view secret,
   options.token = formation_token(secret);
   Json body{{"nodes", formation.nodes}, {"partitions", formation.partitions}, {"replicas", formation.replicas}};
   const auto send = [&] {
-    return request_json(options, {"POST", "/v1/cluster/init", {{"content-type", "application/json"}}, body.dump()}, "token");
+    return request_json(options, {"POST", "/v1/cluster/init", {{"content-type", "application/json"}}, body.dump()},
+                        "token");
   };
   const Result<Json> formed = send();
   if (formed || formed.error().reason != "already_formed") return TH_TRY(formed).at("token").get<std::string>();

@@ -32,7 +32,8 @@ Result<> list(const ServiceOptions& options) {
 }
 
 Result<> versions(const ServiceOptions& options) {
-  print_versions(TH_TRY(request_json(options.client, {"GET", options.path()}, "versions")).at("versions"), options.name);
+  print_versions(TH_TRY(request_json(options.client, {"GET", options.path()}, "versions")).at("versions"),
+                 options.name);
   return {};
 }
 
@@ -48,8 +49,8 @@ Result<unsigned> previous_version(const ServiceOptions& options) {
 
 Result<> roll_back(const ServiceOptions& options) {
   const unsigned number = options.version != 0 ? options.version : TH_TRY(previous_version(options));
-  const auto live =
-      request_json(options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", number}}.dump()}, "version");
+  const auto live = request_json(
+      options.client, {"POST", options.path() + "/rollback", {}, Json{{"version", number}}.dump()}, "version");
   if (!live && live.error().retryable()) {
     return fail(live.error().code, live.error().reason,
                 "{}. It may still take effect, so repeat it with its number: tallyhost service rollback {} {}",

@@ -135,7 +135,8 @@ Result<Value> CellReader::read_number(const Column& column, std::string_view tex
   return value;
 }
 
-Result<Value> CellReader::convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal) {
+Result<Value> CellReader::convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line,
+                                  bool literal) {
   if (column.type == ColumnType::string) return read_text(text);
   text = trimmed(text);
   if (column.type == ColumnType::timestamp) return read_time(text, options_);

@@ -50,8 +50,10 @@ class CellReader {
 
  private:
   // `literal` is for a JSON number.
-  Result<Value> convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal);
-  Result<Value> convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line, bool literal);
+  Result<Value> convert(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line,
+                        bool literal);
+  Result<Value> convert_number(const Column& column, std::string_view text, char decimal_mark, std::uint64_t line,
+                               bool literal);
 
   const ReadOptions& options_;
   DecimalMarks marks_;

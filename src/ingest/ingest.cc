@@ -248,8 +248,8 @@ void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
     submit(job, std::move(opening), [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
       outcomes.insert(outcomes.begin() + at, last.front());
       const Result<WriteOutcome> there = decode_outcome(last.front());
-      const bool second = there && job->write.came_second(there->duplicates + there->replaced +
-                                                                    there->skipped + there->stale);
+      const bool second =
+          there && job->write.came_second(there->duplicates + there->replaced + there->skipped + there->stale);
       second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
     });
   };

@@ -8,7 +8,8 @@
 namespace th {
 
 KeyNote note_of(const TableInfo& table, std::optional<SourceVerdict> source) {
-  return {table.id, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by, source};
+  return {table.id, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by,
+          source};
 }
 
 TableInfo table_as_noted(TableInfo table, const KeyNote& note) {

@@ -156,7 +156,9 @@ Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std:
     if (records.blank()) continue;
     if (records.spans_lines()) TH_TRY(shapes.check_lines(text.substr(start, records.offset() - start), records.line()));
     if (shapes.is_header(records))
-      return at_place(records.line(), "", bad_value("this is another header; load each part by itself, or if it is the only column's value, put it in quotes"));
+      return at_place(records.line(), "",
+                      bad_value("this is another header; load each part by itself, or if it is the only column's "
+                                "value, put it in quotes"));
     Result<std::span<const Value>> row = rows.read(records);
     // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
     if (!row && records.empty() && records.fields().size() > 1) continue;

@@ -106,7 +106,7 @@ class Write {
   std::optional<SourceVerdict> noted_;  // and by the first under its key.
   std::uint64_t shared_rows_ = 0;
   bool by_content_ = false;  // Some row got its numbers from the rows up to it.
-  std::uint64_t rows_ = 0;  // In split()'s commands.
+  std::uint64_t rows_ = 0;   // In split()'s commands.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };
