@@ -8,6 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tallyhost as python
+from harness import tallyhost
+from relay import relay
 from small_tables import create, refusal, stored
 
 CSV = {"Content-Type": "text/csv"}
@@ -106,6 +108,21 @@ def test_a_column_that_the_table_gains_doubles_no_row(cluster, tmp_path):
     assert [row["till"] for row in sorted(stored(cluster, table), key=lambda row: row["_row"])] == [None, "a"]
 
 
+def test_a_column_that_the_table_gains_during_a_load_changes_no_digest(cluster, tmp_path):
+    table = create(cluster, schema())
+    file = write(tmp_path / "a.csv", "k,item,till\n" + f"1,{'x' * 3995},a\n" * 3000)  # Two pieces.
+
+    def add_column(method, path, _):
+        if method == "POST" and "skipped_rows" in path:
+            cluster.create_table(table, schema("till"))
+        return True
+
+    with relay(cluster, add_column) as url:
+        tallyhost("load", table, file, "--unknown-columns=ignore", "--url", url, "--token", cluster.token)
+    cluster.cli("load", table, file, "--on-conflict=replace", "--numbered-through=_digest")
+    assert [row["till"] for row in stored(cluster, table)] == ["a"] * 3000
+
+
 def test_a_correction_outlives_tools_that_round_and_invents_no_row(cluster):
     table = create(cluster, schema())
     post(cluster, table, TILL_A).ok()
@@ -197,11 +214,11 @@ def test_a_repeated_insert_gives_its_first_counts_after_its_file_was_corrected(c
 
 def test_a_deletion_keeps_another_files_rows_however_late_they_part(cluster):
     table, start = create(cluster, schema()), "k,item\n" + "1,coffee\n" * 20_000
-    first, second = (start + f"1,{item}\n" * 20_000 for item in ("typo", "right"))
+    first, second = (start + f"1,{item}\n" * 70_000 for item in ("typo", "right"))
     for text in (first, second):
         post(cluster, table, text, "?skipped_lines=0").ok()  # As an earlier release stored any body.
-    assert delete(cluster, table, first).ok() == {"deleted": 20_000, "shared": 20_000}
-    assert delete(cluster, table, second).ok() == {"deleted": 40_000}
+    assert delete(cluster, table, first).ok() == {"deleted": 70_000, "shared": 20_000}
+    assert delete(cluster, table, second).ok() == {"deleted": 90_000}
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 #include "ingest/source_check.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "ingest/stored_rows.h"
 
@@ -9,12 +10,29 @@ namespace {
 
 constexpr unsigned kAskedAtOnce = 8;
 // Every partition is sent the places, so this bounds a message. Each round scans only the rows with those numbers.
-constexpr std::size_t kPlacesInARound = 16384;
+constexpr std::size_t kPlacesInARound = 65536;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
 FindNumbered spanning(TableId table, std::uint64_t first_row, std::uint64_t last_row) {
   return {table, {}, static_cast<std::int64_t>(first_row), static_cast<std::int64_t>(last_row)};
+}
+
+std::vector<PlaceRun> runs_of(std::span<const Link> places) {
+  std::vector<PlaceRun> runs;
+  const auto add = [&runs](std::uint64_t digest) {
+    const auto bytes = std::bit_cast<std::array<char, sizeof digest>>(digest);
+    runs.back().digests.append(bytes.data(), bytes.size());
+  };
+  std::uint64_t next_row = 0;
+  for (const Link& place : places) {
+    if (place.row != std::exchange(next_row, place.row + 1)) {
+      runs.push_back({place.row});
+      add(place.digest_before);
+    }
+    add(place.digest);
+  }
+  return runs;
 }
 
 Result<Numbered> find(const PartitionVersion& version, const FindNumbered& request, LeaderHint leader) {
@@ -39,8 +57,9 @@ Result<Numbered> find(const PartitionVersion& version, const FindNumbered& reque
   }
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
     const std::uint64_t number = as_count(row[numbering->row]);
-    const auto place = std::ranges::lower_bound(request.places, number, {}, &Link::row);
-    if (place != request.places.end() && place->row == number && place->digest != as_count(row[numbering->digest]) &&
+    const auto after = std::ranges::upper_bound(request.places, number, {}, &PlaceRun::first_row);
+    const std::optional<Link> place = after == request.places.begin() ? std::nullopt : std::prev(after)->find(number);
+    if (place && place->digest != as_count(row[numbering->digest]) &&
         follows({number - 1, place->digest_before}, schema, row))
       found.fork = std::max(found.fork, number);
     return true;
@@ -49,6 +68,14 @@ Result<Numbered> find(const PartitionVersion& version, const FindNumbered& reque
 }
 
 }  // namespace
+
+std::optional<Link> PlaceRun::find(std::uint64_t row) const {
+  std::array<std::uint64_t, 2> pair{};
+  const std::size_t offset = (row - first_row) * sizeof pair[0];
+  if (offset + sizeof pair > digests.size()) return std::nullopt;
+  std::memcpy(pair.data(), &digests[offset], sizeof pair);
+  return Link{row, pair[1], pair[0]};
+}
 
 struct SourceCheck::Round {
   Fn<std::optional<FindNumbered>()> next;
@@ -94,7 +121,7 @@ void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vecto
   // Only the last fork counts.
   const std::size_t earlier = places.size() - std::min(places.size(), kPlacesInARound);
   FindNumbered request = spanning(table, places[earlier].row, places.back().row);
-  request.places.assign(places.begin() + static_cast<std::ptrdiff_t>(earlier), places.end());
+  request.places = runs_of(std::span(places).subspan(earlier));
   places.resize(earlier);
   ask_all(
       [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {

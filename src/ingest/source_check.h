@@ -14,6 +14,14 @@ struct Numbered {
   bool served() const { return read; }
 };
 
+// Places with consecutive numbers. Every partition is sent all of a deleted file's, so each takes only 8 bytes.
+struct PlaceRun {
+  std::uint64_t first_row = 0;
+  Bytes digests;  // The one before the first row, and then each row's.
+
+  std::optional<Link> find(std::uint64_t row) const;
+};
+
 // Looks for rows by their digests, or if there are `places`, among all rows for others that stand there.
 struct FindNumbered {
   static constexpr MessageKind kKind{601, Lane::bulk};
@@ -23,7 +31,7 @@ struct FindNumbered {
   std::int64_t first_row = 0;
   std::int64_t last_row = 0;
   Lineage::Sought sought;
-  std::vector<Link> places;
+  std::vector<PlaceRun> places;
 
   PartitionId partition() const { return where; }
 };

@@ -223,7 +223,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     }
     by_content_ = by_content_ || row.numbered_after;
     if (row.numbered_after && !old_fingerprint_ && (!options_.piece || options_.check_source))
-      lineage_.add(schema, row, partitions_, table_->version > 1 && options_.numbered_through.empty());
+      lineage_.add(schema, row, partitions_, table_->version > 1);
     if (row.numbered_after && row.numbered_after->rows < verdict().last_shared_row) {
       ++shared_rows_;
       return;

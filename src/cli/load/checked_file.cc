@@ -79,6 +79,9 @@ void CheckedFile::add(const Survey& survey, std::uint64_t checksum) {
   Query& query = pieces_.emplace_back(Checked{checksum}).query;
   if (numbering_columns(*schema_) && whole_.run.rows > 0)
     query = {{"skipped_rows", std::to_string(whole_.run.rows)}, {"skipped_digest", std::to_string(whole_.run.digest)}};
+  // A column that the table gains during the load must not count in the later pieces' digests.
+  if (numbering_columns(*schema_) && options_.ignore_unknown_columns && options_.numbered_through.empty())
+    query["numbered_through"] = schema_->columns.back().name;
   // The file as a whole allows that reading, which the piece alone may not show.
   if (!survey.spelling.marks.first_doubt) query["decimal_mark"] = "point";
   if (options_.timezone) query["sum_of_times"] = std::to_string(survey.sum_of_times);
