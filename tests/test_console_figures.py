@@ -37,6 +37,14 @@ def test_a_silent_node_is_named_and_its_errors_stay_counted(start_cluster: Start
     eventually(lambda: not page.text("#left-out"), "the note to go")
 
 
+def test_a_node_that_is_out_of_touch_is_not_shown_as_active(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    cluster.await_healthy()
+    sign_in(page, cluster.url(1), cluster.token)
+    cluster.kill(2, 3)
+    eventually(lambda: cells(page, "#nodes")[0][1].strip() == "out of touch", "the node's state")
+
+
 def test_refusals_without_a_route_stop_being_a_problem_with_a_success(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     Ledger(cluster)

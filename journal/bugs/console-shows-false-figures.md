@@ -11,8 +11,8 @@ an outage, and one call's receipt stood under another's id.
 route never met a success.
 
 **Fix:** Each node's rate is taken over its own samples of the last ten seconds, and a note names those that are left out. A silent node
-keeps its counts. Errors have a rate. A success ends the refusals without a route. A receipt names its call and goes when another is asked
-for, and the browser keeps neither the page nor the id.
+keeps its counts. Errors have a rate, and a node that is out of touch is not green. A success ends the refusals without a route. A receipt
+names its call and goes when another is asked for, and the browser keeps neither the page nor the id.
 
 **Test:** `tests/test_console_figures.py`, in Chromium.
 

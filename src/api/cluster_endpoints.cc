@@ -47,6 +47,7 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"state", to_string(info.state)},
           {"reachable", node.reachable},
           {"ready", node.ready},
+          {"in_touch", node.in_touch},
           {"slow", node.slow},
           {"joined", node.joined},
           {"clock_us", node.reachable ? Json(node.wall_us) : Json()},

@@ -62,6 +62,7 @@ const NOT_COUNTED = "This needs the right to read every table.";
 function nodeState(node) {
   if (node.state === "removed") return ["notice", "removed"];
   if (!node.reachable) return ["critical", "unreachable"];
+  if (!node.in_touch) return ["critical", "out of touch"];
   if (!node.ready) return ["warning", "not ready"];
   return node.slow ? ["warning", "slow"] : ["good", node.state];
 }
