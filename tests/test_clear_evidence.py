@@ -77,3 +77,12 @@ def test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake(cluster, tm
 def test_zeros_in_place_of_a_zstd_frame_are_damage(cluster, tmp_path):
     (tmp_path / "a.zst").write_bytes(pa.compress(b"k,id\n1,0\n", "zstd", asbytes=True) + bytes(512))
     assert "damaged" in refusal(cluster, create_with(cluster), tmp_path / "a.zst")
+
+
+def test_a_file_with_a_title_can_be_deleted_as_it_was_loaded(cluster, tmp_path):
+    columns = [{"name": "item", "type": "string"}, {"name": "k", "type": "int64"}, {"name": "amount", "type": "int64"}]
+    table = create(cluster, {"columns": columns, "partition_by": "item", "primary_key": ["item"]})
+    file = write(tmp_path / "a.csv", "Report,,\nitem,k,amount\ntea,1,5\n")
+    cluster.cli("load", table, file)
+    done = cluster.cli("table", "delete", table, "--rows", file, check=False)
+    assert "1 deleted" in done.stdout, done.stderr

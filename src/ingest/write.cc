@@ -145,9 +145,19 @@ Result<> Write::read(RowSink sink) const {
   const Schema& schema = table_->schema;
   if (request_.kind == WriteKind::insert) return read_rows(schema, format_, options_, request_.body, sink);
   // Rows that bring no numbers get those that their load gave them only if they are read as it read them.
+  const bool numbered = numbering_columns(schema).has_value();
   bool needs_numbers = false;
-  if (numbering_columns(schema))
-    TH_TRY(read_keys([&](const ReadRow& row) { needs_numbers = needs_numbers || row.numbered_after; }));
+  bool any_row = false;
+  const Result<> keys = read_keys([&](const ReadRow& row) {
+    any_row = true;
+    needs_numbers = needs_numbers || row.numbered_after;
+    if (!numbered) sink(row);
+  });
+  // A title can pass for a row of keys, though the file's load could tell that it is no whole row.
+  if (!keys && !any_row && survey_rows(schema, format_, options_, request_.body))
+    return read_rows(schema, format_, options_, request_.body, sink);
+  TH_TRY(keys);
+  if (!numbered) return {};
   return needs_numbers ? read_rows(schema, format_, options_, request_.body, sink) : read_keys(std::move(sink));
 }
 
