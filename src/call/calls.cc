@@ -188,9 +188,10 @@ std::pair<FlowId, std::string> Calls::find_route(const CallRequest& call) const 
 }
 
 // A key's group is fixed for ever. Without a key any group will do, and one led here saves a hop.
-GroupId Calls::group_for(const std::optional<CallKey>& key) {
+GroupId Calls::group_for(const StartCall& call) {
+  const std::optional<CallKey>& key = call.key;
   if (key) return result_group((key->key[0] << 16 | key->key[1] << 8 | key->key[2]) % kResultGroups);
-  const auto first = static_cast<std::uint32_t>(env_.loop.random() % kResultGroups);
+  const auto first = static_cast<std::uint32_t>(call.forwarding.draw % kResultGroups);
   for (std::uint32_t i = 0; i < kResultGroups; ++i) {
     const GroupId group = result_group((first + i) % kResultGroups);
     if (router_.leader(group) == env_.self) return group;
@@ -225,7 +226,8 @@ void Calls::on_verdict(Number number, Admission::Verdict verdict) {
 void Calls::release(Number number, Pending& pending) {
   auto& start = std::get<StartCall>(pending.message.wish);
   if (start.request.idempotency_key) start.key = key_of(start.request);
-  pending.message.group = group_for(start.key);
+  if (!start.key) start.forwarding = {env_.loop.random(), number};
+  pending.message.group = group_for(start);
   pending.state = State::forwarded;
   forward(number, pending);
 }

@@ -67,7 +67,7 @@ class Calls {
   void end_hold(Admission::Key key, Number number);
   void review_holds();
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
-  GroupId group_for(const std::optional<CallKey>& key);
+  GroupId group_for(const StartCall& call);
   void watch_soon();
   Pending& enter(Number number, Pending pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);

@@ -43,6 +43,8 @@ void Coordinator::accept(Arrival arrival) {
   if (arrival.call.key) {
     const auto running = running_.find(arrival.call.key->key);
     if (running != running_.end()) return join(running->second, std::move(arrival));
+  } else if (const auto first = unkeyed_.find(arrival.call.forwarding); first != unkeyed_.end()) {
+    return join(first->second, std::move(arrival.respond));
   }
   const LeaderHint hint = parts_.replicas.hint(arrival.group);
   const auto machine = parts_.replicas.leads(arrival.group) ? parts_.replicas.machine(arrival.group) : nullptr;
@@ -68,18 +70,42 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const CallId id{arrival.group, Term(term.value + parts_.cluster.catalog()->restored_term.value), ++last_serial_};
   if (const Result<> room = check_room(); !room) return arrival.respond(refusal(id, std::unexpected(room.error())));
   const std::optional<CallKey> key = arrival.call.key;
+  const Forwarding forwarding = arrival.call.forwarding;
   const auto execution = std::make_shared<Execution>(
       parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
-      [this, key, group = arrival.group, respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
+      [this, key, forwarding, deadline = arrival.deadline, group = arrival.group,
+       respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
         count_calls(-1);
         if (key) release_key(key->key, outcome);
-        if (!outcome.result && outcome.result.error().reason == kSuperseded)
-          return respond(parts_.replicas.hint(group));
-        respond(std::move(outcome));
+        const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
+        ToCoordinator::Reply reply = std::move(outcome);
+        if (superseded) reply = parts_.replicas.hint(group);
+        if (!key) end_unkeyed(forwarding, deadline, reply);
+        respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, key->fingerprint, execution});
+  if (!key) unkeyed_.try_emplace(forwarding);
   count_calls(+1);
   execution->start();
+}
+
+void Coordinator::join(Unkeyed& first, Respond respond) {
+  TH_PROBE("unkeyed_call_came_again");
+  if (!first.stored) return first.repeats.push_back(std::move(respond));
+  auto find = [id = *first.stored](const ResultStore& results) {
+    CallOutcome outcome{.id = id, .result = results.read(id, {})};
+    if (outcome.result) outcome.result->receipt.reset();
+    return outcome;
+  };
+  look_up(first.stored->group, std::move(find), std::move(respond));
+}
+
+void Coordinator::end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply) {
+  for (Respond& repeat : std::exchange(unkeyed_.at(forwarding).repeats, {})) repeat(reply);
+  const auto* const outcome = std::get_if<CallOutcome>(&reply);
+  if (outcome == nullptr || !outcome->result) return void(unkeyed_.erase(forwarding));
+  unkeyed_.at(forwarding).stored = outcome->id;
+  env_.loop.start_timer(std::max(deadline - env_.loop.now(), 0us), [this, forwarding] { unkeyed_.erase(forwarding); });
 }
 
 void Coordinator::join(Running& running, Arrival arrival) {

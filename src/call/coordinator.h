@@ -13,7 +13,8 @@ class Gauge;
 namespace th {
 
 // Runs the calls of the result groups that this node leads. Every retry of a key comes here, and joins the running
-// call, so a storm of retries adds no work on the hosts. Loop thread only.
+// call, so a storm of retries adds no work on the hosts. So does a call without a key that its node sends again. Loop
+// thread only.
 class Coordinator {
  public:
   Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
@@ -40,6 +41,11 @@ class Coordinator {
     std::shared_ptr<Execution> execution;
     std::vector<std::shared_ptr<Joined>> joined;
   };
+  // A call without a key, while it runs and, if it has stored a result, until its deadline.
+  struct Unkeyed {
+    std::vector<Respond> repeats;
+    std::optional<CallId> stored;
+  };
   struct Terms {
     Term open;  // The latest in which this node, as leader, had applied all entries of earlier leaders.
     bool fencing = false;
@@ -49,6 +55,8 @@ class Coordinator {
   void open_term(GroupId group);
   void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
+  void join(Unkeyed& first, Respond respond);
+  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void replay(const CallId& running, Arrival arrival, Error if_none);
   void read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond);
@@ -64,6 +72,7 @@ class Coordinator {
   std::uint64_t last_serial_;
   std::map<GroupId, Terms> terms_;
   std::map<Digest, Running> running_;
+  std::map<Forwarding, Unkeyed> unkeyed_;
   std::size_t running_calls_ = 0;
   prometheus::Gauge& running_gauge_;
   prometheus::Counter& refusals_;
