@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
 // second, and the machines' own swings take up to a fifth.
-constexpr int kCuttingSlowness = 6;
+constexpr int kCuttingSlowness = 8;
 
 }  // namespace
 
