@@ -99,6 +99,13 @@ def test_a_literal_route_is_not_shadowed(checked: Cluster, tmp_path: Path) -> No
     assert "match the same requests" in twins.json()["detail"]
 
 
+def test_of_two_routes_that_cross_the_first_serves(cluster: Cluster, tmp_path: Path) -> None:
+    source = route("A", "1", "{a}/x") + route("B", "2", "y/{b}")
+    source = source.replace("using Args = NoArgs;", "struct Args { std::optional<std::string> a, b; TH_FIELDS(a, b) };")
+    put(cluster, "crossing", tmp_path, HEAD + source).ok()
+    assert [cluster.call(f"crossing/{path}", {}).ok() for path in ("y/x", "z/x", "y/z")] == [1, 1, 2]
+
+
 @pytest.fixture(scope="module")
 def pay(cluster: Cluster) -> Cluster:
     cluster.create_table("pay", PAY)
@@ -182,6 +189,10 @@ def test_keys_are_refused_once_the_table_is_partitioned_differently(
         return cluster.call("one/one", {})
 
     assert "'account'" in refusal(call_after_making({**PAY, "partition_by": "shop"}))
+    cluster.cli("backup", tmp_path / "saved")
+    restored = start_cluster(nodes=1)
+    restored.cli("restore", tmp_path / "saved")
+    assert "'account'" in refusal(restored.call("one/one", {}))
     assert call_after_making(PAY).ok() is True
 
 

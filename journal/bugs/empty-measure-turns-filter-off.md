@@ -8,7 +8,7 @@
 
 **Cause** Every empty optional meant "no condition".
 
-**Fix** Measures give a `Measured`, an optional with which no row passes. Once a reducer has been handed a null, an empty optional from outside its `Args` ends the call. So does a plan that was used up.
+**Fix** No row passes a comparison with an empty optional that comes straight from a measure. Once a reducer has been handed a null, an empty optional from outside its `Args` ends the call. So does a plan that was used up.
 
 **Test** `Plans.OnlyAnAbsentArgumentTurnsAFilterOff`.
 

@@ -8,7 +8,7 @@
 
 **Cause** The check lay inside `Map`, and guessed from one partition.
 
-**Fix** Each partition now reports what its loops did with each `Map`, and the reducer puts that together. A stage over tables that are partitioned differently is refused, at the deploy and at each call, unless every input reads its `PartitionColumn` or its `Partial` is a tally for each input.
+**Fix** Each partition now reports what its loops did with each `Map`, and the reducer puts that together. A stage over tables that are partitioned differently is refused, at the deploy and at each call, unless every input reads its `PartitionColumn` or its `Partial` has a tally for each input.
 
 **Test** `Plans.AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot` and `test_a_stage_whose_inputs_cannot_meet_is_refused` in `tests/test_service_checks.py`. `test_a_wrong_join_that_reads_both_partition_columns_is_refused` is expected to fail.
 

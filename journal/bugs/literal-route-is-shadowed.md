@@ -8,7 +8,7 @@
 
 **Cause** The first match won.
 
-**Fix** The route with a literal segment at the first difference wins, and a deploy refuses two routes that match the same requests.
+**Fix** A route that is a special case of an earlier one wins, and a deploy refuses two routes that match the same requests.
 
 **Test** `test_a_literal_route_is_not_shadowed` in `tests/test_service_checks.py`.
 

@@ -120,26 +120,43 @@ TEST(OwnTallies, AReferenceSeesWhatSlicesAdd) {
 }
 
 TEST(Ranges, EverySecondPassIsRefused) {
-  static constexpr auto kPeek = [](auto range) { std::ignore = range.begin(); };
+  static constexpr auto kPassOne = [](auto range) { ++range.begin(); };
   constexpr auto kChunks = [](auto& rows, auto& /*sums*/) {
     const auto chunks = rows.chunks();
-    kPeek(chunks);
-    kPeek(chunks);
+    kPassOne(chunks);
+    kPassOne(chunks);
   };
   constexpr auto kWhole = [](auto& input, auto& /*sums*/) {
-    kPeek(input);
-    kPeek(input);
+    kPassOne(input);
+    kPassOne(input);
   };
   constexpr auto kGroup = [](auto& groups, auto& /*sums*/) {
     for (auto [key, rows] : groups) {
-      kPeek(rows);
-      kPeek(rows);
+      kPassOne(rows);
+      kPassOne(rows);
     }
   };
   EXPECT_THROW((run<Rows<card, amount>, kChunks>()), Failed);
   EXPECT_THROW((run<Rows<card, amount>, kWhole>()), Failed);
   EXPECT_THROW((run<Groups<card, amount>, kWhole>()), Failed);
   EXPECT_THROW((run<Groups<card, amount>, kGroup>()), Failed);
+}
+
+TEST(Ranges, ALookAtTheFirstElementLosesNoRows) {
+  constexpr auto kChunks = [](auto& rows, auto& sums) {
+    auto chunks = rows.chunks();
+    std::ignore = *chunks.begin();
+    for (auto [cards, amounts] : chunks) sums.add(cards, amounts);
+  };
+  constexpr auto kGroups = [](auto& groups, auto& sums) {
+    std::ignore = *groups.begin();
+    for (auto [key, rows] : groups) {
+      std::ignore = *rows.begin();
+      for (auto [each] : rows) sums[key] += each;
+    }
+  };
+  EXPECT_EQ((run<Rows<card, amount>, kChunks>()), R"({"1":3000})");
+  EXPECT_EQ((run<Groups<card, amount>, kGroups>()), R"({"1":3000})");
 }
 
 }  // namespace

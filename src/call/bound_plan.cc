@@ -111,6 +111,16 @@ std::vector<int> looseness(std::string_view pattern) {
   return segments;
 }
 
+// Whether `narrow` would never be reached behind `wide`, given that some path matches both.
+bool is_shadowed(std::string_view narrow, std::string_view wide) {
+  const std::vector<int> inner = looseness(narrow);
+  const std::vector<int> outer = looseness(wide);
+  for (std::size_t i = 0; i < std::min(inner.size(), outer.size()); ++i) {
+    if (inner[i] > outer[i]) return false;
+  }
+  return inner < outer;
+}
+
 }  // namespace
 
 Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path) {
@@ -118,7 +128,7 @@ Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_vie
   for (std::uint32_t i = 0; i < manifest.routes.size(); ++i) {
     const abi::Route& route = manifest.routes[i];
     if (route.method != method || !match_path(route.path, path)) continue;
-    if (!best || looseness(route.path) < looseness(manifest.routes[*best].path)) best = i;
+    if (!best || is_shadowed(route.path, manifest.routes[*best].path)) best = i;
   }
   if (best) return *best;
   if (method == "HEAD") return match_route(manifest, "GET", path);  // RFC 9110, section 9.3.2.

@@ -29,8 +29,8 @@ struct BoundPlan {
   Bytes forecast;  // As in the job.
 };
 
-// The manifest's route for a request. Of several that match, it is the one with a literal segment where they first
-// differ. Code::not_found names the routes that there are.
+// The manifest's route for a request. Of several that match, it is the first, unless a later one matches only a part of
+// its paths. Code::not_found names the routes that there are.
 Result<std::uint32_t> match_route(const abi::Manifest& manifest, std::string_view method, std::string_view path);
 
 // A route's caps: the defaults where it asks for nothing, and never above the ceiling.

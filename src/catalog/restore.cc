@@ -91,6 +91,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   keep_admin_tokens(catalog, tokens);
   disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
+  catalog.former_keys = saved.former_keys;
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;
   catalog.restoring.reset();

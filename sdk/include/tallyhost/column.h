@@ -3,11 +3,11 @@
 // Columns and the filters made from them. Every column that a service uses is checked against its table at deploy.
 
 #include <algorithm>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/values.h"
 
 namespace tallyhost {
@@ -79,16 +79,6 @@ struct Declared<Entry, true> {
   using Instantiated = std::integral_constant<const Registered<PartitionEntry>*, &kRegistered>;
 };
 
-// The Args, while a reducer runs.
-inline std::span<const std::byte> reducer_args;
-
-// An absent argument turns its filter off. A null key or an empty measure must not, though its type may be the same.
-inline bool may_stand_for_null(const void* empty_optional) {
-  const std::uintptr_t offset =
-      reinterpret_cast<std::uintptr_t>(empty_optional) - reinterpret_cast<std::uintptr_t>(reducer_args.data());
-  return gave_no_value && !reducer_args.empty() && offset >= reducer_args.size();
-}
-
 template <class T, class Range>
 abi::Values to_values(const Range& range) {
   if constexpr (std::is_same_v<T, std::string>) {
@@ -141,18 +131,27 @@ struct Column {
       if constexpr (detail::Optional<Given>) {
         if (given) {
           *this = Bound(*given);
-        } else if (abi::shape::is<Given, Measured>) {
-          passes_none_ = true;
-        } else if (detail::may_stand_for_null(&given)) {
+        } else if (detail::empty_optionals.may_be_null(given)) {
           fail(
               "a filter got an empty optional that may be a null key or a measure of no values, and would pass every "
-              "row: test it first, and use is_null() to select nulls");
+              "row: test it first, and use is_null() to select nulls. If it is an absent argument, pass the member of "
+              "the Args by reference");
         }
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
         static_assert(std::is_convertible_v<Given, Operand>,
                       "compare a column with a value of its own type, such as a Time or Decimal<2>{1250} for 12.50");
         values_.push_back(detail::exactly<Operand>(given));
+      }
+    }
+    // Straight from a measure. As in SQL, no row passes a comparison with one that had no values.
+    template <class Given>
+      requires std::is_const_v<Given> && detail::Optional<std::remove_const_t<Given>>
+    Bound(Given&& measured) {
+      if (measured) {
+        *this = Bound(*measured);
+      } else {
+        passes_none_ = detail::empty_optionals.may_be_null(measured);
       }
     }
     Filter filter(abi::Compare compare) const {

@@ -185,7 +185,7 @@ void write_json(std::string& out, const T& value) {
   } else if constexpr (Integer<T>) {
     write_number(out, exactly<Int128>(value));
   } else if constexpr (std::floating_point<T>) {
-    write_double(out, exactly<double>(value));
+    write_double(out, static_cast<double>(value));
   } else if constexpr (AnyDecimal<T>) {
     write_number(out, exactly<Int128>(count_of(value)), T::kScale);
   } else if constexpr (Stringy<T> || AnyTime<T>) {

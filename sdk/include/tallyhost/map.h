@@ -15,7 +15,6 @@ class Map : detail::KeyedValues<Key, Value> {
   using key_type = Key;
   using mapped_type = Value;
   using Base::empty;
-  using Base::keys;
   using Base::size;
   using typename Base::value_type;
 
@@ -33,8 +32,14 @@ class Map : detail::KeyedValues<Key, Value> {
   // Null if the key is absent.
   template <class Given>
   const Value* find(const Given& key) const {
-    check_.use(key, false);
-    return Base::find(key);
+    const Value* const value = Base::find(key);
+    check_.use(key, false, value != nullptr);
+    return value;
+  }
+
+  std::vector<Key> keys() const {
+    check_.give_keys();
+    return Base::keys();
   }
 
   void clear() {

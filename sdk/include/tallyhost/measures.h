@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/slice.h"
 
@@ -171,7 +172,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  Measured<T> value() const { return seen_ ? Measured<T>(from_ordered<T>(best_)) : no_value<T>(); }
+  Measured<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : no_value<T>(); }
 
   template <Fits<T> Given>
   void add_one(const Given& value) {

@@ -72,9 +72,11 @@ class ChunkReader {
     if (std::exchange(started_, true)) fail("the rows of a partition can be read only once");
   }
   // For the ranges that start reading when they are made, and may be copied before a loop over them begins.
-  void start_pass() {
-    if (std::exchange(passed_, true)) fail("the rows of a partition can be read only once");
+  // A look at the first element passes no rows, so a loop may follow it.
+  void start_pass() const {
+    if (passed_) fail("the rows of a partition can be read only once");
   }
+  void note_passed() { passed_ = true; }
   // The service's loop over these rows begins.
   void start_loop(bool has_rows) const {
     if (has_rows) input_loops.begin(input_ + 1);
@@ -138,6 +140,7 @@ class RowCursor {
   bool operator==(std::default_sentinel_t /*end*/) const { return rows_ == 0; }
 
   void start_pass() const { reader_->start_pass(); }
+  void note_passed() const { reader_->note_passed(); }
   void start_loop() const { reader_->start_loop(rows_ != 0); }
   // A copy of a cursor is left behind when the original moves to another chunk.
   void check_chunk() const {
@@ -187,7 +190,7 @@ class Chunks : public OnePass<Chunks<Reader>> {
  public:
   explicit Chunks(Reader& reader) : reader_(reader) {
     reader.start_reading();
-    advance();
+    done_ = reader.next() == 0;
     reader.start_loop(!done_);
   }
   auto begin() {
@@ -196,7 +199,10 @@ class Chunks : public OnePass<Chunks<Reader>> {
   }
   bool done() const { return done_; }
   auto current() const { return reader_.template chunk<typename Reader::AllSlices>(); }
-  void advance() { done_ = reader_.next() == 0; }
+  void advance() {
+    reader_.note_passed();
+    done_ = reader_.next() == 0;
+  }
 
  private:
   Reader& reader_;
@@ -245,12 +251,16 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
     auto begin() {
       if (number_ != groups_.number_) fail("the rows of a group were kept past their group: copy their values instead");
-      if (std::exchange(groups_.group_begun_, true)) fail("the rows of a group can be read only once");
+      if (groups_.group_begun_) fail("the rows of a group can be read only once");
+      groups_.cursor_.note_passed();
       return detail::OnePass<Group>::begin();
     }
     bool done() const { return groups_.done() || !(std::get<0>(*groups_.cursor_) == groups_.key_); }
     auto current() const { return detail::without_first(*groups_.cursor_); }
-    void advance() { ++groups_.cursor_; }
+    void advance() {
+      groups_.group_begun_ = true;
+      ++groups_.cursor_;
+    }
 
    private:
     Groups& groups_;
@@ -273,6 +283,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   }
   void advance() {
     cursor_.check_chunk();
+    cursor_.note_passed();
     for (Group unread(*this); !unread.done();) unread.advance();
     take_key();
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tallyhost/detail/counters.h"
+#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/detail/sortable.h"
 #include "tallyhost/measures.h"
 
@@ -81,7 +82,7 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   }
 
   // About the smallest value that a `fraction` of the values do not exceed, like SQL's percentile_disc.
-  Measured<T> quantile(double fraction) const {
+  detail::Measured<T> quantile(double fraction) const {
     const std::optional<Bracket> range = bracket(fraction);
     if (!range) return detail::no_value<T>();
     const std::int64_t lowest = place_of(range->lowest);

@@ -8,6 +8,7 @@
 #include "tallyhost/detail/code_sums.h"
 #include "tallyhost/detail/columns.h"
 #include "tallyhost/detail/dense_sums.h"
+#include "tallyhost/detail/join_check.h"
 #include "tallyhost/detail/keyed_values.h"
 
 namespace tallyhost {
@@ -30,15 +31,18 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   // These are as in Map.
   template <class Given>
   Value& operator[](const Given& key) {
+    check_.fill();
     return whole()[key];
   }
   template <class Given>
   const Value* find(const Given& key) const {
-    return whole().find(key);
+    const Value* const value = whole().find(key);
+    check_.search(key, value != nullptr, Base::size(), [this](std::size_t row) { return this->key_at(row); });
+    return value;
   }
   std::size_t size() const { return whole().size(); }
   bool empty() const { return whole().empty(); }
-  Iterator begin() const { return {&whole(), 0, ascending()}; }
+  Iterator begin() const { return begin_in(ascending()); }
   Iterator end() const { return whole().end(); }
   std::vector<Key> keys() const { return keys_in(ascending()); }
 
@@ -46,6 +50,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
     check_alike(keys, values);
+    check_.fill();
     add_cells(detail::SliceAccess::cells(keys), detail::SliceAccess::cells(values));
   }
 
@@ -107,7 +112,13 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     return std::make_shared<const std::vector<std::uint32_t>>(std::move(rows));
   }
 
+  Iterator begin_in(Order order) const {
+    check_.give_keys();
+    return {&whole(), 0, std::move(order)};
+  }
+
   std::vector<Key> keys_in(const Order& order) const {
+    check_.give_keys();
     if (!order) return whole().keys();
     std::vector<Key> all;
     all.reserve(order->size());
@@ -204,6 +215,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(targets[rows[i]], values[i]);
   }
 
+  mutable detail::TallyJoinCheck check_;
   mutable Order ascending_;  // Right for as long as no key is added.
 };
 

@@ -42,7 +42,7 @@ class Ranked : public Tally<Key, Value, Front> {
   // These see only the keys that are kept as things stand, by rank. While partition() fills it as a member of the
   // Partial, other partitions are yet to add to it, and so no key is left out.
   std::size_t size() const { return std::min(All::size(), most_listed()); }
-  typename All::Iterator begin() const { return {&this->whole(), 0, by_rank()}; }
+  typename All::Iterator begin() const { return this->begin_in(by_rank()); }
   typename All::Iterator end() const { return {&this->whole(), size()}; }
   std::vector<Key> keys() const { return this->keys_in(by_rank()); }
   template <class Given>

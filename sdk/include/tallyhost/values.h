@@ -75,52 +75,10 @@ class Keys {
   bool withheld_ = false;
 };
 
-// What a measure gives that may have had no values. Unlike an absent argument, an empty one does not turn a filter off:
-// as in SQL, no row passes a comparison with it.
-template <class T>
-struct Measured : std::optional<T> {
-  using std::optional<T>::optional;
-  Measured(const std::optional<T>& value) : std::optional<T>(value) {}
-
-  const std::optional<T>& plain() const { return *this; }
-};
-
-// Without these, std::optional would take a Measured for a value to compare its own with.
-#define TH_COMPARE(op)                                                       \
-  template <class T, class U>                                                \
-  bool operator op(const Measured<T>& left, const Measured<U>& right) {      \
-    return left.plain() op right.plain();                                    \
-  }                                                                          \
-  template <class T, class U>                                                \
-  bool operator op(const Measured<T>& left, const std::optional<U>& right) { \
-    return left.plain() op right;                                            \
-  }                                                                          \
-  template <class T, class U>                                                \
-  bool operator op(const std::optional<T>& left, const Measured<U>& right) { \
-    return left op right.plain();                                            \
-  }
-TH_COMPARE(==)
-TH_COMPARE(!=)
-TH_COMPARE(<)
-TH_COMPARE(<=)
-TH_COMPARE(>)
-TH_COMPARE(>=)
-#undef TH_COMPARE
-
 namespace detail {
 
-// Set when the service has been handed a null key or a measure of no values. An empty optional may then be a copy of
-// it.
-inline bool gave_no_value = false;
-
 template <class T>
-Measured<T> no_value() {
-  gave_no_value = true;
-  return std::nullopt;
-}
-
-template <class T>
-concept Optional = abi::shape::is<T, std::optional> || abi::shape::is<T, Measured>;
+concept Optional = abi::shape::is<T, std::optional>;
 template <class T>
 struct NotNull : std::type_identity<T> {};
 template <class T>

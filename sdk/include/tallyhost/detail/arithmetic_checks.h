@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <cstdlib>
 #include <string>
 
 #include "tallyhost/detail/exactly.h"
@@ -37,9 +38,9 @@ struct CheckedConversion {
        failure);
 }
 
-template <class Float>
-long checked_long(Float whole) {
-  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround() or llrint()", abi::Failure::overflow);
+template <Number Whole>
+long checked_long(Whole whole) {
+  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround(), llrint() or atoll()", abi::Failure::overflow);
   return static_cast<long>(whole);
 }
 
@@ -77,11 +78,12 @@ TH_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what
 #undef TH_ON_OVERFLOW
 #undef TH_HANDLER
 
-// The C library's would give the least long for a number that does not fit.
+// The C library's would give a wrong long for a number that does not fit.
 extern "C" __attribute__((weak)) long lround(double value) { return tallyhost::detail::checked_long(round(value)); }
 extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::detail::checked_long(roundf(value)); }
 extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
+extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
 #endif

@@ -15,7 +15,7 @@ namespace tallyhost::detail {
 // Elements lie in blocks of equal size, which are allocated several at a time.
 template <class T>
 class StableVector {
-  static constexpr std::size_t block_size() { return std::bit_floor(std::clamp<std::size_t>(256 / sizeof(T), 1, 16)); }
+  static constexpr std::size_t block_size() { return std::bit_floor(std::clamp<std::size_t>(256 / sizeof(T), 1, 4)); }
 
  public:
   // Indexes the elements until the vector grows. A loop can keep it in a register.

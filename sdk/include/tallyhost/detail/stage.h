@@ -81,10 +81,9 @@ constexpr std::size_t count_local_tops(std::type_identity<std::tuple<Members&...
   return (0 + ... + (requires { Members::kNeedsWholePartitions; } ? 1 : 0));
 }
 
-// Whether a Partial is at least so many tallies, and nothing else.
-template <std::size_t Count, class... Members>
-constexpr bool is_tallies(std::type_identity<std::tuple<Members&...>> /*members*/) {
-  return sizeof...(Members) >= Count && (abi::shape::Map<Members> && ...);
+template <class... Members>
+constexpr std::size_t count_tallies(std::type_identity<std::tuple<Members&...>> /*members*/) {
+  return (0 + ... + (abi::shape::Map<Members> ? 1 : 0));
 }
 
 // Turns on the checks of partition keys for as long as it lives.
@@ -102,9 +101,9 @@ class KeyChecks {
     input_loops = {};
   }
 
-  void start_partition() {
+  void start_partition(bool all_keyed) {
     keys_.start_partition();
-    input_loops = {.several_inputs = inputs_ > 1};
+    input_loops = {.several_inputs = inputs_ > 1, .all_keyed = all_keyed};
   }
 
  private:
@@ -221,6 +220,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static constexpr std::size_t kLocalTops = count_local_tops(Members{});
   static constexpr bool kReadsKeys =
       ((Inputs::kKind != InputKind::lookup && Inputs::Reader::kHasPartitionColumn) || ...);
+  static constexpr bool kAllKeyed = (Inputs::Reader::kHasPartitionColumn && ...);
   static constexpr bool kHasLookup = ((Inputs::kKind == InputKind::lookup) || ...);
   static_assert(kReadsKeys || !kHasLookup,
                 "a Lookup finds only keys from the PartitionColumn of another input, and this stage reads none: to "
@@ -236,8 +236,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     constexpr bool kWhole = needs_whole_partitions(Members{});
     // Inputs meet by the partition keys that each reads, or in reduce(), with a tally for each. Any other stage could
     // join them by another key through a container that the SDK does not see.
-    constexpr bool kSafeByForm =
-        (Inputs::Reader::kHasPartitionColumn && ...) || is_tallies<sizeof...(Inputs)>(Members{});
+    constexpr bool kSafeByForm = kAllKeyed || count_tallies(Members{}) >= sizeof...(Inputs);
     abi::Stage stage{.name = std::string(type_name<Stage>()),
                      .inputs = {Inputs::Reader::describe(Inputs::kKind)...},
                      .combine = kCombine || kAdditive,
@@ -263,7 +262,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     std::tuple<typename Inputs::Reader...> readers{
         typename Inputs::Reader(input++, Inputs::kKind == InputKind::rows)...};
     do {
-      if (checks) checks->start_partition();
+      if (checks) checks->start_partition(kAllKeyed);
       std::apply(
           [&](auto&... reader) {
             (reader.start_partition(), ...);
@@ -285,11 +284,10 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
 #ifdef TH_SHOW_PARTIALS
     if (state == abi::kShowPartial) return json(shown(*partial));
 #endif
-    const Args args = from_sortable<Args>(state);
-    gave_no_value = false;
-    reducer_args = std::as_bytes(std::span(&args, 1));
+    const auto [args, doubted] = from_sortable<std::pair<Args, std::vector<std::string>>>(state);
+    empty_optionals.begin_reducing(args, doubted);
     Decision decision = Stage::reduce(args, std::as_const(*partial));
-    reducer_args = {};
+    empty_optionals.end_reducing();
     return decision;
   }
 
@@ -301,6 +299,7 @@ StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
   put_sortable<PartitionArgs<Stage>>(call.args, partition_args<Stage>(args), false);
   put_sortable<typename Stage::Args>(call.state, args);
+  put_sortable<std::vector<std::string>>(call.state, empty_optionals.doubt(args));
   return call;
 }
 
