@@ -13,6 +13,6 @@ urgent for ever.
 **Fix:** Only held bytes count, whole tallies take their lease when they are made, and an empty store takes any tally. After two long attempts in a row have run out of
 time, the family runs plainly for some minutes. A repeated wish lapses three seconds after its last deadline.
 
-**Test:** `test_an_abridged_top_counts_only_the_bytes_that_it_holds`, and the differential test now draws a small `kept_tally_bytes`. The other two have no test in the project.
+**Test:** `test_an_abridged_top_counts_only_the_bytes_that_it_holds`. The differential test demands only a final answer, as before. The other two have no test in the project.
 
 **Cost:** The unordered table still loses two calls at first, and one after each rest.

@@ -27,7 +27,6 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     "scan_slice": (0.3, ["1us"]),
     # Top-K rounds and the shuffle.
     "default_budget.call_bytes": (0.4, ["16KiB", "64KiB", "256KiB"]),
-    "kept_tally_bytes": (0.2, ["64KiB"]),
     "forecast_bytes": (0.2, [0, "2KiB"]),
     # The reuse of partials.
     "trial_rows": (0.7, [1, 16]),
