@@ -266,6 +266,24 @@ def test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_c
     assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]
 
 
+def test_a_table_that_comes_and_goes_all_the_time_stops_no_backup(start_cluster, tmp_path):
+    def with_a_new_scratch_table(verb, path, body):
+        if path.endswith("/catalog"):
+            source.retrying("DELETE", "/v1/tables/scratch").ok()
+            source.create_table("scratch", NOTES)
+        return source.request(verb, path, body or None)
+
+    source = start_cluster(nodes=1, partitions=1)
+    for table in ("notes", "scratch"):
+        source.create_table(table, NOTES)
+    source.insert("notes", ROWS[:10])
+    done = through(with_a_new_scratch_table, source, "backup", tmp_path / "backup")
+    assert done.returncode == 0 and "scratch came and went" in done.stderr
+    target = start_cluster(nodes=1, partitions=1)
+    target.cli("restore", tmp_path / "backup")
+    assert target.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"] == ROWS[:10]
+
+
 def test_a_backup_fails_if_its_cluster_is_restored_meanwhile(start_cluster, saved, tmp_path):
     def restoring_at_the_end(verb, path, body):
         paths.append(path)
