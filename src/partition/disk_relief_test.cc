@@ -69,5 +69,12 @@ TEST_F(ShortDisk, ExpiredAndDeletedRowsGiveTheirRoomBackAtOnce) {
   EXPECT_NE(files_ending(".block"), blocks);
 }
 
+TEST_F(ShortDisk, NoBlockIsRewrittenThatTheDiskCannotTake) {
+  ASSERT_TRUE(replica->apply(DeleteRows{{}, kTable, std::vector<std::int64_t>{7}, batch_of(schema, {})}));
+  host.disk().set_free_bytes(16);
+  world.run_for(5s);
+  EXPECT_EQ(replica->partition().unsaved_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace th::rig

@@ -51,6 +51,13 @@ Result<> warm_successor(const rows::Merge& merge) {
   return {};
 }
 
+std::uint64_t live_bytes(const rows::MergePlan& plan) {
+  std::uint64_t size_bytes = 0;
+  for (const rows::Segment& source : plan.sources)
+    size_bytes += source.block->summary().size_bytes * source.live_rows() / source.rows;
+  return size_bytes;
+}
+
 }  // namespace
 
 Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host)
@@ -212,11 +219,11 @@ std::uint32_t Partition::make_locator(rows::Effort effort) {
   return plan->rows / kLocatedRowsForAMergedRow + 1;
 }
 
-std::uint32_t Partition::compact(rows::Effort effort) {
+std::uint32_t Partition::compact(rows::Effort effort, std::uint64_t room_bytes) {
   if (const std::uint32_t rows = make_locator(effort)) return rows;
   const std::lock_guard merging(merge_mutex_);
   auto plan = choose_merge(effort);
-  if (!plan) return 0;
+  if (!plan || live_bytes(*plan) > room_bytes) return 0;
   const Result<std::uint32_t> rows = run_merge(*std::move(plan));
   if (rows) return *rows;
   log::warn("compaction waits for the next write: {}", rows.error().detail);

@@ -109,7 +109,8 @@ class Partition final : public StateMachine {
   // Whether there may be something to merge.
   bool untidy() const { return untidy_; }
   // Makes one merge or locator, while apply() goes on, and returns its size in rows; 0 if there was nothing to do.
-  std::uint32_t compact(rows::Effort effort);
+  // It leaves a merge whose blocks would take more than `room_bytes`.
+  std::uint32_t compact(rows::Effort effort, std::uint64_t room_bytes = UINT64_MAX);
   // Measures the memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;

@@ -30,6 +30,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   void count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes);
   // Whether that sum is below twice its budget. Above it, checkpoints have fallen far behind or fail.
   bool has_spare_memory() const;
+  std::uint64_t unsaved_sum_bytes() const { return unsaved_sum_bytes_; }
   void count_merged(std::uint64_t rows) { merged_rows_.Increment(static_cast<double>(rows)); }
   void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }
 
