@@ -9,10 +9,10 @@ all nodes and in a later backup.
 
 **Cause:** Pieces are stored under their attempt's id, and an erasure took only those of the call that published.
 
-**Fix:** A group lists the calls that have pieces and no result, and an erasure takes them all, since nothing tells which have the same
-answer. Such a call can then not publish, and gets `503`. A restore leaves loose pieces behind. Pieces in the logs of earlier releases are
+**Fix:** A group lists the calls that have pieces and no result, and an erasure takes [those that may have the same
+answer](erasures-starve-large-answers.md). Such a call can then not publish. A restore leaves loose pieces behind. Pieces in the logs of earlier releases are
 not listed, so that those replay as they first applied.
 
 **Test:** `Results.AnErasureTakesThePiecesOfAttemptsThatNeverPublished`.
 
-**Cost:** Results have format 3. An erasure makes a large answer that its group is storing at that moment run again.
+**Cost:** Results have format 3.

@@ -252,7 +252,9 @@ void Execution::store_piece(abi::Response response, Pieces stored) {
   Bytes bytes = response.body.substr(stored.size_bytes, env_.limits.transfer_chunk_bytes);
   const Pieces next{stored.count + 1, stored.size_bytes + bytes.size()};
   std::vector<Proposal> proposals;
-  proposals.push_back({setup_.id.group, encode(ResultCommand(StorePiece{setup_.id, stored.count, std::move(bytes)}))});
+  StorePiece piece{setup_.id, stored.count, std::move(bytes)};
+  if (setup_.call.key) piece.key = setup_.call.key->key;
+  proposals.push_back({setup_.id.group, encode(ResultCommand(std::move(piece)))});
   auto then = guarded([this, next, response = std::move(response)](std::vector<Result<Bytes>> outcomes) mutable {
     outcomes[0] ? store_piece(std::move(response), next) : finish(not_stored(outcomes[0].error()));
   });

@@ -72,12 +72,13 @@ struct Publish {
 // does one from below the floor, with the reason kSuperseded.
 using PublishOutcome = Result<std::optional<StoredResult>>;
 
-// Each is committed before the Publish that counts it, and expires with its call. Until then it is loose, and the next
-// EraseResult in its group takes it, since it may be of an earlier attempt at the same answer.
+// Each is committed before the Publish that counts it, and expires with its call. Until then it is loose, and an
+// EraseResult takes it if it may be of another attempt at the same answer.
 struct StorePiece {
   CallId id;
   std::uint32_t number = 0;
   Bytes bytes;
+  std::optional<Digest> key;  // The call's.
 };
 
 // The same in the logs of format 2, which must replay as they first applied. It is never loose.

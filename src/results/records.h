@@ -19,6 +19,8 @@ struct KeyRecord {
 struct LoosePieces {
   CallOrder call;
   std::uint32_t count = 0;
+  std::optional<Digest> key;
+  bool dropped = false;  // An erasure took them, so the call can store and publish no more.
 };
 
 // Written with every batch.

@@ -126,20 +126,33 @@ class ResultStore::Batch {
     // A late copy must not bring back a piece of a result that was erased.
     if (call <= progress.newest && TH_TRY(get<StoredResult>(store_.keys_.result(call)))) return {};
     auto loose = std::ranges::lower_bound(progress.loose, call, {}, &LoosePieces::call);
-    if (loose == progress.loose.end() || loose->call != call) loose = progress.loose.insert(loose, {call});
+    if (loose == progress.loose.end() || loose->call != call)
+      loose = progress.loose.insert(loose, {.call = call, .key = piece.key});
+    if (loose->dropped) return {};
     loose->count = std::max(loose->count, piece.number + 1);
     put(store_.keys_.piece(call, piece.number), std::move(piece.bytes));
-    if (progress.loose.size() > kMostLoose) drop_loose(progress.loose.front().call);
+    if (progress.loose.size() <= kMostLoose) return {};
+    drop(progress.loose.front());
+    progress.dropped_through = progress.loose.front().call;
+    progress.loose.erase(progress.loose.begin());
     return {};
   }
 
-  void drop_loose(CallOrder through) {
-    for (; !progress.loose.empty() && progress.loose.front().call <= through;
-         progress.loose.erase(progress.loose.begin())) {
-      const auto [call, count] = progress.loose.front();
-      blank_pieces(call, count);
-      progress.dropped_through = call;
-    }
+  LoosePieces* find_loose(CallOrder call) {
+    const auto found = std::ranges::find(progress.loose, call, &LoosePieces::call);
+    return found == progress.loose.end() ? nullptr : &*found;
+  }
+
+  void drop(LoosePieces& loose) {
+    if (!std::exchange(loose.dropped, true)) blank_pieces(loose.call, loose.count);
+  }
+
+  // Nothing links the attempts of a call without a key. Any earlier one counts, but for one of the same leader beside a
+  // small answer, which is most likely another call that still runs.
+  Result<bool> may_be_attempt_at(const LoosePieces& loose, CallOrder call, bool small) const {
+    if (!loose.key) return loose.call < call && (!small || loose.call.term < call.term);
+    const auto record = TH_TRY(get<KeyRecord>(store_.keys_.key_record(*loose.key)));
+    return record && record->call == call;
   }
 
   // Also has the store's files rewritten without what the call had.
@@ -152,12 +165,13 @@ class ResultStore::Batch {
   Result<PublishOutcome> publish(const Publish& command) {
     const results::Keys& keys = store_.keys_;
     const CallOrder call = order_of(command.result.id);
+    LoosePieces* const loose = find_loose(call);
     if (command.key && !planted(PlantedFault::second_result)) {
       const auto record = TH_TRY(get<KeyRecord>(keys.key_record(command.key->key)));
       if (record && record->call > retention.tombstones.passed) {
         TH_PROBE("results: a second publication under a key");
         auto first = TH_TRY(get<StoredResult>(keys.result(record->call)));
-        if (first && first->erased() && command.result.pieces) drop_loose(call);
+        if (first && first->erased() && loose != nullptr) drop(*loose);
         return answer_for(store_.group_, *command.key, *record, retention.results.passed, std::move(first));
       }
     }
@@ -172,7 +186,7 @@ class ResultStore::Batch {
       TH_PROBE("results: a publication from below the floor");
       return PublishOutcome(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
     }
-    if (command.result.pieces && call <= progress.dropped_through)
+    if (command.result.pieces && (call <= progress.dropped_through || (loose != nullptr && loose->dropped)))
       return PublishOutcome(fail(Code::unavailable, "pieces_dropped", "an erasure took the unfinished answer"));
 
     std::erase_if(progress.loose, [&](const LoosePieces& pieces) { return pieces.call == call; });
@@ -201,7 +215,10 @@ class ResultStore::Batch {
       return Result<>();  // Whose it was is not known any more, and a rewrite of files is not for everyone to ask.
     }
     blank_pieces(call, pieces);
-    if (!progress.loose.empty()) drop_loose(progress.loose.back().call);
+    const bool small = call > retention.results.passed && pieces == 0;
+    for (LoosePieces& loose : progress.loose) {
+      if (TH_TRY(may_be_attempt_at(loose, call, small))) drop(loose);
+    }
     return Result<>();
   }
 

@@ -156,24 +156,44 @@ TEST_F(Results, N1PiecesAreReadThroughTheirResultAndExpireWithOrWithoutOne) {
   EXPECT_EQ(a.reports->damage, 0);
 }
 
+Bytes loose_piece(std::optional<std::string_view> name, std::uint64_t serial) {
+  return encode(ResultCommand(StorePiece{id(serial), 0, "secret", name.transform([](auto n) { return key(n).key; })}));
+}
+
+Bytes head_of_pieces(std::optional<std::string_view> name, std::uint64_t serial) {
+  return encode(ResultCommand(Publish{.key = name.transform([](auto n) { return key(n); }),
+                                      .result = {.id = id(serial), .pieces = Pieces{1}}}));
+}
+
 TEST_F(Results, AnErasureTakesThePiecesOfAttemptsThatNeverPublished) {
-  const auto piece = [](std::uint64_t serial) { return encode(ResultCommand(StorePiece{id(serial), 0, "secret"})); };
-  const auto head = [](std::string_view name, std::uint64_t serial) {
-    return encode(ResultCommand(Publish{.key = key(name), .result = {.id = id(serial), .pieces = Pieces{1}}}));
-  };
+  const auto piece = loose_piece;
+  const auto head = head_of_pieces;
   const auto secrets = [&] {
     return std::ranges::count_if(a.host.disk().copy().pairs, [](const auto& pair) { return pair.second == "secret"; });
   };
-  a.run({piece(1), piece(2), head("k", 2), piece(3), head("other", 3), piece(4)});
-  const Bytes erasure = encode(ResultCommand(EraseResult{id(2)}));
+  a.run({piece({}, 1), piece("k", 2), piece("k", 3), head("k", 3), piece("other", 4), head("other", 4), piece("k", 5)});
+  const Bytes erasure = encode(ResultCommand(EraseResult{id(3)}));
   a.log.push_back(erasure);
   ASSERT_TRUE(a.store->apply(std::array{Command{LogIndex(a.log.size()), erasure}}));
   EXPECT_EQ(secrets(), 1);
-  // Late copies, an attempt that began before the erasure, and a call that lost its piece to it.
-  EXPECT_THAT(a.run({piece(1), piece(2), head("third", 4), piece(5), head("k", 5)}),
+  // Late copies, a call that lost its piece to the erasure, and an attempt that began before it.
+  EXPECT_THAT(a.run({piece({}, 1), piece("k", 2), piece("k", 3), head({}, 1), piece("k", 6), head("k", 6)}),
               ElementsAre("pieces_dropped", "result_expired"));
   EXPECT_EQ(secrets(), 1);
-  EXPECT_EQ(a.store->read(id(3), 0)->response.body, "secret");
+  EXPECT_EQ(a.store->read(id(4), 0)->response.body, "secret");
+}
+
+TEST_F(Results, AnErasureLeavesThePiecesOfOtherCalls) {
+  a.run({loose_piece("large", 1), loose_piece({}, 2), loose_piece("k", 3), publish(key("k"), 4, "small")});
+  const Bytes erasure = encode(ResultCommand(EraseResult{id(4)}));
+  a.log.push_back(erasure);
+  ASSERT_TRUE(a.store->apply(std::array{Command{LogIndex(a.log.size()), erasure}}));
+  a.run({head_of_pieces("large", 1), head_of_pieces({}, 2)});
+  for (const std::uint64_t serial : {1, 2}) {
+    const auto piece = a.store->read(id(serial), 0);
+    ASSERT_TRUE(piece);
+    EXPECT_EQ(piece->response.body, "secret");
+  }
 }
 
 TEST_F(Results, ReplayOverAStoreThatIsAheadAgesNothingTwice) {
