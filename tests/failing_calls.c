@@ -54,6 +54,11 @@ ssize_t write(int file, const void* bytes, size_t size) {
   return fails("write", file, NULL) ? -1 : syscall(SYS_write, file, bytes, size);
 }
 
+int remove(const char* path) {
+  __typeof__(remove)* const real = dlsym(RTLD_NEXT, "remove");
+  return fails("remove", -1, path) ? -1 : real(path);
+}
+
 int open64(const char*, int, ...) __attribute__((alias("open")));
 ssize_t pread64(int, void*, size_t, off64_t) __attribute__((alias("pread")));
 

@@ -1,8 +1,10 @@
-"""Errors of the disk and the system that pass, and bad sectors that do not. None needs an operator."""
+"""Errors of the disk and the system that pass, and bad sectors that do not. None may cost a copy that is whole."""
 
 import contextlib
 import errno
+import itertools
 import shutil
+import time
 
 import pytest
 from failing_calls import FailingCalls
@@ -13,6 +15,7 @@ NOTES = {
     "partition_by": "key",
     "primary_key": ["key"],
 }
+SET_ASIDE = {".damaged", ".old"}
 REPLACE = "/v1/tables/notes/rows?on_conflict=replace"
 
 
@@ -65,6 +68,26 @@ def test_the_log_waits_for_a_descriptor(calls, start_cluster):
     assert "failed on purpose" in cluster.log(1)
 
 
+def test_a_purge_removes_a_key_file_that_could_not_be_removed_before(calls, start_cluster):
+    def key_files():
+        cluster.retrying("GET", f"/v1/tables/notes/rows?key={next(keys) % 5000}").ok()
+        return list(cluster.data_dir(1).rglob("*.keys.derived"))
+
+    cluster = start_cluster(nodes=1, partitions=1, limits={"block_rows": 1024})
+    columns = [{"name": "key", "type": "int64"}, {"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
+    cluster.create_table("notes", {"columns": columns, "partition_by": "key", "primary_key": ["key", "id"]})
+    for first in range(0, 40000, 1000):
+        cluster.insert("notes", [{"key": n % 5000, "id": n, "text": f"note-{n}"} for n in range(first, first + 1000)])
+    checkpoint(cluster)
+    keys = itertools.count()
+    eventually(key_files, "a key file")
+    with calls.failing("remove", errno.EIO, "*.keys.derived"):
+        cluster.retrying("DELETE", "/v1/tables/notes").ok()
+        eventually(lambda: "an old key file stays" in cluster.log(1), "its removal to fail")
+    checkpoint(cluster)
+    assert not list(cluster.data_dir(1).rglob("*.keys.derived"))
+
+
 def ask(cluster, seed):
     return cluster.call("noise/noise", {"seed": seed, "size": 2000}, key=f"noise-{seed}")
 
@@ -84,26 +107,133 @@ def test_the_result_store_goes_on_after_a_failed_write(noise, calls, start_clust
     assert ask(cluster, 0).headers["tallyhost-call-id"] == first.headers["tallyhost-call-id"]
 
 
-def test_a_bad_sector_in_the_result_store_is_repaired_from_the_peers(noise, calls, start_cluster):
-    cluster = start_cluster(partitions=1)
+@pytest.mark.parametrize(("call", "number"), [("write", errno.EIO), ("open", errno.EMFILE)])
+def test_the_result_store_goes_on_after_seconds_of_failed_writes(noise, calls, start_cluster, call, number):
+    def try_a_call():
+        body = {"seed": next(seeds), "size": 20000}
+        return cluster.request("POST", "/services/noise/noise", body, headers={"Tallyhost-Deadline-Ms": "1000"})
+
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.deploy("noise", noise)
+    seeds = itertools.count(1000)
+    for turn in range(3):
+        answers = [ask(cluster, 100 * turn + seed) for seed in range(100)]
+        with calls.failing(call, number, "*/results/*.sst"):
+            cluster.request("DELETE", f"/v1/calls/{answers[0].headers['tallyhost-call-id']}")  # It asks for a flush.
+            end = time.monotonic() + 4
+            while time.monotonic() < end:
+                try_a_call()
+        eventually(lambda: all(try_a_call().status == 200 for _ in range(60)), "every group to answer")
+
+
+def set_aside(cluster):
+    return [path for node in cluster.ids for path in cluster.data_dir(node).iterdir() if path.suffix in SET_ASIDE]
+
+
+def with_a_result_in_files(cluster, noise):
     cluster.deploy("noise", noise)
     first = ask(cluster, 0)
     checkpoint(cluster)
+    return first
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_results_outlast_a_time_in_which_no_node_can_read_them(noise, calls, start_cluster, nodes):
+    def all_have_met_it():
+        seed = next(seeds)
+        headers = {"Idempotency-Key": f"noise-{seed}", "Tallyhost-Deadline-Ms": "1000"}
+        cluster.request("POST", "/services/noise/noise", {"seed": seed, "size": 2000}, headers=headers)
+        return all("is damaged here" in cluster.log(node) for node in cluster.ids)
+
+    cluster = start_cluster(nodes=nodes, partitions=1)
+    cluster.deploy("noise", noise)
+    ids = [ask(cluster, seed).headers["tallyhost-call-id"] for seed in range(100)]
+    checkpoint(cluster)
+    seeds = itertools.cycle(range(100))
+    with calls.failing("read", errno.EIO, "*/results/*.sst"):
+        eventually(all_have_met_it, "every replica to meet the error")
+    assert not set_aside(cluster)
+    assert [ask(cluster, seed).headers["tallyhost-call-id"] for seed in range(100)] == ids
+    assert ask(cluster, 100).status == 200
+
+
+@pytest.mark.parametrize("files", ["log/*.log", "cluster/genesis", "cluster/catalog"])
+def test_a_node_that_cannot_read_at_its_start_stops_and_keeps_everything(calls, start_cluster, files):
+    cluster = with_rows_in_files(start_cluster(nodes=1, partitions=1))
     cluster.stop(1)
-    with calls.failing("read", errno.EIO, cluster.data_dir(1) / "results" / "*.sst"):
-        cluster.start(1)
-        eventually((cluster.data_dir(1) / "results.damaged").exists, "the store to be set aside")
-    cluster.await_healthy()
-    assert ask(cluster, 0).body == first.body
+    with calls.failing("read", errno.EIO, f"*/{files}"):
+        assert cluster.cli("cluster", "start-node", 1, check=False).returncode != 0
+    assert "Input/output error" in cluster.log(1) and not set_aside(cluster)
+    cluster.start(1)
+    assert cluster.retrying("GET", "/v1/tables/notes/rows?key=8").ok()["rows"] == [{"key": 8, "text": "note-8"}]
 
 
+def test_results_outlast_a_start_at_which_they_cannot_be_read(noise, calls, start_cluster):
+    cluster = start_cluster(nodes=1, partitions=1)
+    first = with_a_result_in_files(cluster, noise)
+    cluster.stop(1)
+    with calls.failing("read", errno.EIO, "*/results/*.sst"):
+        cluster.cli("cluster", "start-node", 1, check=False)
+        eventually(lambda: "is damaged here" in cluster.log(1), "the node to meet the error")
+    assert not set_aside(cluster)
+    again = cluster.call("noise/noise", {"seed": 0, "size": 2000}, key="noise-0", node=1)
+    assert again.headers["tallyhost-call-id"] == first.headers["tallyhost-call-id"]
+
+
+@pytest.mark.xfail(reason="A store that cannot be opened takes no copy.", raises=AssertionError, strict=True)
+def test_a_bad_sector_in_the_result_store_is_repaired_from_the_peers(noise, calls, start_cluster):
+    cluster = start_cluster(partitions=1)
+    with_a_result_in_files(cluster, noise)
+    cluster.stop(1)
+    with calls.failing("read", errno.EIO, max((cluster.data_dir(1) / "results").glob("*.sst"))):
+        cluster.cli("cluster", "start-node", 1, check=False)
+        eventually(lambda: "is damaged here" in cluster.log(1), "the node to meet the error")
+        eventually(lambda: set_aside(cluster) or "can be read again" in cluster.log(1), "the node to try again")
+        assert set_aside(cluster)
+
+
+@pytest.mark.xfail(reason="The node stops, and asks no peer.", raises=AssertionError, strict=True)
 def test_a_bad_sector_in_the_log_is_repaired_from_the_peers(calls, start_cluster):
     cluster = with_rows_in_files(start_cluster(partitions=1))
     cluster.stop(1)
     with calls.failing("read", errno.EIO, max((cluster.data_dir(1) / "log").glob("*.log"))):
-        cluster.start(1)
+        assert cluster.cli("cluster", "start-node", 1, check=False).returncode == 0
     eventually(lambda: any((cluster.data_dir(1) / "groups").rglob("*.block")), "the rows to be copied")
+
+
+@pytest.mark.parametrize("folder", ["log", "results"])
+def test_a_node_whose_unreadable_folder_was_moved_away_is_repaired(noise, start_cluster, tmp_path, folder):
+    cluster = start_cluster(partitions=1)
+    first = with_a_result_in_files(cluster, noise)
+    cluster.stop(1)
+    (cluster.data_dir(1) / folder).rename(tmp_path / "unreadable")
+    cluster.start(1)
+    eventually(lambda: "was copied from" in cluster.log(1), "a copy to arrive")
     cluster.await_healthy()
+    assert ask(cluster, 0).body == first.body
+
+
+def test_results_that_a_group_left_behind_go_after_a_start(noise, start_cluster, tmp_path):
+    def held():
+        files = b"".join(path.read_bytes() for path in store.glob("*.sst"))
+        return any(answer.body[50:80] in files for answer in answers)
+
+    cluster = start_cluster(nodes=4, partitions=1)
+    cluster.deploy("noise", noise)
+    answers = [ask(cluster, seed) for seed in range(30)]
+    checkpoint(cluster)
+    store = cluster.data_dir(4) / "results"
+    cluster.stop(4)
+    shutil.copytree(store, tmp_path / "before")
+    cluster.start(4)
+    cluster.cli("drain", 4)
+    checkpoint(cluster)
+    cluster.stop(4)
+    shutil.rmtree(store)
+    (tmp_path / "before").rename(store)  # As if the erasures had not been flushed.
+    assert held()
+    cluster.start(4)
+    eventually(lambda: not held(), "the results to leave the files")
 
 
 def test_a_node_that_is_refused_more_threads_goes_on_with_those_that_it_has(calls, start_cluster):

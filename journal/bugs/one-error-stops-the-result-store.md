@@ -9,7 +9,8 @@ calls were refused.
 
 **Cause:** RocksDB takes such an error for fatal, and refuses to resume.
 
-**Fix:** A listener lowers it to a hard error, from which `Resume()` flushes again into new files.
+**Fix:** A listener lowers it to a hard error, from which `Resume()` flushes again into new files. Errors that last needed
+[more](resume-waits-for-a-lost-flush.md).
 
 **Test:** `test_the_result_store_goes_on_after_a_failed_write`.
 

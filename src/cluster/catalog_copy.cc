@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "catalog/machine.h"
 #include "cluster/detour.h"
+#include "env/disk_faults.h"
 
 namespace th::cluster {
 namespace {
@@ -31,7 +32,7 @@ CatalogCopy::CatalogCopy(Env& env, Bus& bus, Replicas& replicas) : env_(env), bu
 
 Result<> CatalogCopy::load() {
   auto stored = read_catalog(env_.disk, "catalog");
-  if (!stored && stored.error().code == Code::corrupt) {
+  if (!stored && stored.error().code == Code::corrupt && !only_unreadable(stored.error())) {
     TH_PROBE("cluster.damaged_copy");
     log::warn("the copy of the catalog is damaged and will be fetched again");
     was_damaged_ = true;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/log.h"
+#include "env/disk_faults.h"
 
 namespace th::cluster {
 namespace {
@@ -39,7 +40,7 @@ Enrolment::Enrolment(Context context, ClusterOptions options)
 
 Result<> Enrolment::load() {
   auto stored = read_catalog(context_.env.disk, "genesis");
-  if (!stored && stored.error().code == Code::corrupt) {
+  if (!stored && stored.error().code == Code::corrupt && !only_unreadable(stored.error())) {
     log::warn("the cluster's genesis is damaged; this node does without it");
   } else if (std::optional<Catalog> genesis = TH_TRY(std::move(stored))) {
     genesis_ = std::make_shared<Catalog>(*genesis);

@@ -1,8 +1,10 @@
 #include "node/node.h"
 
+#include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
 #include "partition/write_ager.h"
+#include "results/earlier_ranges.h"
 #include "results/result_clock.h"
 #include "shard/shard_host.h"
 
@@ -37,6 +39,8 @@ Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
     }
     std::unreachable();
   };
+  if (const Result<> marked = results::mark_earlier_ranges(env.key_values); !marked)
+    log::warn("results that left under an earlier release may stay on the disk: {}", marked.error().detail);
   store->replicas = TH_TRY(Replicas::open(env, store->bus, make_machine));
   store->cluster = TH_TRY(Cluster::open(env, store->bus, *store->replicas, std::move(options)));
   return store;

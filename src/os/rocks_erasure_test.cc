@@ -9,6 +9,9 @@
 #include "os/local_files.h"
 #include "os/rocks_store.h"
 #include "os/test_support.h"
+#include "replica/cleared_ranges.h"
+#include "results/earlier_ranges.h"
+#include "results/records.h"
 
 namespace th {
 namespace {
@@ -54,6 +57,18 @@ TEST_F(RocksErasure, AScanThatBeganEarlierKeepsNothingInTheFiles) {
   }));
   ASSERT_TRUE(forgotten.get());
   EXPECT_FALSE(files_hold(noise(1)));
+}
+
+TEST_F(RocksErasure, ARangeThatAnEarlierReleaseErasedLeavesTheFilesOnce) {
+  const results::Keys keys(result_group(3));
+  ASSERT_TRUE(store.write({{keys.origin(), encode(std::uint32_t{2})}, {keys.results_begin(), noise(1)}}));
+  ASSERT_TRUE(store.flush() && store.erase_range(keys.begin(), keys.end()) && store.flush());
+  ASSERT_TRUE(replica::forget_cleared_ranges(store));
+  ASSERT_TRUE(files_hold(noise(1)));
+  ASSERT_TRUE(results::mark_earlier_ranges(store) && replica::forget_cleared_ranges(store));
+  EXPECT_FALSE(files_hold(noise(1)));
+  ASSERT_TRUE(results::mark_earlier_ranges(store));
+  EXPECT_FALSE(store.get("\x7f" + keys.begin()).value());
 }
 
 }  // namespace

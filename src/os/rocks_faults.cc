@@ -1,9 +1,13 @@
 #include "os/rocks_faults.h"
 
+#include <rocksdb/db.h>
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/options.h>
+
+#include <mutex>
+#include <shared_mutex>
 
 #include "env/disk_faults.h"
 #include "os/posix_files.h"
@@ -11,17 +15,19 @@
 namespace th {
 namespace {
 
-// A status has only the text of its errno.
+std::shared_mutex flushes_mutex;  // Exclusive to resume.
+
+// A status has only the text of its errno, and RocksDB wraps some errors of the disk in a corruption.
 bool is_errno(const rocksdb::Status& status, int number) {
-  return status.IsIOError() && status.ToString().contains(std::generic_category().message(number));
+  return !status.ok() && status.ToString().contains(std::generic_category().message(number));
 }
 
 class BackgroundErrors final : public rocksdb::EventListener {
  public:
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
-    // A compaction that ran out of room has changed nothing. RocksDB would remember it, until there is room for all of
-    // its input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
-    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) *error = rocksdb::Status();
+    // A compaction that the disk refused has changed nothing. RocksDB would remember a lack of room, until there is
+    // room for all of its input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsIOError()) *error = rocksdb::Status();
     // RocksDB takes other errors of the disk for fatal, and would refuse to resume. That is safe without a log of its
     // own: a failed flush keeps its writes in memory, and Resume() replaces the table and the manifest by new files.
     if (error->IsIOError() && error->severity() > rocksdb::Status::kHardError)
@@ -40,7 +46,7 @@ class RereadFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
       status = target()->Read(offset, size_bytes, options, result, scratch, debug);
       return is_errno(status, EIO);
     });
-    return bad ? rocksdb::IOStatus::Corruption(status.ToString()) : status;
+    return bad ? rocksdb::IOStatus::IOError(kBadSector, status.ToString()) : status;
   }
 };
 
@@ -66,10 +72,32 @@ void handle_disk_faults(rocksdb::Options& options) {
   options.listeners.push_back(std::make_shared<BackgroundErrors>());
 }
 
-bool is_damage(const rocksdb::Status& status) { return status.IsCorruption() || status.IsPathNotFound(); }
+// RocksDB 7.8 loses a flush that starts while it is stopped and no Resume() runs, and the next Resume() waits for that
+// flush for ever. A Resume() that fails leaves such a one behind if another flush ran or was asked for beside it.
+bool resume(rocksdb::DB& database) {
+  const std::unique_lock alone(flushes_mutex, std::try_to_lock);
+  return alone && database.PauseBackgroundWork().ok() && database.ContinueBackgroundWork().ok() &&
+         database.Resume().ok();
+}
+
+rocksdb::Status flush_or_resume(rocksdb::DB& database, absl::FunctionRef<rocksdb::Status()> flush) {
+  const auto attempt = [&] {
+    const std::shared_lock beside_no_resume(flushes_mutex);
+    return flush();
+  };
+  const rocksdb::Status status = attempt();
+  return status.IsIOError() && resume(database) ? attempt() : status;
+}
+
+bool is_damage(const rocksdb::Status& status) {
+  if (!status.IsCorruption()) return status.IsPathNotFound();
+  return !status.ToString().contains("IO error") || is_errno(status, ENOENT);
+}
 
 Result<> to_result(const rocksdb::Status& status) {
   if (status.ok()) return {};
+  if (status.ToString().contains(kBadSector))
+    return fail(Code::corrupt, kBadSector, "the result store cannot be read: {}", status.ToString());
   const bool full = status.IsNoSpace() || is_errno(status, EDQUOT);
   const bool shortage = is_errno(status, EMFILE) || is_errno(status, ENOMEM);
   return fail(is_damage(status) ? Code::corrupt

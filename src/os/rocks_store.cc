@@ -112,6 +112,7 @@ void start_shared_threads() {
     options.create_if_missing = true;
     options.env = rocksdb::NewMemEnv(rocksdb::Env::Default());
     options.info_log = std::make_shared<NodeLogger>();
+    options.info_log->SetInfoLogLevel(rocksdb::FATAL_LEVEL);  // It complains that its folder is new.
     options.max_background_jobs = kBackgroundJobs;
     options.write_buffer_size = 64_KiB;
     rocksdb::DB* opened = nullptr;
@@ -125,7 +126,11 @@ rocksdb::Status write_batch(rocksdb::DB& database, rocksdb::WriteBatch& batch) {
   options.disableWAL = true;
   const rocksdb::Status status = database.Write(options, &batch);
   // After a failed flush, RocksDB refuses writes until it is told to try again.
-  return status.IsIOError() && database.Resume().ok() ? database.Write(options, &batch) : status;
+  return status.IsIOError() && resume(database) ? database.Write(options, &batch) : status;
+}
+
+rocksdb::Status flush_memory(rocksdb::DB& database) {
+  return flush_or_resume(database, [&] { return database.Flush({}); });
 }
 
 // An iterator of RocksDB 7.8 that heeds erased ranges can pass over a file that it cannot read, and still report
@@ -166,7 +171,7 @@ rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   rocksdb::WriteBatch again;
   status = again.DeleteRange(from, to);
   if (status.ok()) status = write_batch(database, again);
-  return status.ok() ? database.Flush({}) : status;
+  return status.ok() ? flush_memory(database) : status;
 }
 
 }  // namespace
@@ -265,13 +270,11 @@ Result<> RocksStore::open(IfAbsent if_absent) {
 Result<> RocksStore::set_aside(const rocksdb::Status& cause) {
   const std::string name = folder_.filename();
   log::error("the result store is damaged, and moves to {}.damaged: {}", folder_.string(), cause.ToString());
-  database_.reset();
   PosixFiles parent(folder_.parent_path());
-  Result<> moved = parent.remove(name + ".damaged");
-  if (moved) moved = parent.rename(name, name + ".damaged");
-  // Opened again it would lack its newest writes, and nobody would know.
-  if (!moved) moved = parent.remove(name);
-  TH_CHECK(moved.has_value());
+  // It stays open if it cannot move. Opened again it would lack its newest writes, and nobody would know.
+  TH_TRY(parent.remove(name + ".damaged"));
+  TH_TRY(parent.rename(name, name + ".damaged"));
+  database_.reset();
   return parent.sync_folder("");
 }
 
@@ -310,8 +313,7 @@ Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
 Result<> RocksStore::flush() {
   return with_database(IfAbsent::skip, [this](rocksdb::DB& database) {
     pace_compactions(database);
-    const rocksdb::Status status = database.Flush({});
-    return status.IsIOError() && database.Resume().ok() ? database.Flush({}) : status;
+    return flush_memory(database);
   });
 }
 
@@ -372,8 +374,7 @@ Result<> RocksStore::forget_history(std::string_view prefix) {
     const Bytes beyond = Bytes(prefix) + '\xff';
     const rocksdb::Slice first(prefix);
     const rocksdb::Slice last(beyond);
-    const rocksdb::Status status = database.CompactRange(options, &first, &last);
-    return status.IsIOError() && database.Resume().ok() ? database.CompactRange(options, &first, &last) : status;
+    return flush_or_resume(database, [&] { return database.CompactRange(options, &first, &last); });
   });
 }
 

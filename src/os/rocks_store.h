@@ -20,6 +20,7 @@ namespace th {
 //
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
 // Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
+// A read that the disk refuses moves nothing.
 //
 // A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the
 // disk. reclaim() then rewrites one file at a time, and so needs no more room than what is alive in one file.

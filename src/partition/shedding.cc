@@ -3,6 +3,7 @@
 #include "partition/contents.h"
 #include "partition/partition.h"
 #include "rows/key_files.h"
+#include "rows/key_shelf.h"
 
 namespace th {
 namespace {
@@ -53,6 +54,7 @@ Fn<Result<bool>()> Partition::shed(Reach reach) {
     if (reach == Reach::checkpoint) return true;
     const auto current = version();
     for (const auto& [id, table] : current->tables_) table.key_files->remove_outdated();
+    TH_TRY(home_->keys->remove_leftovers());
     return true;
   };
 }

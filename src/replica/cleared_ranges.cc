@@ -14,10 +14,14 @@ std::mutex marks_mutex;
 
 }  // namespace
 
+Result<> mark_range(KeyValueStore& store, std::string_view prefix) {
+  return store.write({{Bytes(kMarks).append(prefix), Bytes()}});
+}
+
 // A crash keeps a prefix of the batches, so the mark comes first.
 Result<> clear_range(KeyValueStore& store, std::string_view prefix, std::string_view end) {
   const std::lock_guard lock(marks_mutex);
-  TH_TRY(store.write({{Bytes(kMarks).append(prefix), Bytes()}}));
+  TH_TRY(mark_range(store, prefix));
   return store.erase_range(prefix, end);
 }
 

@@ -8,6 +8,8 @@ namespace th::replica {
 
 // Erases the keys from `prefix` up to `end`, which starts with it, and leaves a mark outside every group's range.
 Result<> clear_range(KeyValueStore& store, std::string_view prefix, std::string_view end);
+// The mark alone, for a range that was erased without one.
+Result<> mark_range(KeyValueStore& store, std::string_view prefix);
 // Rewrites the files of the ranges that have a mark, and removes those.
 Result<> forget_cleared_ranges(KeyValueStore& store);
 

@@ -90,6 +90,13 @@ Result<> Machines::open() {
     if (!restored && restored.error().reason == kNewerFormat) return restored;
     finish_restore(*replica, restored);
   }
+  // The last run may have ended before the key-value store had flushed the erasure of a group that left.
+  for (std::uint32_t number = 0; number < kResultGroups; ++number) {
+    const GroupId group = result_group(number);
+    if (store_.tombstone(group) == nullptr || groups_.find(group)) continue;
+    discarding_.insert(group);
+    remove_files(group, make(group, {}));
+  }
   return {};
 }
 
@@ -103,6 +110,7 @@ void Machines::restore(Replica& replica) {
   replica.busy = true;
   ++replica.restores;
   ++restores_;
+  unreadable_.erase(replica.id);
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   store_.after_sync([this, replica = replica.shared_from_this()] {
@@ -156,7 +164,9 @@ void Machines::report_damage(Replica& replica, const Error& cause) {
   replica.local_faults = 0;
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
-  if (only_unreadable(cause)) recheck(replica.shared_from_this(), replica.restores, kFirstRecheck);
+  if (!only_unreadable(cause)) return;
+  unreadable_.insert(replica.id);
+  recheck(replica.shared_from_this(), replica.restores, kFirstRecheck);
 }
 
 // All replicas may meet the same trouble, or there may be only one, and then no peer has a copy to give.
@@ -165,7 +175,8 @@ void Machines::recheck(const std::shared_ptr<Replica>& replica, std::uint64_t re
     return replica->health == Health::damaged && replica->restores == restores;
   };
   auto conclude = [this, replica, restores, pause, still_damaged](const Result<>& whole) {
-    if (!still_damaged() || (!whole && !only_unreadable(whole.error()))) return;
+    if (!still_damaged()) return;
+    if (!whole && !only_unreadable(whole.error())) return void(unreadable_.erase(replica->id));
     if (!whole || replica->busy || replica->applying)
       return recheck(replica, restores, std::min(2 * pause, kLongestRecheck));
     log::info("the files of group {} can be read again, and are whole", replica->id);
@@ -184,6 +195,7 @@ void Machines::recheck(const std::shared_ptr<Replica>& replica, std::uint64_t re
 
 void Machines::discard(std::shared_ptr<Replica> replica) {
   discarding_.insert(replica->id);
+  unreadable_.erase(replica->id);
   fail_proposals(*replica, LogIndex());
   if (replica->busy || replica->applying) {
     env_.loop.start_timer(env_.limits.heartbeat_interval, [this, replica] { discard(replica); });

@@ -31,6 +31,8 @@ class Machines {
   std::uint64_t restores() const { return restores_; }
   // If its files were only unreadable, the replica goes on from them once they pass their checksums.
   void report_damage(Replica& replica, const Error& cause);
+  // Whether it is damaged for that reason alone, so that its files may be the last good copy.
+  bool may_be_whole(GroupId group) const { return unreadable_.contains(group); }
   // Deletes the machine and the files of a replica that was buried.
   void discard(std::shared_ptr<Replica> replica);
   bool discarding(GroupId group) const { return discarding_.contains(group); }
@@ -76,6 +78,7 @@ class Machines {
   Replicas::MakeMachine make_machine_;
   Fn<void(Replica&)> on_checkpoint_request_;
   std::set<GroupId> discarding_;
+  std::set<GroupId> unreadable_;
   std::deque<std::shared_ptr<Replica>> urgent_;
   std::deque<std::shared_ptr<Replica>> patient_;
   std::size_t released_ = 0;  // How many of `patient_` may go now.

@@ -186,8 +186,8 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
     fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
   if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
   const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
-  if (!partition || !needs_snapshot(replica) || replica.busy || replica.applying ||
-      !gauge_.would_fit(size_bytes, fetch->shrinks, own_bytes)) {
+  if (!partition || !needs_snapshot(replica) || machines_.may_be_whole(replica.id) || replica.busy ||
+      replica.applying || !gauge_.would_fit(size_bytes, fetch->shrinks, own_bytes)) {
     return finish(fetch, refusal);
   }
   // Its own blocks can serve nothing any more, and a peer has shown that it has the rows. The next attempt has room.

@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
-#include "base/log.h"
 #include "rows/key_shelf.h"
 
 namespace th::rows {
@@ -72,10 +71,7 @@ Result<KeyFile::Head> KeyFile::read_head(const BlockHome& home, const std::strin
   return head;
 }
 
-void KeyFile::remove(const BlockHome& home, const std::string& name) {
-  const Result<> removed = home.env.disk.remove(path_of(home, name));
-  if (!removed) log::warn("an old key file stays until the next start: {}", removed.error().detail);
-}
+void KeyFile::remove(const BlockHome& home, const std::string& name) { home.keys->remove_file(path_of(home, name)); }
 
 bool KeyFile::fits(const Head& head, const Shape& shape) {
   std::uint64_t rows = 0;

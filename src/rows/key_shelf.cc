@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/log.h"
 #include "env/on_storage.h"
 #include "rows/block_cache.h"
 #include "rows/key_files.h"
@@ -20,6 +21,20 @@ KeyShelf::KeyShelf(Env& env, std::shared_ptr<BlockCache> cache, std::uint64_t ru
       run_id_(run_id),
       disk_gauge_(env.metrics.gauge("key_file_bytes", "Disk space taken by copies of old rows in key order.")),
       made_(env.metrics.counter("key_files_made_total", "Key files written in the background.")) {}
+
+void KeyShelf::remove_file(const std::string& path) {
+  const Result<> removed = env_.disk.remove(path);
+  if (removed) return;
+  log::warn("an old key file stays until the next purge or start: {}", removed.error().detail);
+  const std::lock_guard lock(leftovers_mutex_);
+  leftovers_.insert(path);
+}
+
+Result<> KeyShelf::remove_leftovers() {
+  const std::lock_guard lock(leftovers_mutex_);
+  for (; !leftovers_.empty(); leftovers_.erase(leftovers_.begin())) TH_TRY(env_.disk.remove(*leftovers_.begin()));
+  return {};
+}
 
 void KeyShelf::add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
   disk_gauge_.Increment(static_cast<double>(disk_bytes));

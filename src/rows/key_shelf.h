@@ -26,6 +26,10 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   void add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes);
   void forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes);
 
+  // A file that stays is remembered, and tried again by remove_leftovers(). Both block.
+  void remove_file(const std::string& path);
+  Result<> remove_leftovers();
+
   // Counts a page that a file now holds. Pages take at most half of the row cache: beyond that a clock hand evicts
   // those that were not used since it last passed, or only by the scan that read them.
   void admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes);
@@ -62,6 +66,9 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
 
   std::mutex demand_mutex_;
   std::map<std::weak_ptr<const Shape>, std::set<std::uint32_t>, std::owner_less<>> demands_;
+
+  std::mutex leftovers_mutex_;
+  std::set<std::string> leftovers_;
 
   std::mutex queue_mutex_;
   std::deque<std::weak_ptr<KeyFiles>> queue_;

@@ -28,7 +28,8 @@ Result<std::unique_ptr<Wal>> Wal::open(Env& env, Fn<void(WalPosition, std::strin
   wal::Proof proof = TH_TRY(wal::Proof::open(env.boot_memory, run));
   DiskState found = DiskState::empty;
   auto recovered = wal::recover(env.disk);
-  if (!recovered && recovered.error().code == Code::corrupt) {
+  // A log that cannot be read may be whole, and the last copy: every node's disk may have the same trouble.
+  if (!recovered && !only_unreadable(recovered.error()) && recovered.error().code == Code::corrupt) {
     TH_PROBE("wal.damaged");
     log::warn("{}; setting the log aside and starting empty", recovered.error().detail);
     TH_TRY(wal::set_aside(env.disk));
