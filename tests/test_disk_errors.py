@@ -213,6 +213,20 @@ def test_a_node_whose_unreadable_folder_was_moved_away_is_repaired(noise, start_
     assert ask(cluster, 0).body == first.body
 
 
+def test_a_damaged_result_store_that_cannot_be_set_aside_is_not_deleted(noise, calls, start_cluster):
+    cluster = start_cluster(nodes=1, partitions=1)
+    with_a_result_in_files(cluster, noise)
+    cluster.stop(1)
+    table = max((cluster.data_dir(1) / "results").glob("*.sst"))
+    table.write_bytes(bytes(table.stat().st_size))
+    (earlier := cluster.data_dir(1) / "results.damaged").mkdir()
+    with calls.failing("remove", errno.EIO, earlier):
+        cluster.cli("cluster", "start-node", 1, check=False)
+        eventually(lambda: "failed on purpose" in cluster.log(1), "the node to meet the error")
+        assert table.exists()
+    eventually((earlier / table.name).exists, "the store to be set aside")
+
+
 def test_results_that_a_group_left_behind_go_after_a_start(noise, start_cluster, tmp_path):
     def held():
         files = b"".join(path.read_bytes() for path in store.glob("*.sst"))

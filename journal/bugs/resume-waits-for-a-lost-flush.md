@@ -13,7 +13,7 @@ is stopped and no `Resume()` runs. This is inferred from its log, and not from i
 **Fix:** `Resume()` runs alone: after all background work has ended, and beside no request for a flush. A compaction that the disk refuses
 no longer stops the database.
 
-**Test:** `test_the_result_store_goes_on_after_seconds_of_failed_writes`.
+**Test:** `test_the_result_store_goes_on_after_seconds_of_failed_writes`. The hang is a race, so it catches that only now and then.
 
 **Cost:** None while the disk works.
 
