@@ -224,6 +224,30 @@ def test_what_was_written_during_a_backup_can_be_sent_again_in_order(start_clust
         assert insert(source, 3, "before")["inserted"] == 1
 
 
+@pytest.mark.xfail(reason="a write that is sent again conflicts with a later one", raises=AssertionError, strict=True)
+def test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced(start_cluster, tmp_path):
+    def work(cluster):
+        for name, path, rows in (
+            ("delete", "deletions", [{"key": 1, "n": 1}]),
+            ("insert", "rows", [{"key": 1, "n": n, "text": "first"} for n in (1, 2)]),
+            ("replace", "rows?on_conflict=replace", [{"key": 1, "n": 2, "text": "second"}]),
+        ):
+            cluster.retrying("POST", f"/v1/tables/notes/{path}", rows, headers={"Idempotency-Key": name})
+
+    def working_meanwhile(verb, path, body):
+        if path.startswith("/v1/backup/groups/1?"):
+            work(source)
+        return source.request(verb, path, body or None)
+
+    source, restored = (start_cluster(nodes=1, partitions=1) for _ in range(2))
+    source.create_table("notes", NOTES)
+    through(working_meanwhile, source, "backup", tmp_path / "backup").check_returncode()
+    restored.cli("restore", tmp_path / "backup")
+    work(restored)
+    rows = restored.retrying("GET", "/v1/tables/notes/rows?key=1").ok()["rows"]
+    assert sorted((row["n"], row["text"]) for row in rows) == [(1, "first"), (2, "second")]
+
+
 def test_the_key_of_a_token_that_was_not_restored_says_so(start_cluster, tmp_path):
     def ask(cluster):
         return cluster.retrying("POST", "/v1/principals/auditor/tokens", headers={"Idempotency-Key": "token"})

@@ -274,6 +274,8 @@ ResultStore::View ResultStore::view() const {
 
 void ResultStore::show(View view) {
   const std::lock_guard lock(mutex_);
+  // A leader keeps its term while it replays its log after a fault, and its calls go by this floor meanwhile.
+  view.catalog_floor = std::max(view.catalog_floor, view_.catalog_floor);
   view_ = view;
 }
 

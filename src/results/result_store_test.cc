@@ -90,6 +90,12 @@ class Results : public testing::Test {
   Replica a{world, 1};
 };
 
+TEST_F(Results, TheFloorStaysWhileTheStoreStartsAgainFromAnEarlierCheckpoint) {
+  a.run({encode(ResultCommand(RaiseFloor{7}))});
+  ASSERT_TRUE(a.store->restore({}));
+  EXPECT_EQ(a.store->catalog_floor(), 7);
+}
+
 TEST_F(Results, TheFirstPublicationUnderAKeyWinsInAndAcrossBatches) {
   EXPECT_EQ(a.find(key("k")), "none");
   EXPECT_THAT(a.run({publish(key("k"), 1, "first"), "", publish(key("k"), 2, "second")}), ElementsAre("none", "first"));
