@@ -4,6 +4,8 @@ Why things are as they are: each problem, the options with their figures, and wh
 code at the time; the current ones are in [docs/performance.md](../docs/performance.md). The *starting design* is the
 outline that was written before the code.
 
+[bugs/](bugs/README.md) has one file for each bug that was known at b4b186c or found since. The testers that it names are models.
+
 | Calls | Decides |
 |---|---|
 | [waves.md](waves.md) | how calls share their messages to hosts |
@@ -30,6 +32,8 @@ outline that was written before the code.
 | [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
 | [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
 | [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
+| [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs |
+| [rare-rows.md](rare-rows.md) | marks that are wrong only on rare rows, and what no check can catch |
 | [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
 | [activation.md](activation.md) | warming a new version without waiting for dead nodes |
 
@@ -45,6 +49,7 @@ outline that was written before the code.
 | [loading.md](loading.md) | what held a bulk load back, and compaction that fell behind |
 | [erasure.md](erasure.md) | taking deleted rows off the disks |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
+| [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key |
 
 | Replication and the cluster | Decides |
 |---|---|
@@ -55,6 +60,8 @@ outline that was written before the code.
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
+| [doubt-and-swaps.md](doubt-and-swaps.md) | whom doubt asks, moves by joint consensus, and the rescue from one disk |
+| [catalog-changes.md](catalog-changes.md) | late changes, and a catalog that went back in time |
 | [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens |
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster |
@@ -77,6 +84,8 @@ outline that was written before the code.
 | [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
+| [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
+| [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |
 | [bugs-cluster.md](bugs-cluster.md) | bugs that tests found in the catalog and cluster |
