@@ -12,18 +12,21 @@ distrusts, and each hole was patched in the rule for commits. Here commits follo
 2. **A learner gets only committed entries.** It votes when asked but never stands, so it must never have the best log. For the same reason a new voter counts for a commit only once it holds its promotion.
 3. **Doubt awaits everyone who may hold a promise:** the voters *and learners* of the newest committed configuration in any answer and of any later one, and the
    nodes on which the catalog places the group. The node's copy of the catalog counts once it has been merged with those of `replicas / 2` other nodes, or of every seed and known node.
+   If it gives some group no more than `replicas / 2` nodes, every seed must answer in any case.
 4. **Doubt asks twice.** It ends on a round in which all whom it awaits have answered, and had answered an earlier round too.
 5. **A working leader shortens the list.** If a leader answers, and a quorum of its voters that are not in doubt hold an entry of its term, only its voters are awaited, and none if the asker is no voter.
 6. **A replica never forgets where its group went.** The configuration that removed it stays in its state when it returns.
 7. **Voters that are declared lost give up their seats only if no quorum is left.** The survivor with the longest log, if the catalog places the group on it, asks every node of the cluster, as in 3 and 4. If no voter anywhere has a longer log,
    it stands, needs the votes of *all* survivors, and its first entry makes them the only voters. The lost disks are shut out by the highest generation.
+   The word must be recorded in the catalog. The catalog's own group cannot record it, so it goes by one open request that names every disk, and never adds two requests up.
+   A member keeps its seat until it has been silent for 3 s (or 20 heartbeats) under that word. [The first form](bugs/failed-declaration-ousts-a-running-node.md) lacked both conditions.
 8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files.
 
 ## Why they suffice
 
 Let R return on an old disk, and let at most `replicas / 2` disks be old or gone.
 
-*R finds the present members.* Of R and `replicas / 2` others one is sound, so the merged catalog is no older than that node's. Its holders, or the members that R remembers, include a sound replica, which names a configuration
+*R finds the present members.* Of R and `replicas / 2` others one is sound, so the merged catalog is no older than that node's. That node may have slept, so a group whose disks could all be old also needs the seeds. The catalog's holders, or the members that R remembers, include a sound replica, which names a configuration
 at least as new as any that it took part in (6). A configuration is committed by a quorum of the one before, so the answers lead from each to the next. The lost are left out, but their successors are among the holders.
 
 *A lost vote is covered.* A candidate syncs its term before it asks for votes. It is a voter in its own log, so it is a voter or a learner in the last committed configuration, and R awaits it (3). R then counts that term as voted in.
@@ -41,15 +44,17 @@ The survivors hold all that was committed if they are half of the seats. If they
 ## What it costs
 
 - A reboot takes one more round trip, and one to fetch catalogs. Without a working leader it also waits for a silent learner, and for the source and destination of a move that the catalog still shows, which `status` names.
-- A cluster with no more than `replicas / 2` nodes waits after a reboot for every seed that it is given. It cannot tell a seed that never existed from one that holds the group now.
+- A cluster with no more than `replicas / 2` data nodes waits after a reboot for every seed that it is given. It cannot tell a seed that never existed from one that holds the group now.
 - A swap is two entries, as a promotion and a removal were.
 
 ## What has no fix
 
 - A node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
-- Rule 8 misses other forks if the leader's log has been cut past them, if both sides used the same terms, or if the replica has restarted and has yet to learn that those entries were committed.
-- An only voter whose folder runs on another machine, and then again on the first without a reboot, has no peer to refuse it, as before. That now includes the survivor of a rescue, until the group has a second voter.
+- Rule 8 [misses other forks](bugs/fork-missed-once-the-log-is-cut.md) if the leader's log has been cut past them, if both sides used the same terms, or if the replica has restarted and has yet to learn that those entries were committed.
+- An only voter whose folder runs on another machine, and then again on the first without a reboot, [has no peer to refuse it](bugs/only-voter-misses-that-its-copy-ran.md), as before. That now includes the survivor of a rescue, until the group has a second voter.
 - A floor may name an uncommitted entry of one voter. If that voter dies just after a reboot of all, the group waits for `declare-lost`. The others cannot tell this from an entry that one of them acknowledged and forgot.
+
+One fault of progress is open: [a survivor that missed the last move cannot go on alone](bugs/rescue-stalls-after-a-missed-move.md).
 
 ## What the checks found
 

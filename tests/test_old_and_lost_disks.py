@@ -79,12 +79,6 @@ def test_a_copy_from_when_the_cluster_had_one_node_waits_for_its_seeds(start_clu
     cluster.await_healthy()
 
 
-def declare_both_lost(cluster):
-    """Neither command can end before the other has begun."""
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda node: cluster.cli("declare-lost", node, "--yes"), [2, 3]))
-
-
 def test_the_last_disk_goes_on_once_the_others_are_declared_lost_and_they_stay_out(start_cluster, tmp_path):
     cluster = start_cluster(partitions=4)
     cluster.create_table("t", SCHEMA)
@@ -94,7 +88,7 @@ def test_the_last_disk_goes_on_once_the_others_are_declared_lost_and_they_stay_o
         cluster.stop(node)
         cluster.data_dir(node).rename(tmp_path / f"lost-{node}")
     cluster.start(2)
-    declare_both_lost(cluster)
+    cluster.cli("declare-lost", 2, 3, "--yes")
     write(cluster, 2)
     assert_holds(cluster, {1, 2})
 
@@ -105,6 +99,57 @@ def test_the_last_disk_goes_on_once_the_others_are_declared_lost_and_they_stay_o
     cluster.start(3)
     await_three_replicas(cluster)
     assert_holds(cluster, {1, 2})
+
+
+def test_separate_declarations_do_not_add_up_to_a_rescue(start_cluster):
+    """The gateways are there so that most nodes run, without which no declaration is let in."""
+    cluster = start_cluster(gateways=2, partitions=4, limits={"catalog_change_deadline": "6s"})
+    cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    cluster.stop(1)
+    write(cluster, 2)
+    cluster.kill(2, 3)
+    cluster.start(1)
+    with ThreadPoolExecutor() as pool:
+        answers = list(pool.map(lambda node: cluster.request("POST", f"/v1/nodes/{node}/lost", node=1), [2, 3]))
+    assert [answer.status // 100 for answer in answers] == [5, 5]
+    cluster.start(2)
+    cluster.start(3)
+    assert_holds(cluster, {1, 2})
+    cluster.await_healthy()
+
+
+def test_a_declaration_is_refused_whole_if_it_names_a_node_that_runs_or_is_unknown(start_cluster):
+    cluster = start_cluster(partitions=1)
+    cluster.kill(3)
+    assert "node 2 is running on its disk" in cluster.cli("declare-lost", 3, 2, "--yes", check=False).stderr
+    for others, status in (([9], 404), (["2"], 400), (2, 400)):
+        assert cluster.retrying("POST", "/v1/nodes/3/lost", {"with": others}, node=1).status == status
+    assert "dead" not in {node["state"] for node in cluster.status()["nodes"]}
+
+
+def command_of(cluster, node):
+    return Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[:-1]
+
+
+def test_a_lost_node_is_not_awaited_as_a_seed_under_another_name(start_cluster, boot_memory):
+    cluster = start_cluster(nodes=2, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    first, second = (node["address"] for node in cluster.status()["nodes"])
+    commands = [command_of(cluster, node) for node in (1, 2)]
+    cluster.stop(2)
+    alias = second.replace("127.0.0.1", "localhost")
+    with subprocess.Popen([*commands[1], f"--advertise={alias}"], stderr=subprocess.DEVNULL) as node:
+        try:
+            eventually(lambda: [one["address"] for one in cluster.status()["nodes"]] == [first, alias], "the new name")
+        finally:
+            node.kill()
+    cluster.kill(1)
+    shutil.rmtree(boot_memory)
+    cluster.start(1)
+    cluster.cli("declare-lost", 2, "--yes")
+    assert_holds(cluster, {1})
 
 
 def first_rows_served(cluster):
@@ -137,7 +182,7 @@ def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boo
 def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, partitions=1)
     cluster.create_table("t", SCHEMA)
-    first_command = Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0")[:-1]
+    first_command = command_of(cluster, 1)
     cluster.stop(1)
     shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
     cluster.start(1)
@@ -153,3 +198,78 @@ def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(s
         finally:
             node.kill()
     assert rows != []
+
+
+@pytest.mark.xfail(reason="an only voter has no peer to tell it of the copy", raises=AssertionError, strict=True)
+def test_the_folder_of_an_only_node_is_not_served_after_its_copy_ran_elsewhere(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    cluster.stop(1)
+    cluster.data_dir(1).rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", cluster.data_dir(1))
+    with monkeypatch.context() as elsewhere:
+        elsewhere.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "other-machine"))
+        cluster.start(1)
+        write(cluster, 1)
+        cluster.stop(1)
+    cluster.wipe(1)
+    (tmp_path / "original").rename(cluster.data_dir(1))
+    cluster.start(1)
+    assert first_rows_served(cluster) != []
+
+
+@pytest.mark.xfail(reason="the survivor judges by the voters in its own log", raises=AssertionError, strict=False)
+def test_the_last_disk_goes_on_though_it_missed_a_move(start_cluster):
+    cluster = start_cluster(partitions=1)
+    cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    cluster.up(nodes=4)
+    cluster.await_healthy()
+    survivor, drained, lost = sorted(cluster.status()["catalog"]["replicas"])
+    (newcomer,) = set(cluster.ids) - {survivor, drained, lost}
+    cluster.stop(survivor)
+    cluster.cli("drain", drained, "--no-wait")
+    moved = {survivor, lost, newcomer}
+    eventually(lambda: set(cluster.status()["catalog"]["replicas"]) == moved, "the catalog to move")
+    time.sleep(2)  # Nothing shows when the drained node has heard that it is no voter.
+    cluster.kill(lost, newcomer)
+    cluster.start(survivor)
+    assert cluster.cli("declare-lost", lost, newcomer, "--yes", check=False).returncode == 0
+
+
+def fate_of_first_replica(cluster):
+    status = cluster.retrying("GET", "/v1/cluster", node=2).ok()
+    if any("set aside" in one["what"] and "partition" in one["what"] for one in status["problems"]):
+        return "set aside"
+    partition = status["partitions"][0]
+    return "merged" if len(partition["replicas"]) == len(partition["sound"]) == 3 and not partition["lagging"] else None
+
+
+@pytest.mark.xfail(reason="the leader's log no longer shows where the two parted", raises=AssertionError, strict=False)
+def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, partitions=1, limits={"log_keep_bytes": "256KiB", "log_segment_bytes": "64KiB"})
+    cluster.create_table("t", SCHEMA)
+    first_command = command_of(cluster, 1)
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
+    cluster.start(1)
+    cluster.up(nodes=3)
+    await_three_replicas(cluster)
+    for _ in range(3):  # So that the copy's terms are lower than the leader's.
+        cluster.down()
+        cluster.up()
+        write(cluster, 0)
+    for batch in range(20):
+        cluster.insert("t", [{"account": 1, "id": 10_000 * batch + number} for number in range(10_000)])
+
+    cluster.down()
+    put_in_place(cluster, 1, tmp_path / "copy")
+    with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
+        try:
+            eventually(lambda: first_rows_served(cluster) is not None, "the copy to serve")
+            cluster.retrying("POST", "/v1/tables/t/rows", [{"account": 0, "id": 100}], node=1).ok()
+        finally:
+            node.terminate()
+    for node_id in (2, 3, 1):
+        cluster.start(node_id)
+    assert eventually(lambda: fate_of_first_replica(cluster), "node 1 to meet the leader") == "set aside"

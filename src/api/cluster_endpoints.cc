@@ -147,7 +147,17 @@ Result<> drain_node(ApiParts& parts, Exchange& exchange) {
 
 Result<> lose_node(ApiParts& parts, Exchange& exchange) {
   const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
-  return change_catalog(parts, exchange, DeclareLost{node});
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  origin.given_up = exchange.request.given_up;
+  if (!exchange.request.body.empty()) {
+    const Json others = TH_TRY(parse_object(exchange.request.body, {"with"})).value("with", Json::array());
+    if (!others.is_array()) return fail(Code::bad_request, "bad_field", "with must be a list of nodes' ids");
+    std::set<NodeId> distinct;
+    for (const Json& other : others) distinct.emplace(TH_TRY(count_field({{"each of with", other}}, "each of with")));
+    origin.lost_with.assign(distinct.begin(), distinct.end());
+  }
+  parts.cluster.change(DeclareLost{node}, exchange.answer<Unheard>(render_unheard), std::move(origin));
+  return {};
 }
 
 }  // namespace th

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <variant>
 
 #include "catalog/catalog.h"
@@ -97,6 +99,9 @@ struct ChangeOrigin {
   std::optional<ChangeKey> key;
   std::optional<Author> author;
   std::optional<Instant> arrived;  // On this node's clock. The deadline counts from then.
+  // For DeclareLost: the other nodes that the same command declares lost, and whether its client has hung up.
+  std::vector<NodeId> lost_with;
+  std::shared_ptr<const std::atomic<bool>> given_up;
 };
 
 // The nodes that may not know of an acknowledged change yet.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kPollGap = 20ms;
 constexpr Duration kAnnounceGap = 200ms;
+constexpr Duration kLossGap = 200ms;
 constexpr Duration kLeastFloorTime = 1s;
 
 const std::string* table_of(const CatalogChange& change) {
@@ -53,13 +54,21 @@ std::uint64_t narrowed_at(const Catalog& catalog, const CatalogChange& change, c
   return first != nullptr ? std::min(first->version, latest) : latest;
 }
 
+Incarnation running_on(NodeId node, const Sweeper::Beats& beats) {
+  const auto beat = std::ranges::find(beats, node, [](const Beat& one) { return one.member.node; });
+  return beat != beats.end() ? beat->member.incarnation : Incarnation();
+}
+
 }  // namespace
 
-void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done) {
-  proposer.submit({{kCatalogGroup, encode(command)}}, deadline,
-                  [done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
-                    done([&]() -> Result<> { return TH_TRY(decode<Result<>>(TH_TRY(outcomes[0]))); }());
-                  });
+void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done,
+                    std::shared_ptr<const std::atomic<bool>> given_up) {
+  proposer.submit(
+      {{kCatalogGroup, encode(command)}}, deadline,
+      [done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
+        done([&]() -> Result<> { return TH_TRY(decode<Result<>>(TH_TRY(outcomes[0]))); }());
+      },
+      std::move(given_up));
 }
 
 Changer::Changer(Context context, Proposer& proposer, Refresher& refresher, Sweeper& sweeper, const Lease& lease)
@@ -76,9 +85,12 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
     return commit(std::move(job));
   const NodeId node = declared->node;
   declared->on_record = context_.catalog->find(node)->incarnation;
-  sweeper_.sweep({}, {node}, [this, job = std::move(job)](const Sweeper::Beats& beats) mutable {
-    std::get<DeclareLost>(job->change).running = beats.empty() ? Incarnation() : beats.front().member.incarnation;
-    spread_loss(std::move(job));
+  std::vector<NodeId> named = job->origin.lost_with;
+  std::erase_if(named, [&](NodeId id) { return id == node || context_.catalog->find(id) == nullptr; });
+  named.push_back(node);
+  sweeper_.sweep({}, named, [this, node, job = std::move(job)](const Sweeper::Beats& beats) mutable {
+    std::get<DeclareLost>(job->change).running = running_on(node, beats);
+    spread_loss(std::move(job), beats);
   });
 }
 
@@ -95,16 +107,31 @@ void Changer::check_clocks(JobPtr job) {
 }
 
 // The catalog's own replicas may be waiting for the lost node, so the word cannot wait to be committed.
-void Changer::spread_loss(JobPtr job) {
+void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
   const Catalog& catalog = *context_.catalog;
   const auto& declared = std::get<DeclareLost>(job->change);
   if (time_left(*job) == 0ms || catalog.find(declared.node)->incarnation != declared.on_record)
     return commit(std::move(job));
-  const auto lost = lost_members(catalog, declared);
+  auto lost = lost_members(catalog, declared);
   // Under a key the catalog must remember the refusal, or a late repeat could find the node stopped.
   if (!lost) return job->origin.key ? commit(std::move(job)) : job->done(std::unexpected(lost.error()));
+  for (const NodeId other : job->origin.lost_with) {
+    const auto more = lost_members(catalog, {.node = other, .running = running_on(other, beats)});
+    if (!more) return job->done(std::unexpected(more.error()));
+    if (other != declared.node) lost->insert(lost->end(), more->begin(), more->end());
+  }
+  job->repeater.emplace(context_.env.loop);
+  repeat_loss(*job, *lost);
   sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
                  [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
+}
+
+void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
+  job.repeater->start(kLossGap, [this, &job, lost = std::move(lost)] {
+    if (time_left(job) == 0ms || (job.origin.given_up && *job.origin.given_up)) return;
+    sweeper_.sweep({.lost = lost}, context_.catalog->current_nodes(), [](const Sweeper::Beats& /*beats*/) {});
+    repeat_loss(job, lost);
+  });
 }
 
 void Changer::commit(JobPtr job) {
@@ -116,8 +143,10 @@ void Changer::commit(JobPtr job) {
                               .guarded = true,
                               .intent = job->intent};
   const Instant deadline = job->deadline;
-  submit_command(proposer_, request, deadline, [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
+  auto given_up = job->origin.given_up;
+  auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
+    if (job->repeater && (outcome || outcome.error().reason != "forming")) job->repeater->cancel();
     if (!outcome && outcome.error().reason == kAnnounced) {
       job->intent = id;
       return announce(std::move(job));
@@ -130,7 +159,8 @@ void Changer::commit(JobPtr job) {
     if (outcome.error().reason != "forming" || time_left(*job) == 0ms)
       return job->done(std::unexpected(outcome.error()));
     context_.env.loop.start_timer(kPollGap, [this, job = std::move(job)]() mutable { commit(std::move(job)); });
-  });
+  };
+  submit_command(proposer_, request, deadline, std::move(go_on), std::move(given_up));
 }
 
 // A node that has not heard may still take writes or coordinate calls, so the partitions or the result groups must

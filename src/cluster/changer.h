@@ -25,13 +25,15 @@ class Changer {
     Done<Unheard> done;
     Result<> outcome;
     std::uint64_t intent = 0;
+    std::optional<Timer> repeater;  // Of a declaration of loss, which stands only while the job lasts.
 
     void end(Unheard unheard) { outcome ? done(std::move(unheard)) : done(std::unexpected(outcome.error())); }
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void check_clocks(JobPtr job);
-  void spread_loss(JobPtr job);
+  void spread_loss(JobPtr job, const Sweeper::Beats& beats);
+  void repeat_loss(Job& job, std::vector<Member> lost);
   void commit(JobPtr job);
   void announce(JobPtr job);
   void await_effect(JobPtr job);
@@ -48,6 +50,7 @@ class Changer {
 };
 
 // Commits one command to the catalog's group, and gives its outcome.
-void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done);
+void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done,
+                    std::shared_ptr<const std::atomic<bool>> given_up = {});
 
 }  // namespace th::cluster

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/contains.h"
 #include "base/log.h"
 
 namespace th::cluster {
@@ -36,6 +37,7 @@ void Inquirer::tick() {
   for (const std::string& seed : seeds_) {
     if (!has_answered(seed)) ask_seed(seed);
   }
+  resolve_the_gone();
   const auto& nodes = context_.catalog->nodes;
   for (std::size_t count = 0; count < std::min(kAskedAtOnce, nodes.size()); ++count) {
     const auto next = nodes.upper_bound(last_asked_ ? last_asked_ : context_.env.self);
@@ -66,6 +68,19 @@ void Inquirer::ask_seed(const std::string& name) {
   });
 }
 
+// A seed may spell the address of a node that will never answer otherwise than the catalog does.
+void Inquirer::resolve_the_gone() {
+  for (const auto& [id, node] : context_.catalog->nodes) {
+    const std::string& name = node.profile.address;
+    if (id == context_.env.self || matters(id) || addresses_.contains(name) || !resolving_.insert(name).second)
+      continue;
+    context_.env.network.resolve(name, [this, name](std::vector<std::string> addresses) {
+      resolving_.erase(name);
+      if (!addresses.empty()) addresses_[name] = std::move(addresses);
+    });
+  }
+}
+
 void Inquirer::ask(NodeId node) {
   if (node == context_.env.self) return review();
   if (heard_ || answered_.contains(node) || !asking_.insert(node).second) return;
@@ -89,7 +104,10 @@ bool Inquirer::has_answered(const std::string& seed) const {
     const auto found = nodes_.find(address);
     if (found != nodes_.end()) return found->second == context_.env.self || answered_.contains(found->second);
     return std::ranges::any_of(context_.catalog->nodes, [&](const auto& node) {
-      return node.second.profile.address == address && (!matters(node.first) || answered_.contains(node.first));
+      const std::string& name = node.second.profile.address;
+      const auto resolved = addresses_.find(name);
+      const bool is_there = name == address || (resolved != addresses_.end() && contains(resolved->second, address));
+      return is_there && (!matters(node.first) || answered_.contains(node.first));
     });
   };
   const auto resolved = addresses_.find(seed);
@@ -99,10 +117,15 @@ bool Inquirer::has_answered(const std::string& seed) const {
 
 bool Inquirer::has_heard_enough() const {
   const Catalog& catalog = *context_.catalog;
-  if (context_.catalog.formed() && informants_.size() >= catalog.replicas / 2) return true;
-  return std::ranges::all_of(seeds_, [&](const std::string& seed) { return has_answered(seed); }) &&
-         std::ranges::all_of(catalog.nodes,
-                             [&](const auto& node) { return !matters(node.first) || answered_.contains(node.first); });
+  const bool seeds_answered = std::ranges::all_of(seeds_, [&](const std::string& seed) { return has_answered(seed); });
+  if (context_.catalog.formed() && informants_.size() >= catalog.replicas / 2) {
+    // An informant has forgotten nothing, but may have slept while such a group grew.
+    const auto is_small = [&](const auto& nodes) { return nodes.size() <= catalog.replicas / 2; };
+    return seeds_answered || std::ranges::none_of(catalog.placement, is_small);
+  }
+  return seeds_answered && std::ranges::all_of(catalog.nodes, [&](const auto& node) {
+           return !matters(node.first) || answered_.contains(node.first);
+         });
 }
 
 void Inquirer::review() {

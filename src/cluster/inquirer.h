@@ -11,7 +11,8 @@ namespace th::cluster {
 //
 // After a start, this node's copy of the catalog may be as old as its replicas. So the copy counts as heard only once
 // it has been merged with those of so many other nodes that not all can be on old disks, or of every seed and known
-// node. It asks for plain copies: after a reboot of all nodes, the catalog has no leader until this is done.
+// node. If it shows a group so small that all its disks may be old, every seed must answer in any case.
+// It asks for plain copies: after a reboot of all nodes, the catalog has no leader until this is done.
 class Inquirer {
  public:
   Inquirer(Context context, const ClusterOptions& options);
@@ -19,6 +20,7 @@ class Inquirer {
  private:
   void tick();
   void ask_seed(const std::string& name);
+  void resolve_the_gone();
   void ask(NodeId node);
   bool matters(NodeId node) const;
   bool has_answered(const std::string& seed) const;
@@ -28,7 +30,7 @@ class Inquirer {
 
   Context context_;
   std::vector<std::string> seeds_;
-  std::map<std::string, std::vector<std::string>> addresses_;  // Of the seeds that have been resolved.
+  std::map<std::string, std::vector<std::string>> addresses_;  // Of the seeds, and of nodes that are gone.
   std::map<std::string, NodeId> nodes_;                        // At those addresses.
   std::set<std::string> resolving_;
   std::set<std::string> identifying_;

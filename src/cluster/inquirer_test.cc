@@ -31,6 +31,33 @@ TEST(OldCopies, FromASmallerClusterWaitForTheSeeds) {
   }
 }
 
+TEST(OldCopies, FromASmallerClusterDoNotTrustAGatewayThatSleptSince) {
+  TestBed bed;
+  bed.gateways = {4};
+  bed.seeds = {1};
+  for (const std::uint32_t id : {1U, 4U}) bed.boot(id);
+  ASSERT_TRUE(bed.form(1, {2, kPartitions, 3}));
+  ASSERT_TRUE(bed.settle());
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  bed.host(4).power_loss();
+  bed.seeds = {1, 2, 3};
+  bed.boot(2, 3);
+  // The result groups need the gateway, so they cannot move yet.
+  const auto has_grown = [&](GroupId group) {
+    return kind_of(group) == GroupKind::results || bed.replicas(1).status(group)->members.voters.size() == 3;
+  };
+  ASSERT_TRUE(bed.eventually([&] { return std::ranges::all_of(bed.replicas(1).groups(), has_grown); }));
+  ASSERT_TRUE(bed.write_everywhere(1, "one"));
+
+  for (const std::uint32_t id : bed.running()) bed.host(id).power_loss();
+  bed.host(1).disk().restore(copy);
+  for (const std::uint32_t id : {1U, 4U}) bed.boot(id);
+  EXPECT_FALSE(bed.eventually([&] { return bed.leader_of(kCatalogGroup) != 0; }, 30s));
+  bed.boot(2, 3);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("one"), 3 * kPartitions);
+}
+
 TEST(OldCopies, WaitForTheSuccessorsOfDisksThatWereDeclaredLost) {
   TestBed bed;
   bed.gateways = {4};

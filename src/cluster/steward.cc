@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kBulletinSlack = 2s;  // A sweep can take this long.
 constexpr Duration kDeclarationLasts = 1min;
+constexpr Duration kOpenDeclarationLasts = 1s;  // Changer repeats it while the request is open.
 constexpr Duration kHandoverStall = 500ms;
 constexpr Duration kHandoverPoll = 10ms;
 // One pause is a failure, for elections to deal with. Only lag that goes on makes a node slow.
@@ -71,6 +72,7 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
 Beat Steward::hear(const News& news) {
   Loop& loop = context_.env.loop;
   for (const Member& member : news.lost) declared_lost_[member] = loop.now();
+  if (!news.lost.empty()) declarations_[news.lost] = loop.now();
   update_lost();
   Beat beat{.member = context_.replicas.self(),
             .version = context_.catalog->version,
@@ -145,6 +147,7 @@ void Steward::follow_rebuild() {
 
 void Steward::tick() {
   follow_rebuild();
+  update_lost();
   update_willing();
   heat_keeper_.rewarm();
   reclaimer_.tick(willing_);
@@ -188,7 +191,14 @@ void Steward::update_lost() {
     return contains(lost, declared.first) || context_.env.loop.now() - declared.second > kDeclarationLasts;
   });
   for (const auto& [member, at] : declared_lost_) lost.push_back(member);
-  if (lost != lost_) context_.replicas.set_lost(lost_ = lost);
+  context_.replicas.set_lost(std::move(lost));
+
+  // Two requests never add up to a rescue: one of them may be a mistake that its sender takes to have failed.
+  std::erase_if(declarations_,
+                [&](const auto& open) { return context_.env.loop.now() - open.second > kOpenDeclarationLasts; });
+  const auto widest = std::ranges::max_element(declarations_, {}, [](const auto& open) { return open.first.size(); });
+  context_.replicas.set_given_up(context_.catalog->lost,
+                                 widest != declarations_.end() ? widest->first : std::vector<Member>());
 }
 
 // An old disk can bring back a replica whose fellows have all left the cluster since, so that none can say it has

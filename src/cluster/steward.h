@@ -57,7 +57,8 @@ class Steward {
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
-  std::vector<Member> lost_;
+  // What each open request declares lost, and when it last said so.
+  std::map<std::vector<Member>, Instant> declarations_;
 
   // A node that starts on an empty disk leads nothing while it is copying the groups that it had before.
   enum class Disk : std::uint8_t { empty, rebuilding, whole };

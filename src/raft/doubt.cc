@@ -70,8 +70,8 @@ std::set<Member> Doubt::needed(const Roster& roster) const {
   }
   // No earlier or later disk of this node can answer while this one runs, but only a named one can hold a promise.
   std::erase_if(members, [&](Member member) {
-    return member == self_ || roster.is_lost(member) ||
-           (member.node == self_.node && !named_members().contains(member));
+    const bool gone = reach_ == Reach::everyone ? roster.is_given_up(member) : roster.is_lost(member);
+    return member == self_ || gone || (member.node == self_.node && !named_members().contains(member));
   });
   return members;
 }

@@ -38,11 +38,11 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
-// Whether this replica is a voter, and so many others are declared lost that no quorum is left. One that the catalog
+// Whether this replica is a voter, and so many others are given up that no quorum is left. One that the catalog
 // does not name has slept through its removal, and its rows may be of any age.
 bool Raft::stranded() const {
   if (!roster_.holders.empty() && !contains(roster_.holders, self_)) return false;
-  const auto survives = [&](Member voter) { return !roster_.is_lost(voter); };
+  const auto survives = [&](Member voter) { return !roster_.is_given_up(voter); };
   return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives);
 }
 
@@ -51,7 +51,7 @@ bool Raft::count(std::vector<Member>& votes, Member from) const {
   const auto voted = [&](Member voter) { return std::ranges::count(votes, voter) != 0; };
   if (members().has_voter(from) && !voted(from)) votes.push_back(from);
   if (!voted(self_)) return false;
-  const auto voted_or_lost = [&](Member voter) { return voted(voter) || roster_.is_lost(voter); };
+  const auto voted_or_lost = [&](Member voter) { return voted(voter) || roster_.is_given_up(voter); };
   return members().is_quorum(voted) || (may_rescue_ && std::ranges::all_of(members().voters, voted_or_lost));
 }
 
@@ -146,7 +146,8 @@ void Raft::take_office() {
   } else {
     TH_PROBE("raft.rescued");
     Membership survivors;
-    for (const Member voter : members().voters) (roster_.is_lost(voter) ? ousted_ : survivors.voters).push_back(voter);
+    for (const Member voter : members().voters)
+      (roster_.is_given_up(voter) ? ousted_ : survivors.voters).push_back(voter);
     append(Entry::of(state_.term, true, encode(survivors)));
     match_followers_to_members();
   }
@@ -168,7 +169,7 @@ void Raft::begin_doubt() {
 }
 
 void Raft::set_roster(Roster roster) {
-  if (roster.lost != roster_.lost) {
+  if (roster.lost != roster_.lost || roster.given_up != roster_.given_up) {
     may_rescue_ = false;
     if (!state_.in_doubt) doubt_.reset();
   }

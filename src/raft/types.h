@@ -85,9 +85,11 @@ struct Roster {
   bool heard = true;             // The rest does not come from this node's disk alone.
   std::vector<Member> holders;   // Where the catalog places the group.
   std::vector<Member> everyone;  // All the nodes that might hold it.
-  std::vector<Member> lost;      // Gone for good, on the operator's word.
+  std::vector<Member> lost;      // Gone for good, on the operator's word. No doubt waits for them.
+  std::vector<Member> given_up;  // Those of them without which the group may go on, though no quorum is left.
 
   bool is_lost(Member member) const { return std::ranges::count(lost, member) != 0; }
+  bool is_given_up(Member member) const { return std::ranges::count(given_up, member) != 0; }
 };
 
 }  // namespace raft

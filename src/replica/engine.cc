@@ -66,7 +66,8 @@ raft::Roster Replicas::Parts::roster_of(GroupId group) {
   return {.heard = directory.heard,
           .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
           .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
-          .lost = lost};
+          .lost = lost,
+          .given_up = forfeits.of(group)};
 }
 
 void Replicas::Parts::hand_out_rosters() {
@@ -79,6 +80,8 @@ void Replicas::Parts::hand_out_rosters() {
 }
 
 bool Replicas::Parts::admit(Member from, Generation generation) {
+  forfeits.hear(from, env.loop.now());
+  if (forfeits.take_change()) hand_out_rosters();
   const Generation known = store.generation(from);
   if (generation > known) learn(from, generation);
   if (generation < known) bus.send(from.node, Outdated{from.incarnation, known});
@@ -251,6 +254,8 @@ void Replicas::Parts::announce_condition() {
 }
 
 void Replicas::Parts::tick() {
+  forfeits.tick(env.loop.now(), env.limits.heartbeat_interval);
+  if (forfeits.take_change()) hand_out_rosters();
   const Instant now = env.loop.now();
   // A node that was paused or starved must not blame its peers for the silence.
   const Duration lateness = now - tick_at;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/fences.h"
+#include "replica/forfeits.h"
 #include "replica/shipper.h"
 #include "replica/snapshot_fetcher.h"
 #include "replica/snapshot_server.h"
@@ -39,6 +40,7 @@ struct Replicas::Parts {
 
   bool willing = true;
   std::vector<Member> lost;
+  replica::Forfeits forfeits;
   Directory directory;
   std::deque<Fn<void(GroupId, LeaderHint)>> listeners;
 

@@ -223,7 +223,10 @@ class FaultyRun {
     world_.run_for(4s);
     mend_network();
     for (const NodeId node : all_) mend(node);
-    for (const NodeId node : all_) nodes_[node].set_lost(lost_);
+    for (const NodeId node : all_) {
+      nodes_[node].set_lost(lost_);
+      nodes_[node].set_given_up(lost_, {});
+    }
   }
 
   void check_recovery(GroupId group) {

@@ -164,6 +164,11 @@ void Replicas::set_lost(std::vector<Member> lost) {
   parts_->hand_out_rosters();
 }
 
+void Replicas::set_given_up(std::vector<Member> recorded, std::vector<Member> named) {
+  parts_->forfeits.set_word(std::move(recorded), std::move(named), parts_->env.loop.now());
+  if (parts_->forfeits.take_change()) parts_->hand_out_rosters();
+}
+
 bool Replicas::is_lost(Member member) const { return std::ranges::count(parts_->lost, member) != 0; }
 
 void Replicas::set_directory(Directory directory) {

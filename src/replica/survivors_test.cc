@@ -13,7 +13,10 @@ class Survivors : public testing::Test {
   GroupStatus status(NodeId node) { return nodes[node].status(kGroup).value_or(GroupStatus()); }
 
   void declare_lost(const std::vector<NodeId>& lost, const std::vector<NodeId>& told) {
-    for (const NodeId node : told) nodes[node].set_lost(nodes.members(lost));
+    for (const NodeId node : told) {
+      nodes[node].set_lost(nodes.members(lost));
+      nodes[node].set_given_up(nodes.members(lost), {});
+    }
   }
 
   Nodes nodes;
@@ -84,6 +87,23 @@ TEST_F(Survivors, ShutOutLostDisksThatReturn) {
     EXPECT_EQ(host(node).halted()->reason, kWrongFolder);
   }
   EXPECT_TRUE(nodes.serves("one"));
+}
+
+TEST_F(Survivors, DoNotGoOnPastAMemberThatTheyHear) {
+  nodes.found(kGroup, {A, B, C});
+  ASSERT_TRUE(nodes.write("one"));
+  host(A).crash();
+  ASSERT_TRUE(nodes.write("two"));
+  for (const NodeId node : {B, C}) host(node).power_loss();
+  nodes.boot(B);
+  // It waits for a disk that it has not been told is lost, so it neither votes nor stands.
+  nodes.roll_back(B, host(B).disk().copy());
+  nodes.boot(A);
+  declare_lost({B, C}, {A});
+  world.run_for(30s);
+  ASSERT_FALSE(host(B).halted());
+  declare_lost({C}, {B});
+  EXPECT_TRUE(nodes.serves("two"));
 }
 
 // A has slept through a move, and all whom it remembers have been lost since.
