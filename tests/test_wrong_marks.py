@@ -89,3 +89,14 @@ def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
     start_cluster: StartCluster, wasm: Path
 ) -> None:
     assert answers(serve(start_cluster, wasm, DISPUTED), "disputed-mixed") == {1}
+
+
+def test_proof_outlives_a_restore(start_cluster: StartCluster, wasm: Path, tmp_path: Path) -> None:
+    cluster = serve(start_cluster, wasm, DISPUTED)
+    assert answers(cluster, "disputed-once") == {1}
+    eventually(lambda: "on nodes 1, 2, 3" in demotions(cluster), "every node to know")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.down()
+    restored = start_cluster(partitions=3, limits=LIMITS)
+    restored.cli("restore", tmp_path / "backup")
+    eventually(lambda: "on nodes 1, 2, 3" in demotions(restored), "the proof to be named before any call")
