@@ -14,6 +14,9 @@ constexpr std::uint64_t kSmallBodyBytes = 16_KiB;
 constexpr std::uint64_t kSmallAnswerBytes = 64_KiB;
 // Bytes that seem to have waited for less may have come just now, to a loop that was idle. The kernel knows.
 constexpr Duration kLeastWait = 2 * EventLoop::kLongestWait + 50ms;
+constexpr Duration kSoundingGap = 20ms;
+// Every response begins so.
+constexpr std::string_view kSounding = "HTTP/";
 
 }  // namespace
 
@@ -43,6 +46,11 @@ void HttpConnection::await_request() {
 std::size_t HttpConnection::on_input(std::string_view bytes) {
   if (state_ == State::lingering) return bytes.size();
   if (state_ == State::waiting || state_ == State::writing) {
+    // Holding an extra line end would hide a hang-up.
+    if (given_up_ && bytes.find_first_not_of("\r\n") == std::string_view::npos) {
+      input_held_ = false;
+      return bytes.size();
+    }
     input_held_ = true;
     stream_->set_reading(false);
     return 0;
@@ -152,7 +160,24 @@ void HttpConnection::on_end(const Error& cause) {
   input_ended_ = true;
   // A client may close its side as soon as it has sent its request. One that does so later has stopped waiting.
   if (given_up_ && (cause.reason != "closed" || home_.loop.now() - read_at_ > kLeastWait)) *given_up_ = true;
-  if (cause.reason != "closed" || (state_ != State::waiting && state_ != State::writing)) close();
+  if (cause.reason != "closed" || (state_ != State::waiting && state_ != State::writing)) return close();
+  if (given_up_ && !*given_up_) sound();
+}
+
+// A client that has gone and one that has closed only its side look alike until they are sent something, which the
+// first answers with a reset. So the start of the response goes ahead.
+void HttpConnection::sound() {
+  timer_.start(kSoundingGap, [this] {
+    pollfd probe{.fd = stream_->socket()};
+    if (poll(&probe, 1, 0) > 0) {
+      *given_up_ = true;
+      return close();
+    }
+    sound();
+    if (std::exchange(sounded_, true)) return;
+    stream_->write(Bytes(kSounding));
+    stream_->flush();
+  });
 }
 
 // ---- Answering
@@ -174,6 +199,7 @@ void HttpConnection::dispatch() {
   HttpRequest request = std::move(parser_->request());
   request.arrived = std::min(read_at_ - waited_, home_.loop.now() - since_last_input(stream_->socket()));
   request.given_up = given_up_ = std::make_shared<std::atomic<bool>>();
+  if (input_ended_) sound();
   parser_.reset();
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
@@ -207,10 +233,12 @@ void HttpConnection::respond(HttpResponse response) {
   if (!reserve_answer(response.body.size()))
     response = transport_refusal({Code::unavailable, "overloaded", "this node has too many large answers to send"});
   given_up_.reset();
+  timer_.cancel();
   parser_.reset();
   body_share_.release();
   state_ = State::writing;
   Bytes head = response_head(response, keep_alive_);
+  if (std::exchange(sounded_, false)) head.erase(0, kSounding.size());
   if (head_only_ || !status_has_body(response.status)) response.body.clear();
   if (response.body.size() <= kSmallBodyBytes) head += std::exchange(response.body, {});  // One TLS record.
   stream_->write(std::move(head));

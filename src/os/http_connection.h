@@ -51,6 +51,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   void screen();
   void screened(Screened verdict);
   bool abandoned() const;
+  void sound();
   void dispatch();
   void refuse(const Error& error);
   bool reserve_answer(std::uint64_t size_bytes);
@@ -80,6 +81,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   bool screened_ = false;
   std::uint64_t most_body_bytes_ = 0;
   std::shared_ptr<std::atomic<bool>> given_up_;  // While the handler has it.
+  bool sounded_ = false;                         // The start of the response has been sent.
   bool head_only_ = false;
   bool keep_alive_ = false;
   std::uint64_t response_bytes_ = 0;
