@@ -292,3 +292,19 @@ def test_a_file_that_lost_a_race_is_refused_when_it_is_sent_again(cluster):
         with ThreadPoolExecutor(2) as pool:
             answers = list(pool.map(functools.partial(post, cluster, table), (TILL_A, TILL_B)))
         assert post(cluster, table, TILL_B if answers[0].status == 200 else TILL_A).status == 409
+
+
+def test_a_deletion_does_not_send_the_whole_file_to_every_partition(start_cluster):
+    cluster, rows = start_cluster(partitions=120), 50_000
+    columns = [{"name": name, "type": "int64"} for name in ("k", "_row", "_digest")]
+    table = create(cluster, {"columns": columns, "partition_by": "_digest", "primary_key": ["_digest", "_row"]})
+    text = "k\n" + "1\n" * rows
+    post(cluster, table, text).ok()
+    post(cluster, table, "k\n" + "1\n" * 30_000 + "2\n", "?skipped_lines=0").ok()  # As an earlier release stored it.
+
+    def sent():
+        return sum(cluster.metric("peer_sent_bytes_total", node) for node in cluster.ids)
+
+    before = sent()
+    assert delete(cluster, table, text).ok() == {"deleted": 20_000, "shared": 30_000}
+    assert sent() - before < 300 * rows  # Eight bytes to each partition on another node would be 640 a row.

@@ -8,9 +8,9 @@
 
 **Cause** A deletion looked for forks only among its first 8,192 rows.
 
-**Fix** It looks at all of them, from the end, in rounds of 65,536. So does the file that comes second of two simultaneous ones.
+**Fix** It looks at all of them, from the end, in rounds. So does the file that comes second of two simultaneous ones.
 
 **Test** `tests/test_sources.py`, `test_a_deletion_keeps_another_files_rows_however_late_they_part`
 
-**Cost** Every partition is sent 8 bytes for each row of the file. Deleting 2 million rows from 96 partitions took 8.4 s, in one run on a
+**Cost** Every partition was sent 8 bytes for each row of the file, [until that was mended](large-deletion-never-ends.md). Deleting 2 million rows from 96 partitions took 8.4 s, in one run on a
 loaded machine. With 24 bytes a row and smaller rounds it took 18.9 s. The time before the fix was not measured.

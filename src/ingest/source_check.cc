@@ -9,8 +9,10 @@ namespace th {
 namespace {
 
 constexpr unsigned kAskedAtOnce = 8;
-// Every partition is sent the places, so this bounds a message. Each round scans only the rows with those numbers.
-constexpr std::size_t kPlacesInARound = 65536;
+// This bounds a message. Each round scans only the rows with those numbers.
+constexpr std::size_t kPlacesInARound = 524288;
+// Beyond this, a partition is sent only the places at which it has rows.
+constexpr std::size_t kPlacesSentToAll = 1024;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
@@ -35,6 +37,16 @@ std::vector<PlaceRun> runs_of(std::span<const Link> places) {
   return runs;
 }
 
+std::vector<Link> places_at(std::span<const Link> places, std::span<const std::uint64_t> numbers) {
+  std::vector<Link> chosen;
+  auto next = places.begin();
+  for (const std::uint64_t number : numbers) {
+    next = std::ranges::lower_bound(next, places.end(), number, {}, &Link::row);
+    if (next != places.end() && next->row == number) chosen.push_back(*next);
+  }
+  return chosen;
+}
+
 Result<Numbered> find(const PartitionVersion& version, const FindNumbered& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
@@ -43,8 +55,24 @@ Result<Numbered> find(const PartitionVersion& version, const FindNumbered& reque
   ScanSpec spec{.table = request.table,
                 .filters = {{row_column, abi::Compare::ge, std::vector{request.first_row}},
                             {row_column, abi::Compare::le, std::vector{request.last_row}}}};
-  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
   Numbered found{leader, true};
+  if (request.places.empty() && request.sought.digests.empty()) {
+    spec.columns = {row_column};
+    const auto first = static_cast<std::uint64_t>(request.first_row);
+    std::vector<bool> held(static_cast<std::uint64_t>(request.last_row) - first + 1);
+    TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
+      const std::uint64_t number = as_count(row[0]);
+      const std::uint64_t at = number - first;
+      if (at < held.size() && !held[at]) {
+        held[at] = true;
+        found.numbers.push_back(number);
+      }
+      return true;
+    }));
+    std::ranges::sort(found.numbers);
+    return found;
+  }
+  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
   if (request.places.empty()) {
     TH_TRY(check_values(*schema.find(schema.partition_by), request.sought.keys));
     TH_TRY(visit_stored_rows(version, spec, &request.sought.keys, [&](std::span<const Value> row) {
@@ -81,6 +109,7 @@ struct SourceCheck::Round {
   Fn<std::optional<FindNumbered>()> next;
   Instant deadline;
   Done<Numbered> done;
+  std::vector<Link> places;
   Result<Numbered> joined;
   unsigned askers = kAskedAtOnce;
 };
@@ -121,7 +150,8 @@ void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vecto
   // Only the last fork counts.
   const std::size_t earlier = places.size() - std::min(places.size(), kPlacesInARound);
   FindNumbered request = spanning(table, places[earlier].row, places.back().row);
-  request.places = runs_of(std::span(places).subspan(earlier));
+  std::vector<Link> latest(places.begin() + static_cast<std::ptrdiff_t>(earlier), places.end());
+  if (latest.size() <= kPlacesSentToAll) request.places = runs_of(latest);
   places.resize(earlier);
   ask_all(
       [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
@@ -135,11 +165,13 @@ void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vecto
         if (!found) return done(std::unexpected(std::move(found).error()));
         if (found->fork > 0) return done(found->fork - 1);
         find_forks(table, partitions, std::move(places), deadline, std::move(done));
-      });
+      },
+      std::move(latest));
 }
 
-void SourceCheck::ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done) {
-  const auto round = std::make_shared<Round>(Round{std::move(next), deadline, std::move(done)});
+void SourceCheck::ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done,
+                          std::vector<Link> places) {
+  const auto round = std::make_shared<Round>(Round{std::move(next), deadline, std::move(done), std::move(places)});
   for (unsigned asker = 0; asker < kAskedAtOnce; ++asker) ask_next(round);
 }
 
@@ -149,16 +181,24 @@ void SourceCheck::ask_next(const std::shared_ptr<Round>& round) {
     if (--round->askers == 0) round->done(std::move(round->joined));
     return;
   }
-  reads_.ask(*std::move(request), round->deadline, [this, round](Result<Numbered> found) {
-    Result<Numbered>& joined = round->joined;
-    if (joined && found) {
-      joined->rows.insert(joined->rows.end(), found->rows.begin(), found->rows.end());
-      joined->fork = std::max(joined->fork, found->fork);
-    } else if (joined) {
-      joined = std::move(found);
-    }
-    ask_next(round);
-  });
+  ask(round, *std::move(request));
+}
+
+void SourceCheck::ask(const std::shared_ptr<Round>& round, FindNumbered request) {
+  FindNumbered sequel{request.table, request.where, request.first_row, request.last_row};
+  reads_.ask(std::move(request), round->deadline,
+             [this, round, sequel = std::move(sequel)](Result<Numbered> found) mutable {
+               if (found) sequel.places = runs_of(places_at(round->places, found->numbers));
+               if (!sequel.places.empty()) return ask(round, std::move(sequel));
+               Result<Numbered>& joined = round->joined;
+               if (joined && found) {
+                 joined->rows.insert(joined->rows.end(), found->rows.begin(), found->rows.end());
+                 joined->fork = std::max(joined->fork, found->fork);
+               } else if (joined) {
+                 joined = std::move(found);
+               }
+               ask_next(round);
+             });
 }
 
 }  // namespace th

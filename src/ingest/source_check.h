@@ -8,13 +8,14 @@ namespace th {
 struct Numbered {
   LeaderHint leader;
   bool read = false;
-  std::vector<StoredRow> rows;  // Those that were sought and are stored.
-  std::uint64_t fork = 0;       // The last of the places that has another row, or zero.
+  std::vector<StoredRow> rows;         // Those that were sought and are stored.
+  std::uint64_t fork = 0;              // The last of the places that has another row, or zero.
+  std::vector<std::uint64_t> numbers;  // Sorted and distinct.
 
   bool served() const { return read; }
 };
 
-// Places with consecutive numbers. Every partition is sent all of a deleted file's, so each takes only 8 bytes.
+// Places with consecutive numbers. Each takes only 8 bytes.
 struct PlaceRun {
   std::uint64_t first_row = 0;
   Bytes digests;  // The one before the first row, and then each row's.
@@ -22,7 +23,8 @@ struct PlaceRun {
   std::optional<Link> find(std::uint64_t row) const;
 };
 
-// Looks for rows by their digests, or if there are `places`, among all rows for others that stand there.
+// Looks for rows by their digests, or if there are `places`, among all rows for others that stand there. With neither,
+// it lists the numbers that the partition has rows with.
 struct FindNumbered {
   static constexpr MessageKind kKind{601, Lane::bulk};
   using Reply = Numbered;
@@ -51,8 +53,11 @@ class SourceCheck {
 
  private:
   struct Round;
-  // Asks several partitions at a time, and joins their answers. `next` gives nothing after the last request.
-  void ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done);
+  // Asks several partitions at a time, and joins their answers. `next` gives nothing after the last request. A
+  // partition that lists its numbers is then asked about the `places` with those.
+  void ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done,
+               std::vector<Link> places = {});
+  void ask(const std::shared_ptr<Round>& round, FindNumbered request);
   void ask_next(const std::shared_ptr<Round>& round);
 
   Env& env_;
