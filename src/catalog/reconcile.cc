@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace th {
 namespace {
 
@@ -25,6 +27,53 @@ void take_tables(Catalog& merged, const Catalog& group, const Catalog& copy) {
   }
 }
 
+// The nodes, and the disks of nodes, that came after the two parted.
+void take_newcomers(Catalog& merged, const Catalog& copy) {
+  for (const auto& [id, node] : copy.nodes) {
+    const NodeInfo* known = merged.find(id);
+    if (known != nullptr && (!contains(node.former, known->incarnation) || contains(known->former, node.incarnation)))
+      continue;
+    NodeInfo& taken = merged.nodes[id] = node;
+    if (taken.state == NodeState::removed && contains(merged.holders(kCatalogGroup), id))
+      taken.state = NodeState::draining;
+    for (const Member& lost : copy.lost) {
+      if (lost.node == id && !contains(merged.lost, lost)) merged.lost.push_back(lost);
+    }
+  }
+}
+
+// The other groups have not gone back in time with the catalog's. To name a replica that they have left would let it
+// rescue a group that is alive elsewhere. Each that differs counts as moving, until its leader says that it is there.
+void take_placement(Catalog& merged, const Catalog& copy) {
+  const auto removed = [&](NodeId id) { return merged.nodes.at(id).state == NodeState::removed; };
+  for (GroupId group; group.value < copy.placement.size(); group = group.next()) {
+    const std::vector<NodeId> holders = copy.holders(group);
+    const bool same = std::ranges::is_permutation(copy.placement[group.value], merged.placement.at(group.value)) &&
+                      std::ranges::is_permutation(holders, merged.holders(group));
+    if (group == kCatalogGroup || same || std::ranges::any_of(holders, removed)) continue;
+    merged.placement[group.value] = copy.placement[group.value];
+    const auto move = copy.moving.find(group);
+    merged.moving[group] = move != copy.moving.end() ? move->second : holders;
+  }
+}
+
+// A node that was drained stays removed, or is drained again if some group is still said to be on it.
+void take_drains(Catalog& merged, const Catalog& copy) {
+  std::set<NodeId> holders;
+  for (GroupId group; group.value < merged.placement.size(); group = group.next()) {
+    for (const NodeId id : merged.holders(group)) holders.insert(id);
+  }
+  for (const auto& [id, node] : copy.nodes) {
+    NodeInfo& known = merged.nodes.at(id);
+    if (known.incarnation != node.incarnation || dismissed(known.state)) continue;
+    if (node.state == NodeState::removed && !holders.contains(id)) {
+      known = node;
+    } else if (node.state == NodeState::removed || node.state == NodeState::draining) {
+      known.state = NodeState::draining;
+    }
+  }
+}
+
 }  // namespace
 
 bool overshadows(const Catalog& copy, const Catalog& group) {
@@ -40,6 +89,9 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;
+  take_newcomers(merged, copy);
+  take_placement(merged, copy);
+  take_drains(merged, copy);
   if (!has_every_edit(copy, group)) return merged;
 
   take_tables(merged, group, copy);

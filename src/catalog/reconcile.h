@@ -8,9 +8,9 @@ namespace th {
 // happens when the group has gone on from a disk that had missed some changes.
 bool overshadows(const Catalog& copy, const Catalog& group);
 
-// A catalog that is later than both, and begins a lineage from `seed`. Its nodes and placement are the group's. Its
-// tables, services and principals are the copy's, which had been acknowledged, unless the group has changed its own
-// since the two parted.
+// A catalog that is later than both, and begins a lineage from `seed`. It has the nodes of both, and the
+// copy's placement of all groups but the catalog's own. Its tables, services and principals are the copy's, which had
+// been acknowledged, unless the group has changed its own since the two parted.
 Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed);
 
 }  // namespace th

@@ -1,0 +1,50 @@
+#include "catalog/reconcile.h"
+
+#include <gtest/gtest.h>
+
+namespace th {
+namespace {
+
+std::vector<NodeId> ids(std::initializer_list<std::uint32_t> numbers) {
+  std::vector<NodeId> nodes;
+  for (const std::uint32_t number : numbers) nodes.emplace_back(number);
+  return nodes;
+}
+
+const GroupId kOther = kCatalogGroup.next();
+
+Catalog of_four_nodes() {
+  Catalog catalog;
+  for (const NodeId id : ids({1, 2, 3, 4})) catalog.nodes[id].incarnation = Incarnation(id.value);
+  catalog.placement = {ids({1, 2, 3}), ids({1, 2, 4})};
+  return catalog;
+}
+
+TEST(Reconcile, AGroupStaysWhereItMovedWhileTheSurvivorWasAway) {
+  Catalog group = of_four_nodes();
+  Catalog copy = group;
+  for (const NodeId id : ids({5, 6})) copy.nodes[id].incarnation = Incarnation(id.value);
+  copy.placement = {ids({2, 3, 5}), ids({2, 5, 6})};
+  copy.nodes[NodeId(4)].state = NodeState::removed;
+  group.nodes[NodeId(2)] = {.incarnation = Incarnation(20), .former = {Incarnation(2)}};
+
+  const Catalog merged = reconcile(group, copy, 1);
+  EXPECT_EQ(merged.holders(kOther), ids({2, 5, 6}));
+  EXPECT_EQ(merged.holders(kCatalogGroup), ids({1, 2, 3}));
+  EXPECT_EQ(merged.current_nodes(), ids({1, 2, 3, 5, 6}));
+  EXPECT_TRUE(merged.names({NodeId(2), Incarnation(20)}));
+}
+
+TEST(Reconcile, NoGroupGoesBackToANodeThatWasRemovedSinceTheRescue) {
+  const Catalog copy = of_four_nodes();
+  Catalog group = copy;
+  group.placement[kOther.value] = ids({1, 2, 3});
+  group.nodes[NodeId(4)].state = NodeState::removed;
+
+  const Catalog merged = reconcile(group, copy, 1);
+  EXPECT_EQ(merged.holders(kOther), ids({1, 2, 3}));
+  EXPECT_EQ(merged.current_nodes(), ids({1, 2, 3}));
+}
+
+}  // namespace
+}  // namespace th
