@@ -59,3 +59,19 @@ def test_a_client_that_closes_only_its_side_gets_a_whole_answer_however_late(sta
     # A node that is held up just then takes the client for gone.
     assert eventually(lambda: answer().startswith(b"HTTP/1.1 200 "), "the deletion to be served")
     assert stored(cluster, table) == []
+
+
+def test_a_client_that_pipelines_and_closes_its_side_gets_every_answer(start_cluster: StartCluster) -> None:
+    cluster, table = without_leaders(start_cluster)
+    address = urlsplit(cluster.url(3))
+    head = f"DELETE /v1/tables/{table}/rows?key=1 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\n"
+    # Each waits out its deadline, so the later ones lie behind it for long.
+    requests = "".join(f"{head}Idempotency-Key: {n}\r\nTallyhost-Deadline-Ms: {500 * n}\r\n\r\n" for n in range(1, 5))
+
+    def answers() -> int:
+        with socket.create_connection((address.hostname, address.port), timeout=60) as client:
+            client.sendall(requests.encode())
+            client.shutdown(socket.SHUT_WR)
+            return client.makefile("rb").read().count(b"HTTP/1.1 ")
+
+    eventually(lambda: answers() == 4, "an answer to each request")

@@ -187,7 +187,10 @@ void HttpConnection::sound() {
 bool HttpConnection::abandoned() const {
   const std::string& method = parser_->request().method;
   pollfd probe{.fd = stream_->socket(), .events = POLLRDHUP};
-  return waited_ > 0us && method != "GET" && method != "HEAD" && (input_ended_ || poll(&probe, 1, 0) > 0);
+  if (waited_ == 0us || method == "GET" || method == "HEAD") return false;
+  // It waited for its own client's earlier request. One that had gone would have met that answer with a reset.
+  if (pipelined_) return poll(&probe, 1, 0) > 0 && (probe.revents & POLLHUP) != 0;
+  return input_ended_ || poll(&probe, 1, 0) > 0;
 }
 
 void HttpConnection::dispatch() {
@@ -263,6 +266,7 @@ void HttpConnection::responded() {
     stream_->set_reading(true);
     return timer_.start(home_.limits.slow_client_grace, [this] { close(); });
   }
+  pipelined_ = input_held_;
   if (!input_held_) return await_request();
   // One pipelined request a turn, so that a client cannot hold the loop.
   state_ = State::waiting;

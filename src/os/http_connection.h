@@ -73,6 +73,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   bool welcome_ = true;
   bool input_held_ = false;  // Bytes have arrived that must wait for the handler.
   bool input_ended_ = false;
+  bool pipelined_ = false;  // The current request came before the last was answered.
 
   // Of the current request.
   std::optional<RequestParser> parser_;
