@@ -308,3 +308,20 @@ def test_a_deletion_does_not_send_the_whole_file_to_every_partition(start_cluste
     before = sent()
     assert delete(cluster, table, text).ok() == {"deleted": 20_000, "shared": 30_000}
     assert sent() - before < 300 * rows  # Eight bytes to each partition on another node would be 640 a row.
+
+
+def test_a_file_that_parts_from_another_just_after_an_erased_row_is_refused(cluster):
+    table, start = create(cluster, schema()), "k,item\n1,coffee\n1,coffee\n7,tea\n"
+    post(cluster, table, start + "1,bun\n").ok()
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=7").ok()
+    assert post(cluster, table, start + "1,cake\n").json().get("reason") == "same_start"
+    assert post(cluster, table, start + "1,bun\n1,jam\n").ok() == {"inserted": 2, "duplicates": 3}
+
+
+@pytest.mark.xfail(reason="a write that is cut short lacks its first row", raises=AssertionError, strict=True)
+def test_a_file_that_was_cut_short_shares_no_row_with_the_next(cluster):
+    table, first, second = create(cluster, schema()), "k,item\n1,coffee\n2,tea\n", "k,item\n1,coffee\n3,cake\n"
+    post(cluster, table, first).ok()
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=1").ok()  # As if its last commit had failed.
+    loaded = [post(cluster, table, text).status == 200 for text in (second, first)]
+    assert len(items(cluster, table)) >= sum(loaded)

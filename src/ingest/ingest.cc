@@ -278,6 +278,7 @@ void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outco
   if (!total && total.error().code == Code::not_found) return finish_if_current(job, total);
   // The first try did not reach these partitions, and they no longer take rows that are read as it was.
   if (!total && total.error().reason == "newer_schema" && job->noted) {
+    job->write.keep_numbering();
     job->noted.reset();
     return parse(job);
   }

@@ -139,12 +139,13 @@ std::vector<Link> Lineage::later_places() const { return {links_.begin() + 1, li
 std::vector<Link> Lineage::places_to_check(bool deleting) const {
   std::vector<Link> places;
   if (deleting && stored_.empty()) return places;
-  bool before_is_stored = first_row() > 1;  // For all that a piece can tell.
+  bool may_fork = first_row() > 1;  // For all that a piece can tell.
   for (const Link& link : links_) {
     const bool stored = is_stored(link.digest);
     // Earlier releases stored both sides of a fork, so for a deletion there may be one at a stored row too.
-    if (deleting ? link.row > 1 : before_is_stored && !stored) places.push_back(link);
-    before_is_stored = stored;
+    if (deleting ? link.row > 1 : may_fork && !stored) places.push_back(link);
+    // The rows just before a fork may have been erased.
+    may_fork = stored || (may_fork && !stored_.empty());
   }
   if (deleting) places.push_back({last_row() + 1, 0, links_.back().digest});
   return places;

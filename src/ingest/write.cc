@@ -130,6 +130,10 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
   partitions_ = partitions;
   targets_.clear();
   derive_id();
+  if (!request_.options.contains("numbered_through")) {
+    const bool kept = numbered_columns_ > 0 && numbering_columns(table.schema);
+    options_.numbered_through = kept ? table.schema.columns.at(numbered_columns_ - 1).name : "";
+  }
   // Each keyed write is a source of its own, unless it names one or is a piece of a file.
   if (request_.kind == WriteKind::insert && request_.idempotency_key && !options_.source && !options_.piece &&
       numbering_columns(table.schema)) {
@@ -377,8 +381,8 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
     total.stale = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted));
   }
   // Rows that a keyed write stored have other numbers, and a client that reads only the count would not notice.
-  if (!first_error && request_.kind == WriteKind::delete_rows && by_content_ && !options_.source && total.stale > 0 &&
-      total.deleted + total.skipped == 0) {
+  if (!first_error && request_.kind == WriteKind::delete_rows && by_content_ && !options_.source && !old_fingerprint_ &&
+      total.stale > 0 && total.deleted + total.skipped == 0) {
     return fail(Code::conflict, "row_missing",
                 "none of these rows is stored as it was read. If they were loaded, give the same options, such as "
                 "timezone and source. If they came with an Idempotency-Key, as from the Python client, give them "

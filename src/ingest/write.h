@@ -53,7 +53,12 @@ class Write {
   Result<> note_shared(Result<std::uint64_t> last_row);
   // Goes by what the key's first use found. True if that differs, so that the body must be split again.
   bool follow(const KeyNote& note);
-  void forget_checks() { found_ = noted_ = std::nullopt; }
+  // Later splits number the rows as the last one did, although the table has gained columns.
+  void keep_numbering() { numbered_columns_ = known_columns(); }
+  void forget_checks() {
+    found_ = noted_ = std::nullopt;
+    numbered_columns_ = 0;
+  }
   // The partition that must commit after all others, if any. See Lineage::opening_partition().
   std::optional<PartitionId> opening_partition() const;
   bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > verdict().stored_in_opening; }
@@ -101,6 +106,7 @@ class Write {
 
   const TableInfo* table_ = nullptr;
   std::uint32_t partitions_ = 0;
+  std::uint32_t numbered_columns_ = 0;  // Zero for all.
   Lineage lineage_;
   std::optional<SourceVerdict> found_;  // By this try,
   std::optional<SourceVerdict> noted_;  // and by the first under its key.
