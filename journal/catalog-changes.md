@@ -30,8 +30,8 @@ A leader that meets a copy which is not behind, and which its group does not inc
 - Jumping past the copy and keeping the group's content would bring back tokens whose revocation had been acknowledged.
 - Taking the copy whole would undo what the group has acknowledged since the rescue, if the copy's node was away until then.
 
-So it takes the copy's tables, services and principals unless the group has changed its own since the two parted. Nodes and placement are always
-the group's, as the real voters follow those. The leader computes the result and the entry carries it, so replicas cannot disagree.
+So it takes the copy's tables, services and principals unless the group has changed its own since the two parted. It has the nodes of both,
+and the copy's placement, as [the other groups have not gone back in time](bugs/rescue-splits-a-healthy-group.md). The leader computes the result and the entry carries it, so replicas cannot disagree.
 
 ## Entries of earlier releases
 

@@ -4,7 +4,7 @@
 
 **Found by** the API fix tester, in the fix of [the late fork](deletion-misses-a-late-fork.md)
 
-**How it showed** Each try to delete 3 million rows sent 9 GiB between the nodes, and got `503 no_leader` after 30 s.
+**How it showed** Each try to delete 3 million rows sent 9 GiB between the nodes, and got `503 no_leader` after 30 s. So did the repeat of such a body that a crash had left stored in part.
 
 **Cause** Every partition was sent 8 bytes for each row of the file.
 

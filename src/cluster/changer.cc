@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/planted.h"
+#include "cluster/announcement.h"
 #include "cluster/drift.h"
 #include "results/commands.h"
 
@@ -29,20 +30,6 @@ bool affects_calls(const CatalogChange& change) {
 bool affects_rights(const CatalogChange& change) {
   return std::holds_alternative<PutPrincipal>(change) || std::holds_alternative<RemovePrincipal>(change) ||
          std::holds_alternative<RevokeToken>(change);
-}
-
-// Whether the nodes that have not heard of an announcement could commit in some partition by themselves.
-bool may_write_unawares(const Catalog& catalog, const Unheard& unheard) {
-  const auto hold_most_of = [&](const std::vector<NodeId>& nodes) {
-    return 2 * std::ranges::count_if(nodes, [&](NodeId id) { return contains(unheard, id); }) > std::ssize(nodes);
-  };
-  for (PartitionId id; id.value < catalog.partitions; id = id.next()) {
-    const auto move = catalog.moving.find(group_of(id));
-    if (hold_most_of(catalog.placement[group_of(id).value]) ||
-        (move != catalog.moving.end() && hold_most_of(move->second)))
-      return true;
-  }
-  return false;
 }
 
 // A version that holds all that the change, or an earlier try of it, took away. Zero if it took nothing.
