@@ -146,9 +146,10 @@ void Inquirer::publish() {
     return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;
   };
   for (const auto& [id, node] : context_.catalog->nodes) {
-    if (!dismissed(node.state)) directory.everyone.push_back({id, node.incarnation});
+    dismissed(node.state) ? void(undismissed_.erase(id)) : void(undismissed_[id] = node.incarnation);
     directory.zones[id] = node.profile.zone;
   }
+  for (const auto& [id, incarnation] : undismissed_) directory.everyone.push_back({id, incarnation});
   context_.replicas.set_directory(std::move(directory));
 }
 

@@ -37,6 +37,8 @@ class Inquirer {
   std::set<NodeId> asking_;
   std::set<NodeId> answered_;
   std::set<NodeId> informants_;  // Those of them that have a catalog.
+  // The catalog never drops a node, unless its own rescue takes it back. Such a node may still hold groups.
+  std::map<NodeId, Incarnation> undismissed_;
   NodeId last_asked_;
   bool heard_ = false;
   Instant warn_at_;

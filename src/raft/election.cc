@@ -169,7 +169,7 @@ void Raft::begin_doubt() {
 }
 
 void Raft::set_roster(Roster roster) {
-  if (roster.lost != roster_.lost || roster.given_up != roster_.given_up) {
+  if (roster.lost != roster_.lost || roster.given_up != roster_.given_up || roster.everyone != roster_.everyone) {
     may_rescue_ = false;
     if (!state_.in_doubt) doubt_.reset();
   }

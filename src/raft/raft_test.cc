@@ -95,6 +95,26 @@ TEST(Raft, APreVoteWithoutAMajorityRaisesNoTerm) {
   EXPECT_EQ(group[C].term(), group[A].term());
 }
 
+TEST(Raft, ARescueAsksANodeThatBecomesKnownAfterItsReview) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(B);
+  group.only({A, D});
+  Roster roster{.everyone = {A, D}, .lost = {B, C}, .given_up = {B, C}};
+  group[A].set_roster(roster);
+  group.elect(A);  // The review ends, and A would stand at its next try.
+
+  roster.everyone = {A, D, E};
+  group[A].set_roster(roster);
+  group.elect(A);
+  EXPECT_FALSE(group[A].leading());
+
+  roster.everyone = {A, D};
+  group[A].set_roster(roster);
+  for (int tries = 0; tries < 2; ++tries) group.elect(A);
+  EXPECT_TRUE(group[A].leading());
+}
+
 TEST(Raft, TwoCandidatesAtOnceDoNotSplitTheVote) {
   Group group({A, B, C});
   group.only({B, C});
