@@ -142,6 +142,27 @@ TEST(Ranges, EverySecondPassIsRefused) {
   EXPECT_THROW((run<Groups<card, amount>, kGroup>()), Failed);
 }
 
+TEST(Ranges, ALoopInsideALoopOverTheSameRowsIsRefused) {
+  static constexpr auto kNest = [](auto& range) {
+    for ([[maybe_unused]] auto outer : range) {
+      for ([[maybe_unused]] auto inner : range) {
+      }
+    }
+  };
+  constexpr auto kChunks = [](auto& rows, auto& /*sums*/) {
+    auto chunks = rows.chunks();
+    kNest(chunks);
+  };
+  constexpr auto kWhole = [](auto& input, auto& /*sums*/) { kNest(input); };
+  constexpr auto kGroup = [](auto& groups, auto& /*sums*/) {
+    for (auto [key, rows] : groups) kNest(rows);
+  };
+  EXPECT_THROW((run<Rows<card, amount>, kChunks>()), Failed);
+  EXPECT_THROW((run<Rows<card, amount>, kWhole>()), Failed);
+  EXPECT_THROW((run<Groups<card, amount>, kWhole>()), Failed);
+  EXPECT_THROW((run<Groups<card, amount>, kGroup>()), Failed);
+}
+
 TEST(Ranges, ALookAtTheFirstElementLosesNoRows) {
   constexpr auto kChunks = [](auto& rows, auto& sums) {
     auto chunks = rows.chunks();

@@ -60,12 +60,6 @@ NodeId Scatter::preferred_leader(PartitionId partition) const {
   return scope_.catalog->placement[group_of(partition).value].front();
 }
 
-bool Scatter::has_stand_ins() const {
-  return std::ranges::any_of(partitions(), [this](PartitionId partition) {
-    return router_.leader(group_of(partition)) != preferred_leader(partition);
-  });
-}
-
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
   if (grouping_ == Grouping::by_leader) return ask_together(positions, prefer);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
@@ -79,6 +73,10 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   std::vector<Paths::Wanted> wanted(positions.size());
   std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
     return Paths::Wanted{position, router_.leader(group_of(plan_.targets.partitions[position]))};
+  });
+  has_stand_ins_ |= std::ranges::any_of(positions, [this](std::uint32_t position) {
+    const PartitionId partition = partitions()[position];
+    return router_.leader(group_of(partition)) != preferred_leader(partition);
   });
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);

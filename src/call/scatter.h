@@ -47,8 +47,8 @@ class Scatter final : Waves::Asker {
 
   // Whether any partition was asked for twice. There may then be more replies than hosts, with the same keys in each.
   bool asked_again() const { return !refused_.empty(); }
-  // Whether any partition's leader is not its preferred one.
-  bool has_stand_ins() const;
+  // Whether any partition was asked for from another node than its preferred leader.
+  bool has_stand_ins() const { return has_stand_ins_; }
   // Whether the plan failed with the error of a host or relay.
   bool failed_on_host() const { return failed_on_host_; }
 
@@ -92,6 +92,7 @@ class Scatter final : Waves::Asker {
   std::uint64_t received_bytes_ = 0;
   MemoryAccount::Lease lease_;  // For those.
   bool failed_on_host_ = false;
+  bool has_stand_ins_ = false;
 };
 
 }  // namespace th

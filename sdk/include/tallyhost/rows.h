@@ -63,7 +63,7 @@ class ChunkReader {
 
   void start_partition() {
     started_ = false;
-    passed_ = false;
+    passes_ = 0;
     if constexpr ((std::is_same_v<typename decltype(Columns)::Value, std::string> || ...)) {
       for (ColumnState& column : buffer_->columns) column.forget_copies();
     }
@@ -74,9 +74,10 @@ class ChunkReader {
   // For the ranges that start reading when they are made, and may be copied before a loop over them begins.
   // A look at the first element passes no rows, so a loop may follow it.
   void start_pass() const {
-    if (passed_) fail("the rows of a partition can be read only once");
+    if (passes_ != 0) fail("the rows of a partition can be read only once");
   }
-  void note_passed() { passed_ = true; }
+  void note_passed() { ++passes_; }
+  std::uint64_t passes() const { return passes_; }
   // The service's loop over these rows begins.
   void start_loop(bool has_rows) const {
     if (has_rows) input_loops.begin(input_ + 1);
@@ -117,7 +118,7 @@ class ChunkReader {
   ColumnState* key_ = nullptr;
   bool notes_keys_ = false;
   bool started_ = false;
-  bool passed_ = false;
+  std::uint64_t passes_ = 0;
 };
 
 template <class Reader>
@@ -171,17 +172,30 @@ class RowIterator : public RowCursor<Reader> {
   RowIterator& operator=(const RowIterator&) = delete;
 };
 
-// A range whose iterator is the range itself. `Self` has done(), current() and advance().
+// A range whose iterator is the range itself. `Self` has done(), current(), advance(), and a position() that each
+// advance() changes. An iterator that another has left behind ends the call, as in a loop inside a loop.
 template <class Self>
 class OnePass {
  public:
   struct Iterator {
     Self* self;
-    auto operator*() const { return self->current(); }
-    void operator++() const { self->advance(); }
+    std::uint64_t position;
+
+    void check() const {
+      if (position != self->position()) fail("these rows can be read only once, and another loop has passed them");
+    }
+    auto operator*() const {
+      check();
+      return self->current();
+    }
+    void operator++() {
+      check();
+      self->advance();
+      position = self->position();
+    }
     bool operator==(std::default_sentinel_t /*end*/) const { return self->done(); }
   };
-  Iterator begin() { return {static_cast<Self*>(this)}; }
+  Iterator begin() { return {static_cast<Self*>(this), static_cast<Self*>(this)->position()}; }
   std::default_sentinel_t end() const { return {}; }
 };
 
@@ -198,6 +212,7 @@ class Chunks : public OnePass<Chunks<Reader>> {
     return OnePass<Chunks>::begin();
   }
   bool done() const { return done_; }
+  std::uint64_t position() const { return reader_.passes(); }
   auto current() const { return reader_.template chunk<typename Reader::AllSlices>(); }
   void advance() {
     reader_.note_passed();
@@ -256,9 +271,11 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
       return detail::OnePass<Group>::begin();
     }
     bool done() const { return groups_.done() || !(std::get<0>(*groups_.cursor_) == groups_.key_); }
+    std::uint64_t position() const { return groups_.rows_passed_; }
     auto current() const { return detail::without_first(*groups_.cursor_); }
     void advance() {
       groups_.group_begun_ = true;
+      ++groups_.rows_passed_;
       ++groups_.cursor_;
     }
 
@@ -272,6 +289,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
     return detail::OnePass<Groups>::begin();
   }
   bool done() const { return cursor_ == std::default_sentinel; }
+  std::uint64_t position() const { return number_; }
   auto current() {
     cursor_.check_chunk();
     cursor_.start_loop();
@@ -302,6 +320,7 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   detail::RowCursor<Reader> cursor_;
   detail::TypeOf<Key> key_{};
   std::uint64_t number_ = 0;  // Of the current group.
+  std::uint64_t rows_passed_ = 0;
   bool group_begun_ = false;
   std::deque<detail::TypeOf<Key>> given_keys_;  // So that a view of a string key lasts as long as that of a Text.
 };
