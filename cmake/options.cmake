@@ -1,5 +1,9 @@
+# Finds errors of memory, undefined behaviour or races. It is off because the programs run slower, by how much was not
+# measured. ./dev test turns it on in builds of its own. journal/table-copies.md has a bug that it found.
 set(TH_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
 set(TH_TEST_JOBS 8 CACHE STRING "How many processes a sweep of seeds runs at once")
+# Shows that the checkers catch each of the bugs in src/base/planted.h. It is off because they lose data and give wrong
+# answers. Turn it on, through tools/check-planted, after changing a checker or the simulator: journal/simulation.md.
 option(TH_PLANTED "Compile in the faults that prove the checkers work. Never ship this build." OFF)
 
 set(cache_home "$ENV{XDG_CACHE_HOME}")

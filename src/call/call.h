@@ -13,6 +13,9 @@ struct CallRequest {
   abi::Request request;  // The coordinator sets accepted_us.
   std::optional<std::string> idempotency_key;
   std::int64_t deadline_us = 0;  // From now.
+  // Stores who answered for each partition, and how long it ran. Off because that adds an entry for each partition to
+  // the stored result, at a cost that was not measured. Ask for it to audit a call or to find a slow partition.
+  // journal/publication.md is about the storing of results.
   bool wants_receipt = false;
 
   // A hash that is the same in every retry of the call.

@@ -23,6 +23,8 @@ struct LocalSettings {
 // What is absent stays as it was, or takes its default in a new cluster.
 struct LocalRequest {
   std::optional<std::uint32_t> nodes, gateways, partitions, replicas, base_port, zones, cores, memory_mib;
+  // Off in a new local cluster, which listens only on loopback. Turn it on to try clients against TLS. It gains nothing
+  // else there, and cost 16-17% more CPU at 1,000 calls/s: journal/transport.md.
   std::optional<bool> tls;
   std::vector<std::string> limits;
 };

@@ -49,6 +49,8 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
 #ifdef TH_PLANTED
+  // Makes real nodes answer from stale slices, so it is set only to show that a checker notices.
+  // See journal/promise-check.md.
   if (std::getenv("TALLYHOST_PLANT_STALE_SLICE") != nullptr) th::planted_fault = th::PlantedFault::stale_slice;
 #endif
   try {

@@ -21,9 +21,17 @@ struct NodeConfig {
   std::string url;
   std::vector<std::string> seeds;
   std::filesystem::path secret_file;
+  // Turns TLS on, which encrypts all traffic and lets clients and peers verify a node. It is off because it needs
+  // certificates, and a node on loopback needs none. Set it on every other node. At 1,000 calls/s it cost 16-17% more
+  // CPU in one run, with the same median latency: journal/transport.md.
   std::filesystem::path tls_dir;
+  // Allows plain text off loopback, which saves that CPU and the certificates. It is off because tokens and rows would
+  // be readable on the network. Turn it on only where the network encrypts them, or in a test: journal/transport.md.
   bool no_tls = false;
   std::string zone;
+  // Gateways take the coordination of calls off the hosts. There are none by default, as they are further machines. Add
+  // them when hosts are small or many. The gain over hosts that coordinate was not measured; what coordinating costs
+  // is in journal/waves.md.
   NodeRole role = NodeRole::data;
   unsigned cores = 0;              // Zero for all that the process may use.
   std::uint64_t memory_bytes = 0;  // Likewise. It also chooses the defaults of `limits`.

@@ -11,6 +11,11 @@
 //   static constexpr bool additive = true         optional: combine, and what a row adds depends on no other row
 //   partition_args(const Args&)                   optional: returns what partition() gets in place of the Args
 //   static constexpr Budget budget{...}           optional: caps above the cluster's defaults
+//
+// Both marks are off by default, because a function that does not keep their terms would give other answers. Set each
+// whenever its terms hold. Without `combine`, the example's three routes took 2.6, 14.8 and 13.0 ns a row over 100
+// partitions, against 1.3, 2.7 and 3.2: journal/partials.md. With `additive`, hosts reuse their work, so a window of a
+// year costs about what an hour does. A scan of that year took 176 to 1,454 ms: journal/slices.md.
 
 #include <string_view>
 
