@@ -38,7 +38,7 @@ def test_output_that_cannot_be_written_is_a_failure(cluster):
 
 def test_a_drain_does_not_end_on_the_word_of_a_node_that_missed_it(cluster, scripted):
     status = cluster.status()
-    scripted.script = [(200, {}, {})]
+    scripted.script = [(200, {"Tallyhost-Catalog-Version": str(status["version"])}, {})]
     for state in ("active", "draining", "removed"):
         scripted.script.append((200, {}, {**status, "nodes": [{**status["nodes"][0], "state": state}]}))
     assert "node 1 is removed" in tallyhost("drain", 1, f"--url={scripted.url}", "--token=t").stdout

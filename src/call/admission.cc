@@ -14,8 +14,8 @@ namespace {
 // nothing, since its window may still be growing. A line is also never cut to less, as calls end in batches.
 constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
-// second, and the machines' own swings take up to a fifth.
-constexpr int kCuttingSlowness = 8;
+// second, and the start of a storm and the machines' own swings take up to a quarter.
+constexpr int kCuttingSlowness = 32;
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <random>
 
+#include <fstream>
 #include "os/test_support.h"
 
 namespace th {
@@ -76,7 +77,10 @@ TEST(EventLoop, WhatArrivesDuringAPauseIsHeardBeforeTheTimerThatFellDue) {
     Bell heartbeat(loop, [] { _exit(0); });
     if (fork() == 0) {
       const pid_t paused = getppid();
-      std::this_thread::sleep_for(20ms);
+      // The pause is to strike a loop that waits, however long a busy machine takes to get it there.
+      for (std::string field; field != "S"; std::this_thread::sleep_for(20ms)) {
+        std::ifstream(fmt::format("/proc/{}/stat", paused)) >> field >> field >> field;
+      }
       kill(paused, SIGSTOP);
       heartbeat.ring();
       std::this_thread::sleep_for(2500ms);
