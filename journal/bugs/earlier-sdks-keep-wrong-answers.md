@@ -1,17 +1,17 @@
 # Services of earlier SDKs kept their wrong answers, and nothing named them
 
-**Status** Fixed in part
+**Status:** Fixed in part
 
-**Found by** the `operator` tester, at b4b186c
+**Found by:** the `operator` tester, at b4b186c
 
-**How it showed** 861 of 62,050 answers were wrong, all of tops by a `Min`, while all was said to be well.
+**How it showed:** 861 of 62,050 answers were wrong, all of tops by a `Min`, while all was said to be well.
 
-**Cause** A manifest did not say which SDK built it.
+**Cause:** A manifest did not say which SDK built it.
 
-**Fix** It has the SDK's revision, and `status` names each live service of an earlier one. For guest ABI 1, a partial in which a key without a value can spoil a top by `Min` is refused as `needs_rebuild`.
+**Fix:** It has the SDK's revision, and `status` names each live service of an earlier one. For guest ABI 1, a partial in which a key without a value can spoil a top by `Min` is refused as `needs_rebuild`.
 
 The rest cannot be mended from outside. A cut number, a write through a dangling reference or a filter that was left out happens inside the guest, and what reaches the host is a well-formed partial or plan that a right service could have made. A top without `keep` looks like a tally, and is ranked inside the reducer. The module is optimised code, so the SDK in it cannot be replaced.
 
-**Test** `EarlierSdks.*`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/test_service_checks.py`.
+**Test:** `EarlierSdks.*`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/test_service_checks.py`.
 
-**Cost** The partials of such guests are read once more.
+**Cost:** The partials of such guests are read once more.

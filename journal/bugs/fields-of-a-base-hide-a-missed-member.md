@@ -1,15 +1,15 @@
 # `TH_FIELDS` that names a member of the base may miss one of its own
 
-**Status** Open
+**Status:** Open
 
-**Found by** the SDK fix tester
+**Found by:** the SDK fix tester
 
-**How it showed** `struct B : A { int y; bool z; TH_FIELDS(x, y) }` compiled, and lost `z`.
+**How it showed:** `struct B : A { int y; bool z; TH_FIELDS(x, y) }` compiled, and lost `z`.
 
-**Cause** The count takes `x` for a member of `B`, and the base for one more part.
+**Cause:** The count takes `x` for a member of `B`, and the base for one more part.
 
-**Fix** None was tried. `TH_MORE_FIELDS` is checked.
+**Fix:** None was tried. `TH_MORE_FIELDS` is checked.
 
-**Test** `test_a_list_that_names_a_member_of_the_base_misses_no_other` in `tests/test_right_services.py` is expected to fail.
+**Test:** `test_a_list_that_names_a_member_of_the_base_misses_no_other` in `tests/test_right_services.py` is expected to fail.
 
-**Cost** None.
+**Cost:** None.

@@ -1,15 +1,15 @@
 # A wrong join through `keys()` or a tally was published
 
-**Status** Fixed in part
+**Status:** Fixed in part
 
-**Found by** the SDK fix tester
+**Found by:** the SDK fix tester
 
-**How it showed** A loop over one `Map`'s `keys()` that searched another gave 250 for 2,000, as did joins through a local `Tally`.
+**How it showed:** A loop over one `Map`'s `keys()` that searched another gave 250 for 2,000, as did joins through a local `Tally`.
 
-**Cause** A use was checked only within a loop over an input or a `Map`, and tallies were not checked.
+**Cause:** A use was checked only within a loop over an input or a `Map`, and tallies were not checked.
 
-**Fix** A `find` that misses outside the loops is taken to come from the input whose keys were last listed. A tally notes which inputs fill it, and checks a `find` from another, if every input reads its `PartitionColumn`. That check sees one partition at a time, and `[]` outside the loops is not checked.
+**Fix:** A `find` that misses outside the loops is taken to come from the input whose keys were last listed. A tally notes which inputs fill it, and checks a `find` from another, if every input reads its `PartitionColumn`. That check sees one partition at a time, and `[]` outside the loops is not checked.
 
-**Test** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/test_right_services.py`. The last is expected to fail where no partition has rows of both inputs.
+**Test:** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/test_right_services.py`. The last is expected to fail where no partition has rows of both inputs.
 
-**Cost** A store for each use of a tally's `[]`; not measured. A `find` of a constant that misses just after another input's keys were listed is refused too.
+**Cost:** A store for each use of a tally's `[]`; not measured. A `find` of a constant that misses just after another input's keys were listed is refused too.

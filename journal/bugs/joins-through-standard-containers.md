@@ -1,17 +1,17 @@
 # A join by another key than the partition's was published
 
-**Status** Fixed in part
+**Status:** Fixed in part
 
-**Found by** the `known` and `sdk` testers, at b4b186c
+**Found by:** the `known` and `sdk` testers, at b4b186c
 
-**How it showed** A join through `std::map` gave 0 for 600, and so did one through `Map` when no partition had both sides. A scratch `Map` was refused as a join.
+**How it showed:** A join through `std::map` gave 0 for 600, and so did one through `Map` when no partition had both sides. A scratch `Map` was refused as a join.
 
-**Cause** The check lay inside `Map`, and guessed from one partition.
+**Cause:** The check lay inside `Map`, and guessed from one partition.
 
-**Fix** Each partition now reports what its loops did with each `Map`, and the reducer puts that together. A stage over tables that are partitioned differently is refused, at the deploy and at each call, unless every input reads its `PartitionColumn` or its `Partial` has a tally for each input.
+**Fix:** Each partition now reports what its loops did with each `Map`, and the reducer puts that together. A stage over tables that are partitioned differently is refused, at the deploy and at each call, unless every input reads its `PartitionColumn` or its `Partial` has a tally for each input.
 
-**Test** `Plans.AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot` and `test_a_stage_whose_inputs_cannot_meet_is_refused` in `tests/test_service_checks.py`. `test_a_wrong_join_that_reads_both_partition_columns_is_refused` is expected to fail.
+**Test:** `Plans.AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot` and `test_a_stage_whose_inputs_cannot_meet_is_refused` in `tests/test_service_checks.py`. `test_a_wrong_join_that_reads_both_partition_columns_is_refused` is expected to fail.
 
-**Cost** Services must be built again. The partial of such a stage has one more small tally.
+**Cost:** Services must be built again. The partial of such a stage has one more small tally.
 
-**What failed** No rule of form was found that refuses the rest. A wrong join through a standard container has the same inputs and `Partial` as a right one, if it reads both partition columns or its tables are partitioned alike. `tallyhost test` shows it on sample rows.
+**What failed:** No rule of form was found that refuses the rest. A wrong join through a standard container has the same inputs and `Partial` as a right one, if it reads both partition columns or its tables are partitioned alike. `tallyhost test` shows it on sample rows.

@@ -1,15 +1,15 @@
 # `--key 101,102,103` deletes account 101102103
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the `storage` tester, at b4b186c
+**Found by:** the `storage` tester, at b4b186c
 
-**How it showed** None of the three was deleted, and another was.
+**How it showed:** None of the three was deleted, and another was.
 
-**Cause** A key was read with the number formats of files.
+**Cause:** A key was read with the number formats of files.
 
-**Fix** An integer key takes plain digits only.
+**Fix:** An integer key takes plain digits only.
 
-**Test** `tests/test_misreadings.py`, `test_a_list_of_keys_is_not_one_number`
+**Test:** `tests/test_misreadings.py`, `test_a_list_of_keys_is_not_one_number`
 
-**Cost** None.
+**Cost:** None.

@@ -1,15 +1,15 @@
 # A literal route was shadowed by an earlier `{name}`
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the `sdk` tester, at b4b186c
+**Found by:** the `sdk` tester, at b4b186c
 
-**How it showed** `/merchants/top` answered for a merchant called "top".
+**How it showed:** `/merchants/top` answered for a merchant called "top".
 
-**Cause** The first match won.
+**Cause:** The first match won.
 
-**Fix** A route that is a special case of an earlier one wins, and a deploy refuses two routes that match the same requests.
+**Fix:** A route that is a special case of an earlier one wins, and a deploy refuses two routes that match the same requests.
 
-**Test** `test_a_literal_route_is_not_shadowed` in `tests/test_service_checks.py`.
+**Test:** `test_a_literal_route_is_not_shadowed` in `tests/test_service_checks.py`.
 
-**Cost** None.
+**Cost:** None.

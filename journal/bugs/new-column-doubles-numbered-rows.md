@@ -1,16 +1,16 @@
 # A file that is loaded again after its table gained a column is doubled
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the `usage` tester, at b4b186c
+**Found by:** the `usage` tester, at b4b186c
 
-**How it showed** 4 rows for 2.
+**How it showed:** 4 rows for 2.
 
-**Cause** The new column counts in the digest.
+**Cause:** The new column counts in the digest.
 
-**Fix** In a table that has been altered, the nodes also look for the digests of fewer columns, and refuse with the option
+**Fix:** In a table that has been altered, the nodes also look for the digests of fewer columns, and refuse with the option
 `numbered_through`.
 
-**Test** `tests/test_sources.py`, `test_a_column_that_the_table_gains_doubles_no_row`
+**Test:** `tests/test_sources.py`, `test_a_column_that_the_table_gains_doubles_no_row`
 
-**Cost** In such a table, a body that only adds nullable values to a stored one needs a `source`.
+**Cost:** In such a table, a body that only adds nullable values to a stored one needs a `source`.

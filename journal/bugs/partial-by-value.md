@@ -1,15 +1,15 @@
 # A `partition` that took its `Partial` by value answered zero
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the client tester, at b4b186c
+**Found by:** the client tester, at b4b186c
 
-**How it showed** The call gave a count of 0 for 100 rows.
+**How it showed:** The call gave a count of 0 for 100 rows.
 
-**Cause** Nothing looked at the last parameter, and the function added to a copy.
+**Cause:** Nothing looked at the last parameter, and the function added to a copy.
 
-**Fix** It does not compile.
+**Fix:** It does not compile.
 
-**Test** `test_a_partial_by_value_does_not_compile` in `tests/test_service_checks.py`.
+**Test:** `test_a_partial_by_value_does_not_compile` in `tests/test_service_checks.py`.
 
-**Cost** None.
+**Cost:** None.

@@ -1,15 +1,15 @@
 # One refusal hangs a Python process pool
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the `clients` tester, at b4b186c
+**Found by:** the `clients` tester, at b4b186c
 
-**How it showed** `Pool.map` neither returned nor raised.
+**How it showed:** `Pool.map` neither returned nor raised.
 
-**Cause** The exceptions could not be unpickled.
+**Cause:** The exceptions could not be unpickled.
 
-**Fix** They define `__reduce__`.
+**Fix:** They define `__reduce__`.
 
-**Test** `tests/test_clients_under_faults.py`, `test_python_errors_cross_between_processes`
+**Test:** `tests/test_clients_under_faults.py`, `test_python_errors_cross_between_processes`
 
-**Cost** None.
+**Cost:** None.

@@ -1,15 +1,15 @@
 # A restore forgot the proof that an `additive` mark is wrong
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the catalog fix tester
+**Found by:** the catalog fix tester
 
-**How it showed** The restored cluster trusted a stage that the first had demoted, and so could answer wrongly until it found the proof again.
+**How it showed:** The restored cluster trusted a stage that the first had demoted, and so could answer wrongly until it found the proof again.
 
-**Cause** The restore did not take `demoted` from the backup's catalog.
+**Cause:** The restore did not take `demoted` from the backup's catalog.
 
-**Fix** It does.
+**Fix:** It does.
 
-**Test** `test_proof_outlives_a_restore` in `tests/test_wrong_marks.py`.
+**Test:** `test_proof_outlives_a_restore` in `tests/test_wrong_marks.py`.
 
-**Cost** None.
+**Cost:** None.

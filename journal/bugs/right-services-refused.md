@@ -1,17 +1,17 @@
 # New checks of the SDK refused right services
 
-**Status** Fixed in part
+**Status:** Fixed in part
 
-**Found by** the SDK fix tester
+**Found by:** the SDK fix tester
 
-**How it showed** After a rebuild these failed: a copy of an absent argument after a null key was listed, a scratch `Map` that is cleared only if filled, a count beside a tally for each input, a look at a group's first row before its loop, a `long double` in an answer, 350,000 small `Map`s, and two sums over unlike tables. No release had this.
+**How it showed:** After a rebuild these failed: a copy of an absent argument after a null key was listed, a scratch `Map` that is cleared only if filled, a count beside a tally for each input, a look at a group's first row before its loop, a `long double` in an answer, 350,000 small `Map`s, and two sums over unlike tables. No release had this.
 
-**Cause** Each check was wider than the slip that it is for.
+**Cause:** Each check was wider than the slip that it is for.
 
-**Fix** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen.
+**Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen.
 
-**Test** `test_a_right_service_is_answered` in `tests/test_right_services.py`. `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` and `test_two_sums_over_unlike_tables_are_answered` are expected to fail.
+**Test:** `test_a_right_service_is_answered` in `tests/test_right_services.py`. `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` and `test_two_sums_over_unlike_tables_are_answered` are expected to fail.
 
-**Cost** The speed of the smaller blocks was not measured.
+**Cost:** The speed of the smaller blocks was not measured.
 
-**What failed** Two refusals stay, since undoing them would bring back wrong answers. A copy of an absent argument cannot be told from a copy of a null key of its type. Two sums over unlike tables have the form of a wrong join through a standard container.
+**What failed:** Two refusals stay, since undoing them would bring back wrong answers. A copy of an absent argument cannot be told from a copy of a null key of its type. Two sums over unlike tables have the form of a wrong join through a standard container.

@@ -1,17 +1,17 @@
-# A job that kept dropping a scratch table made every backup fail
+# A job that keeps dropping a scratch table makes every backup fail
 
-**Status:** Fixed.
+**Status:** Open
 
-**Found by:** the storage fix tester. A fix had caused it, and b4b186c does not have it.
+**Found by:** the storage fix tester. [A fix](backup-over-a-migration.md) caused it, and b4b186c does not have it. That fix stays, since it ended a silent loss.
 
 **How it showed:** `backup` ended with "tables keep being dropped", and left nothing that could be restored.
 
-**Cause:** Each drop began another pass, and the backup gave up after the fourth.
+**Cause:** Each drop begins another pass, and the backup gives up after the fourth.
 
-**Fix:** From the fourth pass on, only the drop of a table that the backup's start had begins another. Otherwise the backup ends well, and
-names the table.
+**Fix:** None stands. The cure is to read every partition as of one catalog, or to keep dropped tables until the backup has ended.
 
-**Test:** `test_a_table_that_comes_and_goes_all_the_time_stops_no_backup`.
+**Test:** `test_a_table_that_comes_and_goes_all_the_time_stops_no_backup`, which is expected to fail.
 
-**Cost:** Such a backup takes four passes. It can lack rows that were moved out of the named table during the last, when that table was
-itself made during the backup.
+**Cost:** None.
+
+**What failed:** Passing over the drops of tables that are younger than the backup. That [lost rows](backup-passes-over-a-rebuilt-table.md), and was undone.

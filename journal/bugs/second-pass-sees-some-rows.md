@@ -1,15 +1,15 @@
 # A second pass over rows got some of them, or none
 
-**Status** Fixed
+**Status:** Fixed
 
-**Found by** the `sdk` tester, at b4b186c
+**Found by:** the `sdk` tester, at b4b186c
 
-**How it showed** A search with `break` and then a loop summed too little.
+**How it showed:** A search with `break` and then a loop summed too little.
 
-**Cause** A second `begin()` was refused only at the end of the rows, and copies of a range had their own flag.
+**Cause:** A second `begin()` was refused only at the end of the rows, and copies of a range had their own flag.
 
-**Fix** Every second `begin()` ends the call, and the flag lives in the reader.
+**Fix:** Every second `begin()` ends the call, and the flag lives in the reader.
 
-**Test** `Ranges.EverySecondPassIsRefused`.
+**Test:** `Ranges.EverySecondPassIsRefused`.
 
-**Cost** Services must be built again.
+**Cost:** Services must be built again.

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 using backup::persist;
 
 constexpr Duration kRequestTimeout = 8s;
-constexpr unsigned kUsualPasses = 4;
+constexpr unsigned kMostPasses = 4;
 constexpr std::chrono::seconds kPollWait = 5s;
 constexpr Duration kPauseInLine = 100ms;
 constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its snapshot.
@@ -207,11 +207,12 @@ Result<> begin(Client& client, backup::Index& index) {
   return final ? first : persist(attempt);
 }
 
-std::map<TableId, std::string> dropped_tables(const Catalog& before, const Catalog& after) {
-  std::map<TableId, std::string> dropped;
-  for (const auto& [name, table] : before.tables) dropped[table.id] = name;
-  for (const auto& [name, table] : after.tables) dropped.erase(table.id);
-  return dropped;
+std::optional<std::string> find_dropped_table(const Catalog& before, const Catalog& after) {
+  for (const auto& [name, table] : before.tables) {
+    const auto found = after.tables.find(name);
+    if (found == after.tables.end() || found->second.id != table.id) return name;
+  }
+  return std::nullopt;
 }
 
 // Results come before rows, and rows before the catalog, so that each part finds what it refers to in the next.
@@ -232,7 +233,7 @@ Result<> back_up(const Arguments& arguments) {
       return {};
     });
   };
-  const Catalog at_start = index.catalog;
+  const std::uint64_t first_version = index.catalog.version;
   const GroupId first_partition = group_of(PartitionId(0));
   TH_TRY(copy(result_group(0), first_partition, 0));
   // A table's rows may have moved to another before it was dropped, and a partition that was read early has neither.
@@ -242,19 +243,14 @@ Result<> back_up(const Arguments& arguments) {
     if (index.catalog.cluster != cluster) return two_clusters();
     if (index.catalog.restored_from != before.restored_from)
       return fail(Code::conflict, "restored", "the cluster was restored meanwhile; delete the folder and start again");
-    const auto dropped = dropped_tables(before, index.catalog);
-    if (dropped.empty()) break;
-    const std::string& name = dropped.begin()->second;
-    // Tables that come and go for ever must not stop every backup. Those of its start can go only once.
-    if (pass >= kUsualPasses && dropped_tables(at_start, before) == dropped_tables(at_start, index.catalog)) {
-      fmt::print(stderr, "Table {} came and went during the backup. Rows moved out of it may be missing.\n", name);
-      break;
-    }
-    fmt::print(stderr, "Table {} was dropped meanwhile, so the partitions are read again.\n", name);
+    const auto dropped = find_dropped_table(before, index.catalog);
+    if (!dropped) break;
+    if (pass == kMostPasses)
+      return fail(Code::conflict, "tables_dropped", "tables keep being dropped during the backup, last {}", *dropped);
+    fmt::print(stderr, "Table {} was dropped meanwhile, so the partitions are read again.\n", *dropped);
   }
   // As with the keys of writes: what is sent again after a restore must apply again.
-  std::erase_if(index.catalog.keyed_changes,
-                [&](const KeyedChange& change) { return change.version > at_start.version; });
+  std::erase_if(index.catalog.keyed_changes, [&](const KeyedChange& change) { return change.version > first_version; });
   TH_TRY(copy_artifacts(client, disk, index.catalog));
   TH_TRY(backup::write_index(disk, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,

@@ -1,0 +1,15 @@
+# With a small row cache, a small update holds its partition for over 30 s
+
+**Status:** Open
+
+**Found by:** the `writes` tester, at b4b186c.
+
+**How it showed:** With `row_cache_bytes=16MiB` and two columns of distinct texts, an update of 6,000 rows got `503`, where it takes 0.3 s with the default.
+
+**Cause:** Each read of a strip takes a column's texts from the cache or unpacks all of them again, and the two columns evict each other.
+
+**Fix:** None was tried. A search should hold the texts of each column that it has opened.
+
+**Test:** `test_a_small_update_ends_with_a_row_cache_smaller_than_a_blocks_texts`, which is expected to fail.
+
+**Cost:** None.

@@ -1,0 +1,64 @@
+"""A disk that other files have nearly filled, where a drop must free room. Mounting it needs root."""
+
+import contextlib
+import os
+import random
+import shutil
+import subprocess
+import time
+
+import pytest
+from harness import eventually, tallyhost
+
+MIB = 2**20
+NOTES = {
+    "columns": [{"name": "key", "type": "int64"}, {"name": "text", "type": "string"}],
+    "partition_by": "key",
+    "primary_key": ["key"],
+}
+
+
+@pytest.fixture
+def disk(tmp_path):
+    (folder := tmp_path / "cluster-0" / "node-1").mkdir(parents=True)
+    mount = ["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "tmpfs", folder]
+    if subprocess.run(mount, capture_output=True, check=False).returncode != 0:
+        pytest.skip("this user may not mount a tmpfs")
+    yield folder
+    subprocess.run(["umount", folder], check=True)
+
+
+@pytest.mark.xfail(reason="the rewritten blocks fit in no checkpoint", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("trigger", ["scrub", "purge"])
+def test_a_drop_frees_a_short_disk_after_a_scrub_or_purge(disk, start_cluster, trigger):
+    def free_bytes():
+        return shutil.disk_usage(disk).free
+
+    def failures():
+        return cluster.log(1).count("could not make a checkpoint")
+
+    cluster = start_cluster(nodes=1, partitions=1)
+    noise = random.Random(1)
+    for table in ("kept", "large"):
+        cluster.create_table(table, NOTES)
+        for first in range(0, 80000, 2000):
+            cluster.insert(table, ({"key": first + n, "text": noise.randbytes(256).hex()} for n in range(2000)))
+    for _ in range(2):
+        time.sleep(6)  # Merges end, and the first scrub passes.
+        cluster.retrying("POST", "/v1/tables/kept/purge").ok()
+    cluster.retrying("POST", "/v1/tables/kept/deletions", [{"key": key} for key in range(7, 80000, 4000)]).ok()
+    cluster.stop(1)
+    with (disk / "other").open("wb") as other:
+        os.posix_fallocate(other.fileno(), 0, free_bytes() - 6 * MIB)
+    cluster.start(1)
+    eventually(lambda: "nearly full" in cluster.log(1), "the node to notice")
+
+    if trigger == "purge":
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            tallyhost("table", "purge", "kept", "--dir", cluster.dir, check=False, timeout=3)
+    else:
+        time.sleep(14)  # A scrub begins 10 s after a start, and then every hour.
+    before = free_bytes()
+    cluster.retrying("DELETE", "/v1/tables/large").ok()
+    eventually(lambda: free_bytes() > before + 10 * MIB or failures() > 20, "the drop to free room")
+    assert free_bytes() > before + 10 * MIB, cluster.log(1)[-500:]
