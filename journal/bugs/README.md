@@ -5,6 +5,8 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
+- [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
 - [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
@@ -53,6 +55,8 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Fixed
 
+- [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
+- [A second pass from a saved iterator saw no rows](saved-iterator-reads-nothing.md)
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)

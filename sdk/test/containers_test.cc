@@ -163,6 +163,26 @@ TEST(Ranges, ALoopInsideALoopOverTheSameRowsIsRefused) {
   EXPECT_THROW((run<Groups<card, amount>, kGroup>()), Failed);
 }
 
+TEST(Ranges, ASecondPassFromASavedIteratorIsRefused) {
+  static constexpr auto kTwice = [](auto& range) {
+    const auto first = range.begin();
+    for (int pass = 0; pass < 2; ++pass) {
+      for (auto at = first; at != range.end();) ++at;
+    }
+  };
+  constexpr auto kChunks = [](auto& rows, auto& /*sums*/) {
+    auto chunks = rows.chunks();
+    kTwice(chunks);
+  };
+  constexpr auto kWhole = [](auto& input, auto& /*sums*/) { kTwice(input); };
+  constexpr auto kGroup = [](auto& groups, auto& /*sums*/) {
+    for (auto [key, rows] : groups) kTwice(rows);
+  };
+  EXPECT_THROW((run<Rows<card, amount>, kChunks>()), Failed);
+  EXPECT_THROW((run<Groups<card, amount>, kWhole>()), Failed);
+  EXPECT_THROW((run<Groups<card, amount>, kGroup>()), Failed);
+}
+
 TEST(Ranges, ALookAtTheFirstElementLosesNoRows) {
   constexpr auto kChunks = [](auto& rows, auto& sums) {
     auto chunks = rows.chunks();

@@ -193,7 +193,10 @@ class OnePass {
       self->advance();
       position = self->position();
     }
-    bool operator==(std::default_sentinel_t /*end*/) const { return self->done(); }
+    bool operator==(std::default_sentinel_t /*end*/) const {
+      check();
+      return self->done();
+    }
   };
   Iterator begin() { return {static_cast<Self*>(this), static_cast<Self*>(this)->position()}; }
   std::default_sentinel_t end() const { return {}; }
