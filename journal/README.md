@@ -85,6 +85,7 @@ outline that was written before the code.
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
+| [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |

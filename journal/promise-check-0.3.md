@@ -18,6 +18,9 @@ one before it, which is stricter. And it reads the new form of a change of membe
 
 O5 is broken by the `410` for another's erased result, and B1 by [sending writes again after a restore](bugs/resent-insert-conflicts-after-a-restore.md).
 
+After the last fix, at 01a09fd, two more records of 110 s had no violation in 14,311 answers and 411,748 checks. One had the usual faults, and the other relays, three zones, and faults aimed at
+promotions and moves. Neither restored a backup, and the directed checks were not repeated.
+
 | Id | Promise | b4b186c | 059429b | Checks / violations at 059429b |
 |---|---|---|---|---|
 | D1 | A write that got `200` is still in effect after any minority of each of its partitions' replicas has failed, for a while or for good. | broken | held | 56043 / 0 |
