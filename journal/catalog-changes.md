@@ -9,13 +9,16 @@ So the first entry does more than mark the change: it takes away what the change
 
 | Change | After the first entry | Before the second is proposed |
 |---|---|---|
-| A drop, or a shorter retention | nodes refuse the table's writes, at the door and as leaders | a sweep has told the nodes, among them half of each partition's |
+| A drop, or a shorter retention | nodes refuse the table's writes | every partition has the first entry as the table's floor, and refuses rows from older copies |
 | A deploy, rollback or removal of a live service | a coordinator reads a fresh catalog for each call of it | every result group has the first entry as its floor |
 
 A late first entry does no harm. A late second entry finds that no row was acknowledged, and no call ran on an old copy, since the
 first. The catalog's leader clears an announcement after 20 s, and those that it inherits at once. A second entry that finds its
 announcement gone is a first entry again, so the order of the log decides. The state machine chooses which changes need two steps,
 since the asker's copy may be old.
+
+A floor never has to be lowered. A copy at or above it either shows the announcement, or shows how it ended. So nothing must reach the
+partitions when a change is given up.
 
 Grants take one entry. A node refuses a token or a right only after a fenced read, and that read settles them.
 

@@ -1,6 +1,6 @@
 # A drop that got 503 took effect after its deadline, and erased rows acknowledged since
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the `known` and `promises` testers, at b4b186c.
 
@@ -9,17 +9,14 @@ vanished when a follower returned.
 
 **Cause:** An entry commits whenever a majority returns, and writes never pass the catalog's fence.
 
-**Fix:** A drop or a shorter retention takes two entries. The first closes the table to writes. The second is proposed only after
-the nodes have heard of the first, and within the deadline ([the design](../catalog-changes.md)).
+**Fix:** A drop or a shorter retention takes two entries. The first closes the table to writes. Its version then becomes the table's
+floor in the log of every partition, which refuses rows from a node with an older catalog. Only then, and within the deadline, is the
+second proposed ([the design](../catalog-changes.md)).
 
-**Test:** `LateChanges.*`,
-`Switching.ATableTakesNoWritesWhileItsDropMayStillCommit`.
+**Test:** `LateChanges.*`, `Senders.AnOldCatalogAddsNoRowAboveAFloorEvenAfterARestart`, `Switching.ATableTakesNoWritesWhileItsDropMayStillCommit`.
 
-**Cost:** One more commit and sweep for such a change. The table's writes get `503` meanwhile, and for up to 20 s if the asking
-node dies. Catalog format 4.
-A table cannot be dropped while some partition has most of its nodes out of reach.
+**Cost:** One more commit of the catalog, a sweep and two commits in every partition for such a change, and a few bytes in each write. The table's
+writes get `503` meanwhile, and for up to 20 s if the asking node dies. A table cannot be dropped while some partition has no leader. Manifest format 4.
 
-**What is left:** A node that leads a partition but gets no catalog by any way still acknowledges writes. They are erased if the catalog also
-loses its majority just as the second entry is logged. It was shown only in the simulator, by dropping that node's sweeps and fetches while its
-other messages pass: `LateChanges.ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases`, expected to fail. The cure is to close the
-table in each partition's log before the second entry. That was not tried.
+**What failed:** Release 0.3.0 only told most nodes of each partition, and each leader refused by its own copy. A leader that got no catalog at all
+still acknowledged writes. The floor replaced both that count and the leaders' check.

@@ -1,6 +1,6 @@
 # A repeated change gets a new `unheard` list, and not its first answer
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the `promises` tester, at b4b186c
 
@@ -8,8 +8,8 @@
 
 **Cause:** The list is made after the commit, by asking the nodes, and a repeat asks them again. The catalog remembers only the outcome.
 
-**Fix:** None was tried. The first list would have to be committed in a further entry. The new list is true at the time of the repeat.
+**Fix:** Before a change under a key is answered, its list is committed in a further entry. The first such entry wins, and every answer is read from it.
 
-**Test:** `test_a_repeated_change_names_the_same_unheard_nodes` in `tests/test_repeated_changes.py`, expected to fail.
+**Test:** `tests/test_repeated_changes.py`
 
-**Cost:** None.
+**Cost:** One more commit and one fenced read for each change under a key. Catalog format 5.

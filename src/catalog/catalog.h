@@ -125,6 +125,7 @@ struct KeyedChange {
   Result<> outcome;
   Bytes made;             // The encoded ServiceVersion of a deploy or rollback, or the TokenInfo of a new token.
   PrincipalId principal;  // Whose key it is.
+  std::optional<std::vector<NodeId>> unheard;  // Of the first answer. See NoteUnheard.
 };
 
 // A change that takes two entries, and has had its first. See RequestChange.

@@ -31,7 +31,6 @@ Result<PrincipalId> identify(const Catalog& catalog, const Author& author) {
   return fail(Code::unavailable, "rights_changed", "the token or its rights changed while the request was under way");
 }
 
-// Nothing if the change needs no first step.
 std::optional<Intent> intent_of(const Catalog& catalog, const CatalogChange& change) {
   if (const auto* remove = std::get_if<RemoveTable>(&change); remove && catalog.tables.contains(remove->name))
     return Intent{.table = remove->name};
@@ -50,9 +49,8 @@ std::optional<Intent> intent_of(const Catalog& catalog, const CatalogChange& cha
 
 // Succeeds if the change may go ahead now, if only to be refused.
 Result<> take_first_step(Catalog& catalog, const RequestChange& request, bool announced) {
-  std::optional<Intent> intent = request.guarded && !announced ? intent_of(catalog, request.change) : std::nullopt;
+  std::optional<Intent> intent = request.guarded && !announced ? first_step(catalog, request.change) : std::nullopt;
   if (!intent) return {};
-  if (Catalog trial = catalog; !apply_change(trial, request.change)) return {};
   if (catalog.intents.size() >= kMostIntents)
     return fail(Code::unavailable, "catalog_busy", "too many other changes are under way");
   catalog.intents[request.id] = *std::move(intent);
@@ -206,7 +204,22 @@ Result<> run(Catalog& catalog, const DemoteStage& demote) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const NoteUnheard& note) {
+  const auto change = std::ranges::find(catalog.keyed_changes, note.key.id, [](const auto& one) { return one.key.id; });
+  if (change == catalog.keyed_changes.end() || change->unheard) return {};
+  change->unheard = note.nodes;
+  ++catalog.version;
+  return {};
+}
+
 }  // namespace
+
+std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change) {
+  std::optional<Intent> intent = intent_of(catalog, change);
+  if (!intent) return std::nullopt;
+  Catalog trial = catalog;
+  return apply_change(trial, change) ? intent : std::nullopt;
+}
 
 Result<> apply_command(Catalog& catalog, const CatalogCommand& command) {
   if (!catalog.cluster && !std::holds_alternative<FoundCatalog>(command)) {

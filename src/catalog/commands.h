@@ -13,9 +13,9 @@ struct FoundCatalog {
 // A user's change, applied at most once.
 //
 // An entry may commit long after it was proposed, and nodes act on their copies meanwhile. So a change that erases rows
-// or switches a service's code takes two. The first only records an Intent, and is refused with kAnnounced. Once the
-// nodes have heard of that, and only within the deadline, the asker sends the second, which names it. However late
-// that commits, no row has been acknowledged since, and no call has run on an old copy.
+// or switches a service's code takes two. The first only records an Intent, and is refused with kAnnounced. Once that
+// version is the floor of every partition or result group, and only within the deadline, the asker sends the second,
+// which names it. However late that commits, no row has been acknowledged since, and no call has run on an old copy.
 struct RequestChange {
   std::uint64_t id = 0;
   std::uint64_t seen_version = 0;  // A version from before the request was first sent.
@@ -78,8 +78,15 @@ struct DemoteStage {
   std::string why;
 };
 
-using CatalogCommand =
-    std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog, DemoteStage>;
+// Which nodes have not heard of a change is known only after its commit. The first such list under a key is the one
+// that every answer gives.
+struct NoteUnheard {
+  ChangeKey key;
+  std::vector<NodeId> nodes;
+};
+
+using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
+                                    DemoteStage, NoteUnheard>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.
@@ -87,6 +94,9 @@ Result<> apply_command(Catalog& catalog, const CatalogCommand& command);
 
 // Leaves the catalog as it was if it fails.
 Result<> apply_change(Catalog& catalog, const CatalogChange& change);
+
+// What the change must announce first. Nothing if it takes one entry, or will be refused.
+std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change);
 
 std::unexpected<Error> key_forgotten();
 

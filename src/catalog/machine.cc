@@ -6,7 +6,7 @@ namespace th {
 namespace {
 
 struct CatalogFile {
-  std::uint32_t format = 4;
+  std::uint32_t format = kCatalogFormat;
   Catalog catalog;
 };
 

@@ -9,20 +9,19 @@
 namespace th::cluster {
 namespace {
 
-constexpr std::uint32_t kFormat = 4;
 constexpr Duration kFencePatience = 1s;
 
 }  // namespace
 
 Result<std::optional<Catalog>> read_catalog(FileSystem& disk, const std::string& name) {
-  const Result<Bytes> bytes = read_sealed(disk, "cluster/" + name, kFormat);
+  const Result<Bytes> bytes = read_sealed(disk, "cluster/" + name, kCatalogFormat);
   if (!bytes && bytes.error().code == Code::not_found) return std::nullopt;
   return TH_TRY(decode<Catalog>(TH_TRY(bytes)));
 }
 
 Result<> write_catalog(FileSystem& disk, const std::string& name, const Catalog& catalog) {
   TH_TRY(disk.make_folder("cluster"));
-  return write_sealed(disk, "cluster/" + name, kFormat, encode(catalog));
+  return write_sealed(disk, "cluster/" + name, kCatalogFormat, encode(catalog));
 }
 
 CatalogCopy::CatalogCopy(Env& env, Bus& bus, Replicas& replicas) : env_(env), bus_(bus), replicas_(replicas) {

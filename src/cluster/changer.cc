@@ -4,17 +4,16 @@
 
 #include "base/limits.h"
 #include "base/planted.h"
-#include "cluster/announcement.h"
 #include "cluster/drift.h"
+#include "partition/commands.h"
 #include "results/commands.h"
 
 namespace th::cluster {
 namespace {
 
 constexpr Duration kPollGap = 20ms;
-constexpr Duration kAnnounceGap = 200ms;
 constexpr Duration kLossGap = 200ms;
-constexpr Duration kLeastFloorTime = 1s;
+constexpr Duration kLeastTimeToEnd = 1s;
 
 const std::string* table_of(const CatalogChange& change) {
   if (const auto* define = std::get_if<DefineTable>(&change)) return &define->name;
@@ -46,6 +45,10 @@ Incarnation running_on(NodeId node, const Sweeper::Beats& beats) {
   return beat != beats.end() ? beat->member.incarnation : Incarnation();
 }
 
+std::size_t count_failures(const std::vector<Result<Bytes>>& outcomes) {
+  return std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; });
+}
+
 }  // namespace
 
 void submit_command(Proposer& proposer, const CatalogCommand& command, Instant deadline, Done<> done,
@@ -67,6 +70,9 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   const bool repeated = origin.key && context_.catalog->find(*origin.key) != nullptr;
   auto job = std::make_unique<Job>(std::move(change), std::move(origin), deadline, std::move(done));
   if (std::holds_alternative<AcceptTime>(job->change) && !repeated) return check_clocks(std::move(job));
+  // An announcement that cannot reach every partition would close the table for nothing.
+  if (table_of(job->change) != nullptr && !repeated && first_step(*context_.catalog, job->change))
+    return raise_table_floors(std::move(job), /*version=*/0);
   auto* declared = std::get_if<DeclareLost>(&job->change);
   if (declared == nullptr || repeated || context_.catalog->find(declared->node) == nullptr)
     return commit(std::move(job));
@@ -156,26 +162,36 @@ void Changer::announce(JobPtr job) {
   const Duration timeout = time_left(*job);
   refresher_.refresh(timeout, [this, job = std::move(job)](Result<> refreshed) mutable {
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
-    sweeper_.spread(context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& unheard) mutable {
-      if (table_of(job->change) != nullptr) {
-        if (!may_write_unawares(*context_.catalog, unheard)) return commit(std::move(job));
-        if (time_left(*job) > 0ms) {
-          context_.env.loop.start_timer(kAnnounceGap,
-                                        [this, job = std::move(job)]() mutable { announce(std::move(job)); });
-          return;
-        }
-        return job->done(fail(Code::unavailable, "not_everywhere",
-                              "the change was not made, as the nodes [{}] did not answer; send it again",
-                              fmt::join(unheard, ", ")));
-      }
-      const Duration left = time_left(*job);
-      raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
-        if (missed == 0) return commit(std::move(job));
-        job->done(fail(Code::unavailable, "not_everywhere",
-                       "the change was not made, as {} of {} result groups did not answer; send it again", missed,
-                       kResultGroups));
-      });
-    });
+    sweeper_.spread(
+        context_.catalog->current_nodes(), [this, job = std::move(job)](const Unheard& /*unheard*/) mutable {
+          if (table_of(job->change) != nullptr) return raise_table_floors(std::move(job), context_.catalog->version);
+          const Duration left = time_left(*job);
+          raise_floors(context_.catalog->version, left, [this, job = std::move(job)](std::size_t missed) mutable {
+            if (missed == 0) return commit(std::move(job));
+            job->done(fail(Code::unavailable, "not_everywhere",
+                           "the change was not made, as {} of {} result groups did not answer; send it again", missed,
+                           kResultGroups));
+          });
+        });
+  });
+}
+
+void Changer::raise_table_floors(JobPtr job, std::uint64_t version) {
+  const Catalog& catalog = *context_.catalog;
+  const auto table = catalog.tables.find(*table_of(job->change));
+  // Another drop has come first. A later table of the name is closed from its start, for as long as the intent lasts.
+  if (table == catalog.tables.end()) return commit(std::move(job));
+  const Bytes command = encode(PartitionCommand(RaiseTableFloor{table->second.id, version}));
+  std::vector<Proposal> proposals;
+  for (PartitionId id; id.value < catalog.partitions; id = id.next())
+    proposals.push_back({group_of(id), command, /*from_reserve=*/true});
+  const Instant deadline = job->deadline;
+  proposer_.submit(std::move(proposals), deadline, [this, job = std::move(job)](const auto& outcomes) mutable {
+    const std::size_t missed = count_failures(outcomes);
+    if (missed == 0) return commit(std::move(job));
+    job->done(fail(Code::unavailable, "not_everywhere",
+                   "the change was not made, as {} of {} partitions did not answer; send it again", missed,
+                   outcomes.size()));
   });
 }
 
@@ -197,7 +213,7 @@ void Changer::await_effect(JobPtr job) {
     // A node that the catalog's leader has given up on may still serve the others.
     sweeper_.spread(context_.catalog->current_nodes(),
                     [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
-                      if (!affects_calls(job->change)) return job->done(std::move(unheard));
+                      if (!affects_calls(job->change)) return end(std::move(job), std::move(unheard));
                       await_floors(std::move(job), version, std::move(unheard));
                     });
   });
@@ -213,7 +229,7 @@ void Changer::outlast_leases(JobPtr job) {
     for (const NodeId id : left > 0us ? lease_.lately_replaced() : std::vector<NodeId>()) {
       if (!contains(unheard, id)) unheard.push_back(id);
     }
-    if (version == 0 || unheard.empty() || (left == 0us && most_heard)) return job->end(std::move(unheard));
+    if (version == 0 || unheard.empty() || (left == 0us && most_heard)) return end(std::move(job), std::move(unheard));
     job->done(fail(Code::unavailable, "not_everywhere",
                    "the change is recorded, but the nodes [{}], or machines that they have just replaced, have not "
                    "heard of it, and may use the earlier rights for "
@@ -223,14 +239,37 @@ void Changer::outlast_leases(JobPtr job) {
 }
 
 void Changer::await_floors(JobPtr job, std::uint64_t version, Unheard unheard) {
-  const Duration timeout = std::max(time_left(*job), kLeastFloorTime);
-  raise_floors(version, timeout, [job = std::move(job), unheard = std::move(unheard)](std::size_t missed) {
-    if (missed == 0) return job->end(unheard);
-    job->done(fail(Code::unavailable, "not_everywhere",
-                   "the change is recorded, but {} of {} result groups did not confirm it, so some calls may "
-                   "not see it yet; send it again",
-                   missed, kResultGroups));
+  const Duration timeout = std::max(time_left(*job), kLeastTimeToEnd);
+  raise_floors(
+      version, timeout, [this, job = std::move(job), unheard = std::move(unheard)](std::size_t missed) mutable {
+        if (missed == 0) return end(std::move(job), std::move(unheard));
+        job->done(fail(Code::unavailable, "not_everywhere",
+                       "the change is recorded, but {} of {} result groups did not confirm it, so some calls may "
+                       "not see it yet; send it again",
+                       missed, kResultGroups));
+      });
+}
+
+void Changer::end(JobPtr job, Unheard unheard) {
+  if (!job->outcome) return job->done(std::unexpected(job->outcome.error()));
+  if (!job->origin.key) return job->done(std::move(unheard));
+  if (const Unheard* first = first_unheard(*job)) return job->done(*first);
+  const NoteUnheard note{*job->origin.key, unheard};
+  const Instant deadline = std::max(job->deadline, context_.env.loop.now() + kLeastTimeToEnd);
+  auto answer = [this, job = std::move(job), unheard = std::move(unheard)](Result<> refreshed) {
+    if (const Unheard* first = first_unheard(*job)) return job->done(*first);
+    // The key has been forgotten since, so no repeat can get another list.
+    if (refreshed && context_.catalog->find(*job->origin.key) == nullptr) return job->done(unheard);
+    job->done(fail(Code::unavailable, "no_leader", "the change is recorded, but its answer is not; send it again"));
+  };
+  submit_command(proposer_, note, deadline, [this, answer = std::move(answer)](const Result<>& /*noted*/) mutable {
+    refresher_.refresh(kLeastTimeToEnd, std::move(answer));
   });
+}
+
+const Unheard* Changer::first_unheard(const Job& job) const {
+  const KeyedChange* change = context_.catalog->find(*job.origin.key);
+  return change != nullptr && change->unheard ? &*change->unheard : nullptr;
 }
 
 void Changer::raise_floors(std::uint64_t version, Duration timeout, Fn<void(std::size_t missed)> done) {
@@ -238,9 +277,8 @@ void Changer::raise_floors(std::uint64_t version, Duration timeout, Fn<void(std:
   std::vector<Proposal> proposals;
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal)
     proposals.push_back({result_group(ordinal), command, /*from_reserve=*/true});
-  proposer_.submit(std::move(proposals), timeout, [done = std::move(done)](const auto& outcomes) mutable {
-    done(std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; }));
-  });
+  proposer_.submit(std::move(proposals), timeout,
+                   [done = std::move(done)](const auto& outcomes) mutable { done(count_failures(outcomes)); });
 }
 
 }  // namespace th::cluster

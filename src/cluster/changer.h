@@ -26,8 +26,6 @@ class Changer {
     Result<> outcome;
     std::uint64_t intent = 0;
     std::optional<Timer> repeater;  // Of a declaration of loss, which stands only while the job lasts.
-
-    void end(Unheard unheard) { outcome ? done(std::move(unheard)) : done(std::unexpected(outcome.error())); }
   };
   using JobPtr = std::unique_ptr<Job>;
 
@@ -36,10 +34,13 @@ class Changer {
   void repeat_loss(Job& job, std::vector<Member> lost);
   void commit(JobPtr job);
   void announce(JobPtr job);
+  void raise_table_floors(JobPtr job, std::uint64_t version);
   void await_effect(JobPtr job);
   void outlast_leases(JobPtr job);
   void await_floors(JobPtr job, std::uint64_t version, Unheard unheard);
   void raise_floors(std::uint64_t version, Duration timeout, Fn<void(std::size_t missed)> done);
+  void end(JobPtr job, Unheard unheard);
+  const Unheard* first_unheard(const Job& job) const;
   Duration time_left(const Job& job) const { return std::max(job.deadline - context_.env.loop.now(), Duration(0)); }
 
   Context context_;

@@ -5,7 +5,6 @@
 #include "catalog/placement.h"
 #include "catalog/reconcile.h"
 #include "catalog/stages.h"
-#include "cluster/announcement.h"
 #include "cluster/departures.h"
 
 namespace th::cluster {
@@ -248,10 +247,7 @@ std::vector<std::uint64_t> Governor::abandoned_intents() {
   std::erase_if(intents_seen_, [&](const auto& seen) { return !context_.catalog->intents.contains(seen.first); });
   std::vector<std::uint64_t> abandoned;
   for (const auto& [id, intent] : context_.catalog->intents) {
-    const bool late =
-        intents_seen_.try_emplace(id, now).first->second + context_.env.limits.catalog_change_deadline <= now;
-    // A change that cannot go ahead must not keep its table closed. If it can later, it is announced again.
-    if (late || (!intent.table.empty() && may_write_unawares(*context_.catalog, liveness_.missed())))
+    if (intents_seen_.try_emplace(id, now).first->second + context_.env.limits.catalog_change_deadline <= now)
       abandoned.push_back(id);
   }
   return abandoned;

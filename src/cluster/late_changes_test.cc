@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
-
+#include "catalog/commands.h"
 #include "cluster/protocol.h"
 #include "cluster/testing/test_bed.h"
+#include "fake/packets.h"
 #include "partition/commands.h"
 
 namespace th::cluster {
@@ -10,6 +10,28 @@ namespace {
 const Schema kSchema{.columns = {{ColumnId(1), "id"}}, .partition_by = ColumnId(1), .primary_key = {ColumnId(1)}};
 
 std::string refusal(const Result<>& outcome) { return outcome ? "" : outcome.error().reason; }
+
+// Whether a row is acknowledged that the node sends by that version of the catalog.
+bool writes(TestBed& bed, std::uint32_t node, GroupId group, std::uint64_t catalog_version) {
+  RowBatchBuilder batch(kSchema);
+  batch.append(std::array{Value(std::int64_t{1})});
+  const WriteRows write{.table = TableId(1),
+                        .on_conflict = OnConflict::replace,
+                        .rows = std::move(batch).finish(),
+                        .catalog_version = catalog_version};
+  const Result<Bytes> outcome = bed.submit(node, {{group, encode(PartitionCommand(write))}})[0];
+  return outcome && decode<Result<WriteOutcome>>(*outcome).value().has_value();
+}
+
+// Whether the packet carries the second entry of a change.
+bool is_second_entry(const fake::Packet& packet) {
+  const auto message = fake::read<Propose>(packet);
+  return message && std::ranges::any_of(message->entries, [](const Propose::Entry& entry) {
+           const Result<CatalogCommand> command = decode<CatalogCommand>(entry.command);
+           const auto* request = command ? std::get_if<RequestChange>(&*command) : nullptr;
+           return entry.group == kCatalogGroup && request != nullptr && request->intent != 0;
+         });
+}
 
 // The catalog's followers freeze at every moment of a drop in turn, and return long after its deadline.
 TEST(LateChanges, ADropErasesNoTableThatTookWritesAfterItsDeadline) {
@@ -63,21 +85,32 @@ TEST(LateChanges, NoDropIsRecordedWhileNodesThatAreCutOffCanWriteByThemselves) {
 
 TEST(LateChanges, ALeaderRefusesTheWritesOfANodeThatMissedTheAnnouncement) {
   TestBed bed;
+  bed.real_partitions = true;
   bed.gateways = {4, 5};
   ASSERT_TRUE(bed.start(5, 1));
   ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
-  const Proposal write{group_of(PartitionId(0)), encode(PartitionCommand(WriteRows{.table = TableId(1)}))};
-  ASSERT_TRUE(bed.submit(5, {write})[0]);
+  const GroupId group = group_of(PartitionId(0));
+  const std::uint64_t old = bed.catalog(5).version;
+  ASSERT_TRUE(writes(bed, 5, group, old));
+  bool sent = false;
+  bed.world.net().intercept([&](const fake::Packet& packet) {
+    if (!is_second_entry(packet)) return fake::Verdict::deliver;
+    sent = true;
+    return fake::Verdict::drop;
+  });
   bed.cluster(4).change(RemoveTable{"t"}, [](const Result<Unheard>& /*outcome*/) {});
-  ASSERT_TRUE(bed.world.run_until([&] { return bed.catalog(4).is_closing("t"); }));
+  ASSERT_TRUE(bed.world.run_until([&] { return sent; }));
   bed.host(4).crash();
-  bed.world.run_for(2s);
-  EXPECT_FALSE(bed.submit(5, {write})[0]);
+  EXPECT_FALSE(writes(bed, 5, group, old));
+
+  bed.world.run_for(bed.world.limits().catalog_change_deadline + 5s);
+  EXPECT_FALSE(writes(bed, 5, group, old));
+  EXPECT_TRUE(writes(bed, 5, group, bed.catalog(5).version));
 }
 
-// Expected to fail: see journal/bugs/late-drop-erases-later-rows.md.
 TEST(LateChanges, ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases) {
   TestBed bed;
+  bed.real_partitions = true;
   bed.gateways = {7};
   ASSERT_TRUE(bed.start(7, 6));
   ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
@@ -87,7 +120,7 @@ TEST(LateChanges, ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases
   const NodeId dark(bed.leader_of(group));
   bed.world.net().intercept([&](const fake::Packet& packet) {
     const auto is = [&](MessageKind kind) { return packet.kind() == kind.number; };
-    const bool second_entry = packet.from == NodeId(7) && is(Propose::kKind) && bed.catalog(7).is_closing("t");
+    const bool second_entry = is_second_entry(packet);
     for (std::size_t i = 0; second_entry && i < voters.size(); ++i)
       bed.world.net().cut(voters[i], voters[(i + 1) % voters.size()]);
     const bool brings_catalog =
@@ -95,14 +128,36 @@ TEST(LateChanges, ALeaderThatGetsNoCatalogAcknowledgesNoWriteThatALateDropErases
     return brings_catalog ? fake::Verdict::drop : fake::Verdict::deliver;
   });
   ASSERT_FALSE(bed.change(7, RemoveTable{"t"}));
-  const bool acknowledged =
-      bed.submit(dark.value, {{group, encode(PartitionCommand(WriteRows{.table = TableId(1)}))}})[0].has_value();
+  ASSERT_FALSE(bed.catalog(dark.value).is_closing("t"));
+  const bool acknowledged = writes(bed, dark.value, group, bed.catalog(dark.value).version);
   bed.world.net().intercept(nullptr);
   bed.world.net().heal(voters[0], voters[1]);
   bed.world.run_for(3s);
   bed.world.net().heal();
   ASSERT_TRUE(bed.settle());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!acknowledged || bed.catalog().tables.contains("t")), "acknowledged");
+  ASSERT_FALSE(bed.catalog().tables.contains("t")) << "the drop was to commit late";
+  EXPECT_FALSE(acknowledged);
+}
+
+TEST(LateChanges, ADropThatCannotReachAPartitionNeverClosesItsTable) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(7, 12));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", kSchema}));
+  const std::vector<NodeId> voters = bed.catalog().placement[kCatalogGroup.value];
+  GroupId group = group_of(PartitionId(0));
+  const auto others = [&] {
+    std::vector<NodeId> nodes = bed.catalog().placement.at(group.value);
+    std::erase_if(nodes, [&](NodeId id) { return contains(voters, id); });
+    return nodes;
+  };
+  while (others().size() < 2) group = group.next();
+  for (const NodeId id : others()) bed.host(id.value).crash();
+  std::optional<bool> made;
+  bed.cluster(voters[0].value).change(RemoveTable{"t"}, [&](const Result<Unheard>& outcome) {
+    made = outcome.has_value();
+  });
+  ASSERT_TRUE(bed.world.run_until([&] { return made || bed.catalog(voters[0].value).is_closing("t"); }));
+  EXPECT_EQ(made, false);
 }
 
 TEST(LateChanges, ATableOpensAgainIfTheNodeThatWasDroppingItDies) {

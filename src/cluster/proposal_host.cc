@@ -1,24 +1,8 @@
 #include "cluster/proposal_host.h"
 
 #include "base/check.h"
-#include "partition/commands.h"
 
 namespace th::cluster {
-namespace {
-
-// The sender may have missed the announcement.
-bool writes_to_closing_table(const Catalog& catalog, const Propose::Entry& entry) {
-  const auto names_table = [](const auto& intent) { return !intent.second.table.empty(); };
-  if (kind_of(entry.group) != GroupKind::partition || std::ranges::none_of(catalog.intents, names_table)) return false;
-  const Result<PartitionCommand> command = decode<PartitionCommand>(entry.command);
-  TableId table;
-  if (const auto* write = command ? std::get_if<WriteRows>(&*command) : nullptr) table = write->table;
-  if (const auto* update = command ? std::get_if<UpdateRows>(&*command) : nullptr) table = update->table;
-  return std::ranges::any_of(
-      catalog.tables, [&](const auto& named) { return named.second.id == table && catalog.is_closing(named.first); });
-}
-
-}  // namespace
 
 ProposalHost::ProposalHost(Context context) : context_(context), run_(context.env.loop.random()) {
   detour::on<Propose>(context.bus, [this](Way from, const Propose& message) { on_propose(from, message); });
@@ -30,11 +14,6 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
     if (running_.contains({from.to, entry.id})) continue;
     if (message.run != run_ || entry.deadline_us < now().us) {
       answer(from, {entry.id, fail(Code::deadline, "late", "the proposal may be past its deadline")});
-      continue;
-    }
-    if (writes_to_closing_table(*context_.catalog, entry)) {
-      answer(from, {entry.id, fail(Code::unavailable, "table_closing", "the table takes no writes now"),
-                    context_.replicas.hint(entry.group)});
       continue;
     }
     running_.emplace(from.to, entry.id);

@@ -290,9 +290,11 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            std::move(given[at]),
                            std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
                            schema.version_by,
-                           known_columns()};
+                           known_columns(),
+                           catalog_version_};
     } else if (request_.kind == WriteKind::insert) {
-      command = WriteRows{id_, table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns()};
+      command = WriteRows{
+          id_, table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns(), catalog_version_};
     } else {
       command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows), known_columns()};
     }
@@ -333,7 +335,9 @@ std::vector<Proposal> Write::claims(bool only_look) const {
   const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_, found_));
   std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
   // Earlier releases claimed a key with a write of no rows.
-  if (old_fingerprint_) claims.front().command = encode(PartitionCommand(WriteRows{key_claim_, table_->id}));
+  if (old_fingerprint_)
+    claims.front().command = encode(
+        PartitionCommand(WriteRows{.write = key_claim_, .table = table_->id, .catalog_version = catalog_version_}));
   // The first claim ends with its table. This one keeps a repeat from erasing what the next table of the name has.
   if (destroys()) claims.push_back(claim_key(name_claim_, table_->id, note, partitions_));
   return claims;

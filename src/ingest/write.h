@@ -59,6 +59,8 @@ class Write {
     found_ = noted_ = std::nullopt;
     numbered_columns_ = 0;
   }
+  // Names the version of the catalog in which the table was found open. See RaiseTableFloor.
+  void go_by(std::uint64_t catalog_version) { catalog_version_ = catalog_version; }
   // The partition that must commit after all others, if any. See Lineage::opening_partition().
   std::optional<PartitionId> opening_partition() const;
   bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > verdict().stored_in_opening; }
@@ -106,6 +108,7 @@ class Write {
 
   const TableInfo* table_ = nullptr;
   std::uint32_t partitions_ = 0;
+  std::uint64_t catalog_version_ = 0;
   std::uint32_t numbered_columns_ = 0;  // Zero for all.
   Lineage lineage_;
   std::optional<SourceVerdict> found_;  // By this try,

@@ -93,13 +93,13 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer{5}));
-  expect_refusal("the catalog has format 5, and this release reads up to 4");
+  store(kCatalogGroup, "", encode(Newer{6}));
+  expect_refusal("the catalog has format 6, and this release reads up to 5");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
-  store(kPartition, encode(Newer{4}));
-  expect_refusal("has format 4");
+  store(kPartition, encode(Newer{5}));
+  expect_refusal("has format 5");
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {

@@ -33,6 +33,7 @@ struct WriteRows {
   // How many columns that node knew of. It may have taken the name of a later one for a loose spelling of one of these,
   // and such a write is refused. Zero in the entries of earlier releases.
   std::uint32_t known_columns = 0;
+  std::uint64_t catalog_version = 0;  // In which that node saw the table open. See RaiseTableFloor.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -43,7 +44,8 @@ struct UpdateRows {
   GivenColumns given;
   std::uint64_t most_bytes = 0;        // Of the changed rows when whole. It travels with them so that replicas agree.
   std::optional<ColumnId> version_by;  // As in WriteRows,
-  std::uint32_t known_columns = 0;     // and so is this.
+  std::uint32_t known_columns = 0;     // and so are these.
+  std::uint64_t catalog_version = 0;
 };
 
 struct DeleteRows {
@@ -73,6 +75,13 @@ struct DropTable {
   TableId table;
 };
 
+// From here on the table takes no rows from a node whose catalog is older than this. That version closes the table, so
+// a node that may still send rows knows how the drop or the shorter retention has ended. See RequestChange.
+struct RaiseTableFloor {
+  TableId table;
+  std::uint64_t catalog_version = 0;
+};
+
 // Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
 struct ExpireRows {
   TableId table;
@@ -89,7 +98,7 @@ struct AgeWrites {
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
-using PartitionCommand =
-    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey>;
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
+                                      UpdateRows, ClaimKey, RaiseTableFloor>;
 
 }  // namespace th

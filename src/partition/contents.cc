@@ -49,6 +49,15 @@ Result<> check_names(const rows::Table& table, std::uint32_t known_columns) {
   return {};
 }
 
+template <class Write>
+Result<> check_floor(const Contents::UserTable& table, const Write& write) {
+  if (write.catalog_version >= table.floor) return {};
+  return fail(Code::unavailable, "table_closing", "the table may be about to be dropped or to get a shorter retention");
+}
+
+// It adds nothing that a drop could erase.
+Result<> check_floor(const Contents::UserTable& /*table*/, const DeleteRows& /*erase*/) { return {}; }
+
 Result<Outcome> change(rows::Table& table, const WriteRows& write) {
   const auto current =
       write.on_conflict == OnConflict::replace ? check_version_by(table, write.version_by) : Result<>();
@@ -90,6 +99,8 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   const auto table = contents.tables.find(write.table);
   if (table == contents.tables.end()) return encode(unknown_table(write.table));
   if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
+  if (const Result<> open = check_floor(table->second, write); !open)
+    return encode(Outcome(std::unexpected(open.error())));
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const Outcome outcome = TH_TRY(change(table->second.rows, write));
@@ -110,6 +121,13 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
 void drop_table(Contents& contents, TableId table) {
   contents.dropped.insert(table);
   if (auto entry = contents.tables.extract(table)) entry.mapped().rows.retire();
+}
+
+Outcome raise_floor(Contents& contents, const RaiseTableFloor& raise) {
+  const auto table = contents.tables.find(raise.table);
+  if (table == contents.tables.end()) return unknown_table(raise.table);
+  table->second.floor = std::max(table->second.floor, raise.catalog_version);
+  return {};
 }
 
 Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
@@ -145,6 +163,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
+                        [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
                         [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },
                         [&](const DropTable& drop) -> Applied {

@@ -21,6 +21,7 @@ struct Contents {
   struct UserTable {
     std::uint64_t version = 0;
     rows::Table rows;
+    std::uint64_t floor = 0;  // See RaiseTableFloor.
   };
 
   // Returns the encoded outcome. An error is a local fault.

@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 constexpr std::size_t kMostInlineBytes = 4_KiB;
 
 // Checkpoint::meta. A manifest that is too large for the log is one of the checkpoint's files instead.
@@ -40,8 +40,8 @@ class Saver {
   Result<> save_all(Checkpoint& checkpoint) {
     Manifest manifest{
         .dropped = frozen_.dropped, .write_clock_us = frozen_.write_clock_us, .restored = frozen_.restored};
-    for (const auto& [id, version, layout] : frozen_.tables) {
-      manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout, checkpoint))});
+    for (const auto& [id, version, layout, floor] : frozen_.tables) {
+      manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout, checkpoint)), floor});
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen_.keyed_writes, checkpoint));
     manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen_.unkeyed_writes, checkpoint));
@@ -141,7 +141,8 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
       write_clock_us(contents.writes.clock_us()),
       restored(contents.restored) {
   contents.for_each_table([](rows::Table& table) { table.seal(); });
-  for (const auto& [id, table] : contents.tables) tables.push_back({id, table.version, table.rows.version().layout});
+  for (const auto& [id, table] : contents.tables)
+    tables.push_back({id, table.version, table.rows.version().layout, table.floor});
   keyed_writes = contents.writes.keyed().version().layout;
   unkeyed_writes = contents.writes.unkeyed().version().layout;
 }
@@ -166,7 +167,7 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
     if (!record.id || !validate(record.schema)) return damaged(home->folder, "a table's schema");
     rows::Table table =
         TH_TRY(load_table(home, shapes->get(record.id, record.schema), std::move(record.blocks), present));
-    contents.tables.emplace(record.id, Contents::UserTable{record.version, std::move(table)});
+    contents.tables.emplace(record.id, Contents::UserTable{record.version, std::move(table), record.floor});
   }
   return contents;
 }

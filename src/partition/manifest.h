@@ -18,6 +18,7 @@ struct TableRecord {
   std::uint64_t version = 0;
   Schema schema;
   std::vector<BlockRecord> blocks;
+  std::uint64_t floor = 0;
 };
 
 struct Manifest {
@@ -35,6 +36,7 @@ struct FrozenContents {
     TableId id;
     std::uint64_t version = 0;
     std::shared_ptr<const rows::Layout> layout;
+    std::uint64_t floor = 0;
   };
 
   // Seals the memory tables.

@@ -45,6 +45,25 @@ TEST_F(Senders, AWriteIsRememberedForAsLongAsItsNodeMayResendIt) {
   }
 }
 
+TEST_F(Senders, AnOldCatalogAddsNoRowAboveAFloorEvenAfterARestart) {
+  const WriteRows early = replace({.id = {1}}, "early");
+  ASSERT_TRUE(replica->apply(early));
+  ASSERT_TRUE(replica->apply(RaiseTableFloor{kTable, 7}));
+  ASSERT_TRUE(replica->apply(RaiseTableFloor{kTable, 0}));
+  ASSERT_TRUE(replica->checkpoint());
+  ASSERT_TRUE(replica->restore(replica->stored()));
+
+  WriteRows late = replace({.id = {2}}, "late");
+  late.catalog_version = 6;
+  EXPECT_EQ(replica->apply(late).error().reason, "table_closing");
+  EXPECT_EQ(replica->apply(UpdateRows{.table = kTable, .catalog_version = 6}).error().reason, "table_closing");
+  EXPECT_TRUE(replica->apply(early));
+  EXPECT_EQ(note(), Cell("early"));
+  late.catalog_version = 7;
+  EXPECT_TRUE(replica->apply(late));
+  EXPECT_EQ(note(), Cell("late"));
+}
+
 TEST_F(Senders, ARetryThroughANodeWithALongerDeadlineProlongsThat) {
   ASSERT_TRUE(replica->apply(replace({.id = {1}, .keyed = true, .resend_us = Duration(1s).count()}, "first")));
   const WriteRows retry = replace({.id = {1}, .keyed = true, .resend_us = Duration(10min).count()}, "first");

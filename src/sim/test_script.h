@@ -6,25 +6,15 @@
 
 #include "call/protocol.h"
 #include "cluster/protocol.h"
+#include "fake/packets.h"
 #include "shard/protocol.h"
 #include "sim/requests.h"
 #include "sim/stage.h"
 
 namespace th::sim {
 
-template <class Message>
-bool is(const fake::Packet& packet) {
-  return packet.kind() == Message::kKind.number;
-}
-
-template <class Message>
-std::optional<Message> read(const fake::Packet& packet) {
-  if (!is<Message>(packet)) return std::nullopt;
-  abi::Reader reader(packet.bytes);
-  reader.get<std::uint16_t>();
-  reader.get<Bus::Ticket>();
-  return abi::decode<Message>(reader.rest());
-}
+using fake::is;
+using fake::read;
 
 // For cases that need exact timing, run with a few seeds each. Gateways coordinate and other nodes hold the rows, so
 // that a fault can hit one side alone. The checkers see every answer, and a violation fails the test.

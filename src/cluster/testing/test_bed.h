@@ -8,6 +8,7 @@
 #include "cluster/cluster.h"
 #include "cluster/diagnosis.h"
 #include "fake/world.h"
+#include "partition/partition.h"
 
 namespace th::cluster {
 
@@ -51,6 +52,7 @@ class TestBed {
 
   fake::World world;
   std::uint32_t zones = 1;
+  bool real_partitions = false;
   std::vector<std::uint32_t> gateways;
   std::vector<std::uint32_t> seeds{1, 2, 3};
 
@@ -62,8 +64,10 @@ class TestBed {
   void boot(std::uint32_t id) {
     Env& env = host(id).boot();
     Bus& bus = host(id).make<Bus>(env);
-    auto make = [&env](GroupId group, const std::string& folder,
-                       const auto& /*host*/) -> std::shared_ptr<StateMachine> {
+    PartitionStore* store = real_partitions ? &host(id).make<PartitionStore>(env) : nullptr;
+    auto make = [&env, store](GroupId group, const std::string& folder,
+                              const auto& owner) -> std::shared_ptr<StateMachine> {
+      if (store != nullptr && kind_of(group) == GroupKind::partition) return store->make(folder, owner);
       return group == kCatalogGroup ? make_catalog_machine(env, folder) : std::make_shared<EchoMachine>();
     };
     Replicas& replicas = host(id).keep(Replicas::open(env, bus, make).value());
