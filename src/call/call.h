@@ -18,10 +18,11 @@ struct CallRequest {
   // journal/publication.md is about the storing of results.
   bool wants_receipt = false;
 
-  // A hash that is the same in every retry of the call.
-  std::uint64_t identity() const {
-    return checksum(idempotency_key ? *idempotency_key : request.body,
-                    checksum(request.query, checksum(request.path, principal.value)));
+  // A hash that is the same in every retry of the call. It is short, since in a storm every node tells the others that
+  // of each call which it refuses. With 100,000 refusals a second, one new call in 40,000 is taken for a retry.
+  std::uint32_t identity() const {
+    return static_cast<std::uint32_t>(checksum(idempotency_key ? *idempotency_key : request.body,
+                                               checksum(request.query, checksum(request.path, principal.value))));
   }
 };
 

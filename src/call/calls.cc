@@ -1,6 +1,7 @@
 #include "call/calls.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "base/ensure.h"
@@ -56,7 +57,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
       watch_timer_(env.loop) {
   bus.on<Refusing>([this](NodeId /*from*/, const Refusing& refusing) {
     const Instant now = env_.loop.now();
-    for (const std::uint64_t call : refusing.calls) early_retries_.note_refusal(call, now);
+    for (const auto& call : refusing.calls) early_retries_.note_refusal(std::bit_cast<std::uint32_t>(call), now);
   });
 }
 
@@ -75,13 +76,13 @@ void Calls::admit(Admission::Key key, Arrival arrival) {
   const Number number = ++last_number_;
   const Admission::Verdict verdict = admission_.arrive(key, number, arrival.deadline - now);
   if (verdict == Admission::Verdict::refuse) {
-    const std::uint64_t identity = arrival.request.identity();
+    const std::uint32_t identity = arrival.request.identity();
     early_retries_.note_refusal(identity, now);
     Task refuse = [this, done = std::move(arrival.done), route = std::move(arrival.route)]() mutable {
       done(unstarted({}, Admission::refusal(), std::move(route)));
     };
     if (!admission_.retries_early(key)) return refuse();
-    unannounced_.calls.push_back(identity);
+    unannounced_.calls.push_back(std::bit_cast<std::array<std::uint8_t, 4>>(identity));
     unsent_refusals_.emplace_back(now + kWatchInterval, std::move(refuse));
     return watch_soon();
   }

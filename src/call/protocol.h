@@ -2,6 +2,7 @@
 
 // Between the node that a call entered through and the leader of its result group.
 
+#include <array>
 #include <variant>
 #include <vector>
 
@@ -42,7 +43,7 @@ struct ToCoordinator {
 // From one node that calls enter through to the others: these calls are being refused, and may be retried there.
 struct Refusing {
   static constexpr MessageKind kKind{401, Lane::calls};
-  std::vector<std::uint64_t> calls;  // CallRequest::identity()
+  std::vector<std::array<std::uint8_t, 4>> calls;  // The bytes of each CallRequest::identity().
 };
 
 }  // namespace th

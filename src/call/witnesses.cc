@@ -24,7 +24,7 @@ Witnesses::Slot& Witnesses::slot_of(PartitionId partition) {
 
 void Witnesses::take(const Testimony& testimony) {
   if (testimony.poll <= first_poll_ || testimony.poll > last_poll_) return;
-  auto terms = decode<KnownTerms>(testimony.terms);
+  auto terms = unpack_terms(testimony.terms);
   if (!terms) return;
   for (KnownTerms::Entry& entry : terms->entries) {
     Slot& slot = slot_of(entry.partition);

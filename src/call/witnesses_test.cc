@@ -17,7 +17,7 @@ class WitnessesTest : public testing::Test {
   WitnessesTest() { witnesses.hold({.covered = {{kPartition, Term(5)}}}, poll); }
 
   void testify(Member witness, std::uint64_t term, PollId in, std::vector<Member> voters = {}) {
-    witnesses.take({{}, in, encode(KnownTerms{witness, {{kPartition, Term(term), std::move(voters)}}})});
+    witnesses.take({{}, in, pack(KnownTerms{witness, {{kPartition, Term(term), std::move(voters)}}})});
     witnesses.review();
   }
   void lead(PollId in) { testify(member(1), 5, in, {member(1), member(2), member(3)}); }

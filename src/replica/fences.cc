@@ -100,7 +100,7 @@ const Bytes& Fences::testify(const Store& store) {
     if (raft.leading()) std::ranges::transform(raft.members().voters, std::back_inserter(voters), alias);
     terms.entries.push_back({partition_of(id), raft.term(), std::move(voters), alias(raft.last_leader()).incarnation});
   }
-  return testimony_ = encode(terms);
+  return testimony_ = pack(terms);
 }
 
 bool Fences::echoed(GroupId group, std::uint64_t round) const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 
 namespace th {
 
@@ -20,5 +21,10 @@ struct KnownTerms {
   Member witness;
   std::vector<Entry> entries;
 };
+
+// A coordinator reads one from every host with every poll, and incarnations are most of its bytes. So on the wire each
+// is spelled out once, however many entries name it.
+Bytes pack(const KnownTerms& terms);
+Result<KnownTerms> unpack_terms(std::string_view bytes);
 
 }  // namespace th
