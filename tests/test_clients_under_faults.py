@@ -246,7 +246,6 @@ def test_python_sends_numbers_exactly(cluster, scripted):
         assert client.rows(table, 1)[0]["v"] == Decimal("1.085")
 
 
-@pytest.mark.xfail(reason="that is also a node's answer to a change", raises=AssertionError, strict=True)
 def test_a_gateways_empty_object_is_no_success():
     with always(reply(200, "{}")) as url:
         assert tallyhost(*CHANGES[0].split(), f"--url={url}", "--token=t", check=False).returncode == 1

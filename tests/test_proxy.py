@@ -8,6 +8,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 import pytest
+import tallyhost as python
 from harness import ROOT, Cluster, Ports, Response, eventually, send, tallyhost
 
 SERVICE = """
@@ -79,6 +80,29 @@ def test_the_manuals_set_up_keeps_paths_takes_large_bodies_and_caches_nothing(
         assert send(url, "GET", "/services/paid/to/Acme").status == 401
         rows = [{"payee": f"{number:0100}", "cents": 1} for number in range(20_000)]
         assert sum(ask(payments, url, "POST", "/v1/tables/paid/rows", rows).ok().values()) == len(rows)
+
+
+def test_the_projects_clients_get_no_answer_for_a_decoded_path(payments: Cluster, tmp_path: Path) -> None:
+    def answers(url: str) -> dict[str, object]:
+        got: dict[str, object] = {}
+        for payee in PAID:
+            route = f"paid/to/{quote(payee, safe='')}"
+            done = tallyhost(
+                "call", route, "--deadline-ms=30000", f"--url={url}", "--token", payments.token, check=False
+            )
+            with python.Client(url, payments.token) as client:
+                try:
+                    got[payee] = client.call(route, method="GET", deadline_ms=30000).json()
+                    assert int(done.stdout) == got[payee]
+                except python.Refused as refusal:
+                    got[payee] = refusal.reason
+                    assert done.returncode == 1 and "proxy has changed the path" in done.stderr
+        return got
+
+    with nginx(payments, tmp_path) as url:
+        assert answers(url) == PAID
+    with nginx(payments, tmp_path, "http://tallyhost/;") as url:
+        assert answers(url) == {**PAID, "Acme, Inc.": "path_changed", "/9jQ": "path_changed"}
 
 
 @pytest.mark.xfail(reason="a node cannot see that a proxy has decoded the path", raises=AssertionError, strict=True)

@@ -8,7 +8,17 @@
 
 **Cause:** A key is claimed in the partition that it hashes to, so that another body under it is refused before any row is stored.
 
-**Fix:** None was tried.
+**Fix:** None keeps the promise that a key with another body is refused and stores nothing. Take two bodies under one key, one for partition P
+and one for Q, on disjoint nodes that are cut off from each other. If each needed only its own partition, both would be stored. So the two must
+meet in one group that the key alone selects, and a write fails while that group is down. Only the choice of the group is free:
+
+| Group | Why not |
+|---|---|
+| The catalog | every keyed write would pass through one log, and all would fail with it |
+| A majority of three partitions | two nodes can still take two of them down, and each write costs three claims |
+| None, while the key's partition is down | two bodies under one key would both get `200`, and a repeat after a new column would double rows |
+
+The refusal is retryable and stores nothing.
 
 **Test:** `test_a_keyed_write_needs_only_the_partitions_of_its_rows`, which is expected to fail.
 

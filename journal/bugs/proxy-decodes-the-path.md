@@ -1,6 +1,6 @@
 # A proxy that decodes the path changes a route's `{name}`
 
-**Status:** Open.
+**Status:** Fixed in part
 
 **Found by:** the `edges` tester, at b4b186c.
 
@@ -8,9 +8,12 @@
 
 **Cause:** nginx decodes and normalises the path before the node sees it.
 
-**Fix:** None is possible in the node: what it gets is, byte for byte, a valid request for the other keys. `docs/proxies.md` gives a set-up
+**Fix:** What the node gets for `/to/%2F9jQ` is, byte for byte, the request for `/to/9jQ`, so the node alone cannot answer both rightly.
+But a client can tell it. `tallyhost call` and the Python client repeat a path with `%`, `//` or `/.` in `Tallyhost-Path`, and the node
+refuses the call if the two differ in meaning. For clients that send no such header, no fix is possible. `docs/proxies.md` gives a set-up
 that keeps the path, and a test runs that text.
 
-**Test:** `tests/test_proxy.py`; `test_a_proxy_that_decodes_the_path_changes_no_answer` is expected to fail.
+**Test:** `tests/test_proxy.py`, `test_the_projects_clients_get_no_answer_for_a_decoded_path`.
+`test_a_proxy_that_decodes_the_path_changes_no_answer` is expected to fail.
 
-**Cost:** The tests need nginx.
+**Cost:** The tests need nginx. Behind a proxy that rewrites paths on purpose, those clients' calls with such a path are refused.

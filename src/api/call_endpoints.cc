@@ -101,6 +101,7 @@ void count_call(ApiParts& parts, const std::string& service, const CallOutcome& 
 }
 
 Result<CallRequest> take_call(Exchange& exchange, const Env& env) {
+  TH_TRY(exchange.check_path());
   const auto receipt = exchange.request.header("tallyhost-receipt");
   if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
   std::ignore = TH_TRY(exchange.deadline(env.limits));

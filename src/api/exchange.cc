@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include "api/json.h"
 
 #include <algorithm>
 #include <charconv>
@@ -29,6 +30,22 @@ Result<std::string> percent_decode(std::string_view text) {
   return plain;
 }
 
+// Undoes the escapes that change no meaning, so that two spellings of one path are equal.
+std::string plain_path(std::string_view path) {
+  std::string plain;
+  for (; !path.empty(); path.remove_prefix(1)) {
+    std::array<std::uint8_t, 1> byte{};
+    if (path[0] != '%' || !from_hex(path.substr(1, 2), byte)) {
+      plain += path[0];
+      continue;
+    }
+    path.remove_prefix(2);
+    const auto meant = static_cast<char>(byte[0]);
+    plain += std::string_view("/,%").contains(meant) ? fmt::format("%{:02X}", byte[0]) : std::string(1, meant);
+  }
+  return plain;
+}
+
 // Undoes the quoting of a structured header's string (RFC 8941), and leaves a bare value alone.
 std::string unquote(std::string_view value) {
   if (value.size() < 2 || value.front() != '"' || value.back() != '"') return std::string(value);
@@ -45,6 +62,15 @@ std::string unquote(std::string_view value) {
 Result<> Exchange::check_unread(Duration longest) const {
   if (unread > longest) return waited_too_long(unread);
   return {};
+}
+
+Result<> Exchange::check_path() const {
+  const auto sent = request.header("tallyhost-path");
+  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  if (!sent || plain_path(*sent) == plain_path(path)) return {};
+  return fail(Code::bad_request, "path_changed",
+              "a proxy has changed the path, so the call could answer for other keys; have it pass the path on as it "
+              "is, or put that text in the query");
 }
 
 Result<std::map<std::string, std::string>> Exchange::options() const {
@@ -90,7 +116,7 @@ Result<std::optional<Duration>> Exchange::deadline(const Limits& limits) const {
 
 Done<> Exchange::acknowledge() {
   return [respond = std::move(respond)](Result<> result) mutable {
-    respond(result ? HttpResponse{200, {{"Content-Type", "application/json"}}, "{}\n"} : problem(result.error()));
+    respond(result ? json_response(Json::object()) : problem(result.error()));
   };
 }
 

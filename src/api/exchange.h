@@ -28,6 +28,8 @@ struct Exchange {
   std::optional<Instant> due;
 
   Result<> check_unread(Duration longest) const;
+  // Refuses a path that means something else than the one that its client names in Tallyhost-Path.
+  Result<> check_path() const;
   // The query, decoded. A name given twice is an error.
   Result<std::map<std::string, std::string>> options() const;
   // A whole number that the query must give.

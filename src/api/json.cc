@@ -6,8 +6,10 @@
 namespace th {
 
 HttpResponse json_response(const Json& body, unsigned status) {
-  return {
-      status, {{"Content-Type", "application/json"}}, body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
+  // A change is answered with {}, so only the second header tells that from a gateway's own answer.
+  return {status,
+          {{"Content-Type", "application/json"}, {"Tallyhost-Api", "1"}},
+          body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
 }
 
 Result<Json> parse_object(std::string_view body, std::initializer_list<std::string_view> fields) {

@@ -84,6 +84,10 @@ Result<> call(const CallOptions& options) {
   if (printable(options.route + options.key + options.method) != options.route + options.key + options.method) {
     return fail(Code::bad_request, "usage", "the route, key and method cannot hold control characters");
   }
+  // A proxy may decode or tidy such a path, which a node can see only by this header.
+  if (const std::string path = request.target.substr(0, request.target.find('?'));
+      path.contains('%') || path.contains("//") || path.contains("/."))
+    request.headers.emplace_back("tallyhost-path", path);
   if (options.explain) request.headers.emplace_back("tallyhost-receipt", "full");
   if (options.deadline_ms != 0)
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));

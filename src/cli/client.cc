@@ -216,7 +216,12 @@ std::unexpected<Error> not_from_a_node() {
 
 Result<> check_change(const HttpResponse& success) {
   const auto answer = nlohmann::json::parse(success.body);
-  return answer.size() == answer.count("unheard") ? Result<>() : not_from_a_node();
+  if (answer.size() != answer.count("unheard")) return not_from_a_node();
+  if (header_value(success.headers, "tallyhost-api")) return {};
+  return fail(
+      Code::failed, "bad_answer",
+      "the answer lacks the header Tallyhost-Api, so the change may not have been made. It is a proxy's own, or "
+      "that of a node before 0.4.0, which needs the program of its release");
 }
 
 Error to_error(const HttpResponse& response) {
@@ -234,7 +239,8 @@ Error to_error(const HttpResponse& response) {
   if (const auto location = header_value(response.headers, "location"); location && error.detail.empty())
     error.detail = fmt::format("the server redirects to {}, which a node never does; check the URL", *location);
   if (error.detail.empty()) error.detail = fmt::format("the server answered with status {}", response.status);
-  std::ranges::replace_if(error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
+  std::ranges::replace_if(
+      error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
   return error;
 }
 

@@ -64,7 +64,7 @@ Result<> await_service(LocalCluster& cluster) {
     TH_TRY(check_led(view));
     if (!led_at) led_at = Clock::now();
     const bool ready = view.nodes.size() >= nodes.size() && std::ranges::all_of(view.nodes, [](const auto& node) {
-                         return node.ready || node.state == "removed";
+                         return (node.ready && node.in_touch) || node.state == "removed";
                        });
     const auto waited = Clock::now() - *led_at;
     if (waited > kReadyPatience || (ready && (view.displaced == 0 || waited > kBalancePatience))) return {};

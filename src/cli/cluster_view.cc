@@ -38,8 +38,8 @@ ClusterView parse(const Json& json) {
     const std::uint32_t id = node.at("id");
     const ClusterView::Node& tally = tallies[id];
     view.nodes.push_back({NodeId(id), node.at("url"), node.at("zone"), node.at("role"), node.at("state"),
-                          node.at("reachable"), node.at("ready"), node.at("free_bytes"), tally.replicas, tally.leads,
-                          tally.size_bytes, tally.coordinates});
+                          node.at("reachable"), node.at("ready"), node.value("in_touch", true), node.at("free_bytes"),
+                          tally.replicas, tally.leads, tally.size_bytes, tally.coordinates});
   }
   for (const Json& problem : json.at("problems")) {
     view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});

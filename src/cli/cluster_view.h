@@ -18,6 +18,7 @@ struct ClusterView {
     std::string state;
     bool reachable = false;
     bool ready = false;
+    bool in_touch = false;  // Without that, /readyz fails too.
     std::uint64_t free_bytes = 0;
     std::size_t replicas = 0;  // These three count partitions only.
     std::size_t leads = 0;

@@ -69,10 +69,13 @@ Result<> drain(const Arguments& arguments) {
   for (const std::uint32_t id : arguments.nodes) {
     const HttpResponse answer =
         TH_TRY(client.send_retrying({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
-    TH_TRY(check_change(answer));
+    // This header also shows that the answer is a node's.
     if (!absl::SimpleAtoi(std::string(header_value(answer.headers, "tallyhost-catalog-version").value_or("")),
                           &drained_at))
-      return fail(Code::failed, "bad_answer", "{} did not say in which catalog node {} is draining", client.url(), id);
+      return fail(Code::failed, "bad_answer",
+                  "{} did not say in which catalog node {} is draining. It is a proxy, or a node before 0.3.0, which "
+                  "has begun the drain; see: tallyhost status",
+                  client.url(), id);
     fmt::print("node {} is draining\n", id);
   }
   if (arguments.no_wait) return {};

@@ -24,7 +24,8 @@ std::string readable_size(std::uint64_t bytes) {
 std::string condition_of(const ClusterView::Node& node) {
   if (node.state != "active") return node.state;
   if (!node.reachable) return "no answer";
-  return node.ready ? "ready" : "starting";
+  if (!node.ready) return "starting";
+  return node.in_touch ? "ready" : "cut off";
 }
 
 // Zones, addresses and table names are other people's text.

@@ -148,6 +148,8 @@ def _is_final(answer: Answer, field: str | None) -> bool:
     if answer.status < 300:
         if found is None or field is None or not (field in found if field else found.keys() <= {"unheard"}):
             raise _not_from_a_node(answer)
+        if not field and "tallyhost-api" not in answer.headers:
+            raise _not_from_a_node(answer)
         return True
     problem = found or {}
     if problem.get("retryable", answer.status in _PASSING_STATUSES):
@@ -256,6 +258,10 @@ class Client:
     ) -> Answer:
         """Calls a route such as "risk/summary". A body other than bytes is sent as JSON."""
         headers = {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
+        path = f"/services/{route}".partition("?")[0]
+        # A proxy may decode or tidy such a path, which a node can see only by this header.
+        if any(part in path for part in ("%", "//", "/.")):
+            headers["Tallyhost-Path"] = path
         timeout_s = deadline_ms / 1000 + _GRACE_S
         return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
 
