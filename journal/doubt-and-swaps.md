@@ -16,12 +16,12 @@ distrusts, and each hole was patched in the rule for commits. Here commits follo
 4. **Doubt asks twice.** It ends on a round in which all whom it awaits have answered, and had answered an earlier round too.
 5. **A working leader shortens the list.** If a leader answers, and a quorum of its voters that are not in doubt hold an entry of its term, only its voters are awaited, and none if the asker is no voter.
 6. **A replica never forgets where its group went.** The configuration that removed it stays in its state when it returns.
-7. **Voters that are declared lost give up their seats only if no quorum is left.** The survivor with the longest log, if the catalog places the group on it, asks every node of the cluster, as in 3 and 4. If no voter anywhere has a longer log,
+7. **Voters that are declared lost give up their seats only if no quorum is left.** The survivor with the longest log, if the catalog places the group on any survivor, asks every node of the cluster, as in 3 and 4. If no voter anywhere has a longer log,
    it stands, needs the votes of *all* survivors, and its first entry makes them the only voters. The lost disks are shut out by the highest generation.
    The word must be recorded in the catalog. The catalog's own group cannot record it, so it goes by one open request that names every disk, and never adds two requests up.
    A member keeps its seat until it has been silent for 3 s (or 20 heartbeats) under that word. [The first form](bugs/failed-declaration-ousts-a-running-node.md) lacked both conditions.
    "Every node" includes those that a rescue of the catalog has made it forget, until the asker restarts. The question is asked again whenever that list changes.
-8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files.
+8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files. Each election of an only voter adds a [reign](bugs/fork-missed-once-the-log-is-cut.md) to the membership, which shows a fork where terms cannot.
 
 ## Why they suffice
 
@@ -50,12 +50,10 @@ The survivors hold all that was committed if they are half of the seats. If they
 
 ## What has no fix
 
-- A node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
-- Rule 8 [misses other forks](bugs/fork-missed-once-the-log-is-cut.md) if the leader's log has been cut past them, if both sides used the same terms, or if the replica has restarted and has yet to learn that those entries were committed.
+- After a reboot, a node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
+- Rule 8 may miss a fork in which no only voter took part, as when most disks of a group go back to old copies together. It sees one only by the terms of entries that both logs still have and know to be committed.
 - An only voter whose folder runs on another machine, and then again on the first without a reboot, [has no peer to refuse it](bugs/only-voter-misses-that-its-copy-ran.md), as before. That now includes the survivor of a rescue, until the group has a second voter.
 - A floor may name an uncommitted entry of one voter. If that voter dies just after a reboot of all, the group waits for `declare-lost`. The others cannot tell this from an entry that one of them acknowledged and forgot.
-
-One fault of progress is open: [a survivor that missed the last move cannot go on alone](bugs/rescue-stalls-after-a-missed-move.md).
 
 ## What the checks found
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import Ports, eventually
 
 SCHEMA = {
     "columns": [{"name": "account", "type": "int64"}, {"name": "id", "type": "int64"}],
@@ -152,6 +152,29 @@ def test_a_lost_node_is_not_awaited_as_a_seed_under_another_name(start_cluster, 
     assert_holds(cluster, {1})
 
 
+def test_a_lost_node_is_not_awaited_as_a_seed_at_an_address_that_the_catalog_lacks(start_cluster, boot_memory):
+    cluster = start_cluster(nodes=2, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    cluster.stop(1)
+    cluster.start(1)  # So that it has met its seed by now.
+    write(cluster, 2)
+    command = command_of(cluster, 2)
+    cluster.stop(2)
+    with contextlib.closing(Ports()) as ports:
+        address = command[command.index("--peer-listen") + 1] = f"127.0.0.1:{ports.first}"
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+            try:
+                eventually(lambda: cluster.status()["nodes"][1]["address"] == address, "the new address")
+            finally:
+                node.kill()
+    cluster.kill(1)
+    shutil.rmtree(boot_memory)
+    cluster.start(1)
+    cluster.cli("declare-lost", 2, "--yes")
+    assert_holds(cluster, {1, 2})
+
+
 def first_rows_served(cluster):
     """Those of one account through node 1, or None if it serves none for some seconds."""
     deadline = time.monotonic() + 8
@@ -178,8 +201,13 @@ def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boo
     assert first_rows_served(cluster)
 
 
-@pytest.mark.xfail(reason="nothing tells such a node that its cluster has grown", raises=AssertionError, strict=False)
-def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(start_cluster, tmp_path):
+FORGETS = pytest.mark.xfail(reason="nothing tells it that its cluster has grown", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("machine", ["running", pytest.param("rebooted", marks=FORGETS)])
+def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(
+    start_cluster, tmp_path, boot_memory, machine
+):
     cluster = start_cluster(nodes=1, partitions=1)
     cluster.create_table("t", SCHEMA)
     first_command = command_of(cluster, 1)
@@ -192,6 +220,8 @@ def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(s
 
     cluster.down()
     put_in_place(cluster, 1, tmp_path / "copy")
+    if machine == "rebooted":
+        shutil.rmtree(boot_memory)
     with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
         try:
             rows = first_rows_served(cluster)
@@ -218,7 +248,6 @@ def test_the_folder_of_an_only_node_is_not_served_after_its_copy_ran_elsewhere(s
     assert first_rows_served(cluster) != []
 
 
-@pytest.mark.xfail(reason="the survivor judges by the voters in its own log", raises=AssertionError, strict=False)
 def test_the_last_disk_goes_on_though_it_missed_a_move(start_cluster):
     cluster = start_cluster(partitions=1)
     cluster.create_table("t", SCHEMA)
@@ -235,6 +264,8 @@ def test_the_last_disk_goes_on_though_it_missed_a_move(start_cluster):
     cluster.kill(lost, newcomer)
     cluster.start(survivor)
     assert cluster.cli("declare-lost", lost, newcomer, "--yes", check=False).returncode == 0
+    write(cluster, 2)
+    assert_holds(cluster, {1, 2})
 
 
 def fate_of_first_replica(cluster):
@@ -245,8 +276,8 @@ def fate_of_first_replica(cluster):
     return "merged" if len(partition["replicas"]) == len(partition["sound"]) == 3 and not partition["lagging"] else None
 
 
-@pytest.mark.xfail(reason="the leader's log no longer shows where the two parted", raises=AssertionError, strict=False)
-def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster, tmp_path):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster, tmp_path, boot_memory, reboots):
     cluster = start_cluster(nodes=1, partitions=1, limits={"log_keep_bytes": "256KiB", "log_segment_bytes": "64KiB"})
     cluster.create_table("t", SCHEMA)
     first_command = command_of(cluster, 1)
@@ -264,12 +295,15 @@ def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster
 
     cluster.down()
     put_in_place(cluster, 1, tmp_path / "copy")
+    shutil.rmtree(boot_memory)  # Or the machine would remember the other nodes, and the copy would not serve.
     with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
         try:
             eventually(lambda: first_rows_served(cluster) is not None, "the copy to serve")
             cluster.retrying("POST", "/v1/tables/t/rows", [{"account": 0, "id": 100}], node=1).ok()
         finally:
             node.terminate()
+    if reboots:
+        shutil.rmtree(boot_memory)
     for node_id in (2, 3, 1):
         cluster.start(node_id)
     assert eventually(lambda: fate_of_first_replica(cluster), "node 1 to meet the leader") == "set aside"

@@ -1,9 +1,6 @@
 """The rescue of the catalog keeps a declaration of loss that its survivor had missed."""
 
-import pytest
 
-
-@pytest.mark.xfail(reason="the rescue keeps only the losses of newcomers", raises=AssertionError, strict=False)
 def test_a_node_that_was_declared_lost_stays_so_through_a_rescue(start_cluster):
     cluster = start_cluster(nodes=6)
     catalog = cluster.await_healthy()["catalog"]

@@ -7,7 +7,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
 from harness import Ports, eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
@@ -50,7 +49,6 @@ def put_behind_proxy(stack, cluster, node, port, cuts):
     cluster.await_healthy()
 
 
-@pytest.mark.xfail(reason="only the asked node's own links are checked", raises=AssertionError, strict=False)
 def test_nodes_that_the_gateways_hear_are_not_declared_lost(start_cluster):
     cluster = start_cluster(gateways=2, partitions=4)
     cluster.create_table("t", SCHEMA)
@@ -62,4 +60,4 @@ def test_nodes_that_the_gateways_hear_are_not_declared_lost(start_cluster):
         time.sleep(3)
         cluster.insert("t", [{"id": 1}], node=2)
         answer = cluster.request("POST", "/v1/nodes/2/lost", {"with": [3]}, node=1)
-        assert answer.status != 200
+        assert (answer.status, answer.json()["reason"]) == (409, "node_running")

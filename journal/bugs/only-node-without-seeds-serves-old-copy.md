@@ -1,15 +1,19 @@
 # A copy from when the cluster had one node is served, if that node has no other seed
 
-**Status:** Open. No fix exists on that node alone.
+**Status:** Fixed in part. No fix exists for a machine that has rebooted since.
 
 **Found by:** the `consensus` tester, at b4b186c. With a present node among the seeds it is [fixed](old-disk-asks-too-few.md).
 
 **How it showed:** The node elects itself and answers from the copy, until a leader of the grown cluster reaches it.
 
-**Cause:** Its folder, its settings and all that it hears are the same as after the reboot of a cluster that never grew.
+**Cause:** Neither its folder nor its settings name another node.
 
-**Fix:** None. When the others reach it, its replicas are [set aside](forks-go-unnoticed.md) with what they have taken meanwhile.
+**Fix:** Boot memory keeps the addresses of the catalog's replicas. If the data folder's catalog is older than that note, they count as seeds. That covers a folder that is put back on a running machine.
 
-**Test:** `test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds`, which is expected to fail.
+After a reboot, or on another machine, the folder, the settings and all that the node hears are the same as after the reboot of a cluster that never grew. Whatever it does in one case it does in the other, so it could refuse
+only if no single node ever served after a reboot. The data folder is the only lasting storage that a node is given, and it is what was put back. When the others reach such a node, its replicas are
+[set aside](fork-missed-once-the-log-is-cut.md) with what they have taken meanwhile.
 
-**Cost:** None.
+**Test:** `test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds`, whose case `rebooted` is expected to fail, and `OldCopies.FromAnOnlyNodeWithoutSeedsWaitForTheNodesThatTheMachineRemembers`.
+
+**Cost:** To go back to such a copy on purpose, reboot the machine or remove its boot memory. The node's log says so.

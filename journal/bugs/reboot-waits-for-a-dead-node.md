@@ -17,3 +17,7 @@ A floor that names an uncommitted entry of a voter that dies just after a reboot
 
 **What failed:** Two ideas, both on paper. A timer would lose that write. A peer could vouch for a clean stop, by keeping a mark that the stopped disk holds too. But the node may then run again while that peer is cut off, and be
 restored to a copy from the stop, for which the peer would still vouch. So every plain restart would first have to reach each peer that keeps a mark, which moves the same wait to a more common event.
+
+The second idea was checked again, with A gone, B rebooted and C vouching. B stops cleanly, and its folder is copied. It runs again while C is cut off, and commits a write with A. A dies, and B is put back to the copy and rebooted.
+B and C now hold and hear exactly what they would if B had never run again, and the write is on neither. So C's word is safe only if B takes it back from C before it acknowledges anything, and then a restart of B with C away stops the group, where today it does not.
+It would also do nothing for a power loss, which is what the test does.

@@ -42,6 +42,19 @@ void take_newcomers(Catalog& merged, const Catalog& copy) {
   }
 }
 
+// The disks that were declared lost after the two parted. The catalog's own group may have gone on from one of them.
+void take_losses(Catalog& merged, const Catalog& copy) {
+  for (const Member& lost : copy.lost) {
+    const bool present = merged.names(lost);
+    if (present && contains(merged.holders(kCatalogGroup), lost.node)) continue;
+    if (!contains(merged.lost, lost)) merged.lost.push_back(lost);
+    const NodeInfo& later = copy.nodes.at(lost.node);
+    NodeInfo& known = merged.nodes.at(lost.node);
+    if (present && later.incarnation == lost.incarnation && later.state == NodeState::dead && !dismissed(known.state))
+      known = later;
+  }
+}
+
 // The other groups have not gone back in time with the catalog's. To name a replica that they have left would let it
 // rescue a group that is alive elsewhere. Each that differs counts as moving, until its leader says that it is there.
 void take_placement(Catalog& merged, const Catalog& copy) {
@@ -90,6 +103,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;
   take_newcomers(merged, copy);
+  take_losses(merged, copy);
   take_placement(merged, copy);
   take_drains(merged, copy);
   if (!has_every_edit(copy, group)) return merged;

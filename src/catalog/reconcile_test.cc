@@ -35,6 +35,22 @@ TEST(Reconcile, AGroupStaysWhereItMovedWhileTheSurvivorWasAway) {
   EXPECT_TRUE(merged.names({NodeId(2), Incarnation(20)}));
 }
 
+TEST(Reconcile, DisksStayLostUnlessTheCatalogMayHaveGoneOnFromThem) {
+  Catalog group = of_four_nodes();
+  group.nodes[NodeId(2)].former = {Incarnation(22)};
+  Catalog copy = group;
+  const Member survivor{NodeId(1), Incarnation(1)};
+  const Member former{NodeId(2), Incarnation(22)};
+  const Member dead{NodeId(4), Incarnation(4)};
+  copy.lost = {survivor, former, dead};
+  for (const NodeId id : ids({1, 4})) copy.nodes[id].state = NodeState::dead;
+
+  const Catalog merged = reconcile(group, copy, 1);
+  EXPECT_EQ(merged.lost, (std::vector{former, dead}));
+  EXPECT_EQ(merged.find(NodeId(1))->state, NodeState::active);
+  EXPECT_EQ(merged.find(NodeId(4))->state, NodeState::dead);
+}
+
 TEST(Reconcile, NoGroupGoesBackToANodeThatWasRemovedSinceTheRescue) {
   const Catalog copy = of_four_nodes();
   Catalog group = copy;

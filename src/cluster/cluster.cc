@@ -9,6 +9,7 @@
 #include "cluster/inquirer.h"
 #include "cluster/proposal_host.h"
 #include "cluster/reporter.h"
+#include "cluster/restarts.h"
 #include "cluster/retention.h"
 #include "cluster/table_jobs.h"
 
@@ -32,6 +33,7 @@ struct Cluster::Parts {
     lease.hear(news);
     cluster::Beat beat = steward.hear(news);
     beat.follows = lease.on_record() && catalog->includes(news.stamp);
+    beat.looping = restarts.looping();
     return beat;
   }
 
@@ -42,7 +44,7 @@ struct Cluster::Parts {
   cluster::Lease lease{context, options.profile.address};
   Router router{context};
   Proposer proposer{context, router};
-  cluster::ProposalHost proposal_host{context};
+  cluster::Restarts restarts{context.env};
   cluster::Refresher refresher{context, router};
   cluster::CatchUp catch_up{context};
   cluster::Enrolment enrolment{context, options};
@@ -54,6 +56,7 @@ struct Cluster::Parts {
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward, lease};
+  cluster::ProposalHost proposal_host{context, governor};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper, lease};
   cluster::Reporter reporter{context, joiner, steward, meter, lease, contact};

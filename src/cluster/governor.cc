@@ -59,6 +59,14 @@ Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward, co
   });
 }
 
+bool Governor::may_lack_changes() const {
+  const Replicas& replicas = context_.replicas;
+  if (!replicas.leads(kCatalogGroup) || replicas.hint(kCatalogGroup).term == vetted_term_) return false;
+  const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
+  if (!group || !group->cluster) return false;
+  return replicas.status(kCatalogGroup)->members.voters.size() < group->placement[kCatalogGroup.value].size();
+}
+
 void Governor::wake() {
   if (!context_.replicas.leads(kCatalogGroup) || std::exchange(woken_, true) || in_round_) return;
   timer_.start(kLeastGap, [this] { start_round(); });
@@ -140,6 +148,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
   if (look_into_strangers(beats)) return;
+  vetted_term_ = term_;
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
   advance();

@@ -17,6 +17,10 @@ class Governor {
  public:
   Governor(Context context, Sweeper& sweeper, const Steward& steward, const Lease& lease);
 
+  // Whether this node leads a group that may just have been rescued, and has yet to look for later copies of the
+  // catalog. A change that came first would make reconcile() drop what only those copies have.
+  bool may_lack_changes() const;
+
  private:
   void wake();
   void start_round();
@@ -45,6 +49,7 @@ class Governor {
   std::map<std::uint64_t, Instant> intents_seen_;
   Instant sample_at_;
   Term term_;
+  Term vetted_term_;  // The last in which a sweep found no later copy.
   bool in_round_ = false;
   bool woken_ = false;
   Timer timer_;

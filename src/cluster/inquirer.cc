@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kWarningGap = 10s;
+constexpr Duration kLearningGap = 10s;
 // Enough to make up half of seven replicas at once, and few enough for a cluster of hundreds to boot together.
 constexpr std::size_t kAskedAtOnce = 4;
 // A name may stand for every node of a large cluster.
@@ -20,6 +21,7 @@ constexpr std::size_t kMostAddressesOfASeed = 16;
 
 Inquirer::Inquirer(Context context, const ClusterOptions& options)
     : context_(context),
+      memory_(context),
       seeds_(options.seeds),
       warn_at_(context.env.loop.now() + kWarningGap),
       timer_(context.env.loop) {
@@ -31,10 +33,10 @@ Inquirer::Inquirer(Context context, const ClusterOptions& options)
 
 void Inquirer::tick() {
   review();
-  if (heard_) return;
+  if (heard_) return learn_seeds();
   timer_.start(kTick, [this] { tick(); });
   if (!context_.catalog.formed()) return;  // Its first catalog must come with the genesis: see Enrolment.
-  for (const std::string& seed : seeds_) {
+  for (const std::string& seed : seeds()) {
     if (!has_answered(seed)) ask_seed(seed);
   }
   resolve_the_gone();
@@ -49,8 +51,23 @@ void Inquirer::tick() {
     warn_at_ = context_.env.loop.now() + kWarningGap;
     if (std::ranges::none_of(context_.replicas.groups(), waits)) return;
     log::warn("too few other nodes answer to tell whether this disk is an old one; the seeds are {}",
-              fmt::join(seeds_, ", "));
+              fmt::join(seeds(), ", "));
   }
+}
+
+// Once a seed is lost, it is too late to ask it which node it is.
+void Inquirer::learn_seeds() {
+  for (const std::string& seed : seeds_) {
+    if (memory_.knows(seed)) continue;
+    if (context_.catalog.formed()) ask_seed(seed);
+    timer_.start(context_.catalog.formed() ? kLearningGap : kTick, [this] { learn_seeds(); });
+  }
+}
+
+std::vector<std::string> Inquirer::seeds() const {
+  std::vector<std::string> all = seeds_;
+  all.insert(all.end(), memory_.later_addresses().begin(), memory_.later_addresses().end());
+  return all;
 }
 
 void Inquirer::ask_seed(const std::string& name) {
@@ -60,12 +77,19 @@ void Inquirer::ask_seed(const std::string& name) {
     addresses.resize(std::min(addresses.size(), kMostAddressesOfASeed));
     for (const std::string& address : addresses_[name] = std::move(addresses)) {
       if (!identifying_.insert(address).second) continue;
-      context_.env.network.identify(address, [this, address](NodeId node) {
+      context_.env.network.identify(address, [this, name, address](NodeId node) {
         identifying_.erase(address);
-        if (node) ask(nodes_[address] = node);
+        if (!node) return;
+        ask(nodes_[address] = node);
+        note_seed(name, node);
       });
     }
   });
+}
+
+void Inquirer::note_seed(const std::string& name, NodeId node) {
+  const std::vector<std::string>& addresses = addresses_.at(name);
+  if (contains(seeds_, name)) memory_.note(name, addresses, addresses.size() == 1 ? node : NodeId());
 }
 
 // A seed may spell the address of a node that will never answer otherwise than the catalog does.
@@ -111,13 +135,16 @@ bool Inquirer::has_answered(const std::string& seed) const {
     });
   };
   const auto resolved = addresses_.find(seed);
-  return settled(seed) ||
-         (resolved != addresses_.end() && !resolved->second.empty() && std::ranges::all_of(resolved->second, settled));
+  if (settled(seed)) return true;
+  if (resolved == addresses_.end()) return false;
+  const NodeId once = memory_.node_at(seed, resolved->second);
+  if (once != context_.env.self && context_.catalog->find(once) != nullptr && !matters(once)) return true;
+  return !resolved->second.empty() && std::ranges::all_of(resolved->second, settled);
 }
 
 bool Inquirer::has_heard_enough() const {
   const Catalog& catalog = *context_.catalog;
-  const bool seeds_answered = std::ranges::all_of(seeds_, [&](const std::string& seed) { return has_answered(seed); });
+  const bool seeds_answered = std::ranges::all_of(seeds(), [&](const auto& seed) { return has_answered(seed); });
   if (context_.catalog.formed() && informants_.size() >= catalog.replicas / 2) {
     // An informant has forgotten nothing, but may have slept while such a group grew.
     const auto is_small = [&](const auto& nodes) { return nodes.size() <= catalog.replicas / 2; };

@@ -4,6 +4,7 @@
 
 #include "cluster/catalog_copy.h"
 #include "cluster/options.h"
+#include "cluster/seed_memory.h"
 
 namespace th::cluster {
 
@@ -19,7 +20,10 @@ class Inquirer {
 
  private:
   void tick();
+  void learn_seeds();
+  std::vector<std::string> seeds() const;
   void ask_seed(const std::string& name);
+  void note_seed(const std::string& name, NodeId node);
   void resolve_the_gone();
   void ask(NodeId node);
   bool matters(NodeId node) const;
@@ -29,6 +33,7 @@ class Inquirer {
   void publish();
 
   Context context_;
+  SeedMemory memory_;
   std::vector<std::string> seeds_;
   std::map<std::string, std::vector<std::string>> addresses_;  // Of the seeds, and of nodes that are gone.
   std::map<std::string, NodeId> nodes_;                        // At those addresses.

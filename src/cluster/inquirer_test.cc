@@ -31,6 +31,40 @@ TEST(OldCopies, FromASmallerClusterWaitForTheSeeds) {
   }
 }
 
+TEST(OldCopies, FromAnOnlyNodeWithoutSeedsWaitForTheNodesThatTheMachineRemembers) {
+  TestBed bed;
+  bed.seeds = {1};
+  ASSERT_TRUE(bed.start(1, kPartitions));
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  bed.boot(2, 3);
+  ASSERT_TRUE(bed.eventually([&] { return bed.catalog().nodes.size() == 3; }));
+  ASSERT_TRUE(bed.settle());
+  ASSERT_TRUE(bed.write_everywhere(1, "one"));
+
+  for (const std::uint32_t id : bed.running()) bed.host(id).crash();
+  bed.host(1).disk().restore(copy);
+  for (int start = 0; start < 2; ++start) {
+    if (start > 0) bed.host(1).crash();
+    bed.boot(1);
+    EXPECT_FALSE(bed.eventually([&] { return bed.leader_of(kCatalogGroup) != 0; }, 30s));
+  }
+  bed.boot(2, 3);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("one"), 3 * kPartitions);
+}
+
+TEST(OldCopies, OfAClusterThatNeverGrewAreServed) {
+  TestBed bed;
+  bed.seeds = {1};
+  ASSERT_TRUE(bed.start(1, kPartitions));
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  ASSERT_TRUE(bed.change(1, ActivateService{"s"}));
+  bed.host(1).crash();
+  bed.host(1).disk().restore(copy);
+  bed.boot(1);
+  EXPECT_TRUE(bed.settle());
+}
+
 TEST(OldCopies, FromASmallerClusterDoNotTrustAGatewayThatSleptSince) {
   TestBed bed;
   bed.gateways = {4};

@@ -48,6 +48,7 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
   for (const Beat& beat : beats) {
     if (!heard.contains(beat.member.node)) continue;
     Record& record = records_[beat.member.node];
+    record.looping = beat.looping;
     record.sweeps_with_room = std::exchange(record.room, beat.room) == beat.room ? record.sweeps_with_room + 1 : 1;
   }
   judge_time(catalog, beats);
@@ -110,6 +111,10 @@ void Liveness::start_over(const std::vector<NodeId>& slow) {
 
 void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {
   const Duration step = std::min(limits_.replace_absent_after / kSilenceSteps, kLongestSilenceStep);
+  // If most nodes keep restarting, the cause is not in their machines, and nobody could take their place.
+  const auto is_steady = [](const auto& one) { return one.second.missed == 0 && !one.second.looping; };
+  const auto is_looping = [](const auto& one) { return one.second.looping; };
+  const bool few_loop = std::ranges::count_if(records_, is_looping) < std::ranges::count_if(records_, is_steady);
   for (const auto& [id, record] : records_) {
     const NodeInfo* node = catalog.find(id);
     if (node == nullptr || node->state == NodeState::removed) continue;
@@ -125,7 +130,7 @@ void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const
     NodeState state = node->state;
     if (record.missed == 0 && !contains(catalog.lost, Member{id, node->incarnation})) state = NodeState::active;
     if (silence >= limits_.absent_after && state == NodeState::active) state = NodeState::absent;
-    if (silence >= limits_.replace_absent_after) state = NodeState::dead;
+    if (silence >= limits_.replace_absent_after || (record.looping && few_loop)) state = NodeState::dead;
     if (state != node->state) govern.states[id] = state;
   }
 }

@@ -30,7 +30,8 @@ class Liveness {
     Instant silent_since;
     unsigned lag_score = 0;
     bool slow = false;
-    bool heard = false;  // In this term.
+    bool heard = false;    // In this term.
+    bool looping = false;  // By its latest beat.
     NodeRoom room = NodeRoom::ample;
     unsigned sweeps_with_room = 0;  // In a row, with that much.
   };

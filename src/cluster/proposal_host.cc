@@ -4,7 +4,8 @@
 
 namespace th::cluster {
 
-ProposalHost::ProposalHost(Context context) : context_(context), run_(context.env.loop.random()) {
+ProposalHost::ProposalHost(Context context, const Governor& governor)
+    : context_(context), governor_(governor), run_(context.env.loop.random()) {
   detour::on<Propose>(context.bus, [this](Way from, const Propose& message) { on_propose(from, message); });
   detour::on<AskTime>(context.bus, [this](Way from, AskTime /*message*/) { answers_to(from); });
 }
@@ -14,6 +15,11 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
     if (running_.contains({from.to, entry.id})) continue;
     if (message.run != run_ || entry.deadline_us < now().us) {
       answer(from, {entry.id, fail(Code::deadline, "late", "the proposal may be past its deadline")});
+      continue;
+    }
+    if (entry.group == kCatalogGroup && governor_.may_lack_changes()) {
+      answer(from, {entry.id, fail(Code::unavailable, "catalog_busy", "the catalog has yet to hear from the nodes"),
+                    context_.replicas.hint(entry.group)});
       continue;
     }
     running_.emplace(from.to, entry.id);

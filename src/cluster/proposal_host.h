@@ -4,13 +4,14 @@
 
 #include "cluster/catalog_copy.h"
 #include "cluster/detour.h"
+#include "cluster/governor.h"
 
 namespace th::cluster {
 
 // The leader's side of Proposer. Outcomes of one turn go back in one message a sender. Loop thread only.
 class ProposalHost {
  public:
-  explicit ProposalHost(Context context);
+  ProposalHost(Context context, const Governor& governor);
 
  private:
   void on_propose(Way from, const Propose& message);
@@ -20,6 +21,7 @@ class ProposalHost {
   HostTime now() const { return {run_, context_.env.loop.now().time_since_epoch().count()}; }
 
   Context context_;
+  const Governor& governor_;
   const std::uint64_t run_;
   std::set<std::pair<NodeId, std::uint64_t>> running_;  // Bounded by what Replicas takes.
   std::map<Way, Proposed> answers_;

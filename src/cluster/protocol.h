@@ -129,6 +129,7 @@ struct Beat {
   std::map<GroupId, std::vector<NodeId>> voters;  // Of the other moving groups that it leads.
   NodeRoom room = NodeRoom::ample;
   std::int64_t token_lease_us = 0;  // Its own limit.
+  bool looping = false;             // See Restarts.
 };
 
 struct Swept {

@@ -37,6 +37,52 @@ TEST(Repairs, ADeadNodeIsReplacedThoughTheCatalogKeepsChangingItsLeader) {
   EXPECT_EQ(state_of(bed, victim), NodeState::dead);
 }
 
+void restart_often(TestBed& bed, const std::vector<std::uint32_t>& ids, int times) {
+  for (int restart = 0; restart < times; ++restart) {
+    for (const std::uint32_t id : ids) bed.host(id).crash();
+    bed.world.run_for(1s);
+    for (const std::uint32_t id : ids) bed.boot(id);
+    bed.world.run_for(3s);
+  }
+}
+
+TEST(Repairs, ANodeInACrashLoopIsReplacedUntilItRunsSteadily) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 40s;
+  ASSERT_TRUE(bed.start(5, 10));
+  restart_often(bed, {5}, 8);
+  EXPECT_NE(state_of(bed, 5), NodeState::dead);
+  restart_often(bed, {5}, 12);
+  EXPECT_EQ(state_of(bed, 5), NodeState::dead);
+  EXPECT_EQ(placed_on(bed, 5), 0);
+  EXPECT_TRUE(bed.eventually([&] { return placed_on(bed, 5) > 0; }));
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST(Repairs, NoNodeIsReplacedWhileAllAreInACrashLoop) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 40s;
+  ASSERT_TRUE(bed.start(4, 4));
+  restart_often(bed, bed.running(), 20);
+  for (const std::uint32_t id : bed.running()) EXPECT_EQ(state_of(bed, id), NodeState::active);
+}
+
+TEST(Repairs, WaitForRoomInTheOnlyZoneThatMayTakeThem) {
+  TestBed bed;
+  bed.zones = 3;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(6, 12));
+  bed.host(3).disk().set_free_bytes(bed.world.limits().disk_reserve_bytes / 2);
+  bed.world.run_for(5s);
+  bed.host(6).power_loss();
+  bed.world.run_for(60s);
+  EXPECT_GT(placed_on(bed, 6), 0);
+  EXPECT_TRUE(std::ranges::any_of(bed.problems(1), [](const Problem& one) { return one.what.contains("disk"); }));
+  bed.host(3).disk().set_free_bytes(std::nullopt);
+  EXPECT_TRUE(bed.eventually([&] { return placed_on(bed, 6) == 0; }));
+  EXPECT_TRUE(bed.settle());
+}
+
 TEST(Repairs, ANewcomerThatDiedCanBeDrained) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, 24));

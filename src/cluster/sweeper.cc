@@ -139,6 +139,16 @@ void Sweeper::spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeI
         });
 }
 
+void Sweeper::seek(const std::vector<NodeId>& sought, Fn<void(Beats)> done) {
+  const auto round = std::make_shared<Round>(News{.stamp = context_.catalog->stamp()});
+  round->done = [done = std::move(done)](Beats beats, std::int64_t /*quickest_us*/) mutable { done(std::move(beats)); };
+  for (const NodeId node : sought) visit(round, node, {});
+  for (const NodeId node : context_.catalog->current_nodes()) {
+    if (node != context_.env.self && !contains(sought, node)) visit(round, node, sought);
+  }
+  round->close_one();
+}
+
 void Sweeper::visit(const std::shared_ptr<Round>& round, NodeId node, std::vector<NodeId> onward) {
   ++round->open;
   const Sweep request{round->news, onward};

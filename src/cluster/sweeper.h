@@ -19,6 +19,8 @@ class Sweeper {
   // Brings the nodes up to this one's catalog. Those that it cannot reach are tried through two that it can.
   // Gives those that did not confirm it.
   void spread(const std::vector<NodeId>& nodes, Fn<void(std::vector<NodeId>)> done);
+  // Asks the `sought` nodes for a beat, directly and through each other node. Ends within two seconds.
+  void seek(const std::vector<NodeId>& sought, Fn<void(Beats)> done);
   // The nodes that the last sweep reached only through a third.
   std::vector<NodeId> detoured() const { return {detoured_.begin(), detoured_.end()}; }
 

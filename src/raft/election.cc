@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "raft/raft.h"
+#include "raft/reigns.h"
 
 namespace th::raft {
 
@@ -38,11 +39,13 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
-// Whether this replica is a voter, and so many others are given up that no quorum is left. One that the catalog
-// does not name has slept through its removal, and its rows may be of any age.
+// Whether this replica is a voter, and so many others are given up that no quorum is left. Voters that the catalog does
+// not name have slept through their removal, and their rows may be of any age. So a survivor must be named, but it need
+// not be this one: the vote of that survivor shows that this log is no older than its own.
 bool Raft::stranded() const {
-  if (!roster_.holders.empty() && !contains(roster_.holders, self_)) return false;
   const auto survives = [&](Member voter) { return !roster_.is_given_up(voter); };
+  const auto is_surviving_holder = [&](Member voter) { return survives(voter) && contains(roster_.holders, voter); };
+  if (!roster_.holders.empty() && std::ranges::none_of(members().voters, is_surviving_holder)) return false;
   return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives);
 }
 
@@ -141,16 +144,17 @@ void Raft::take_office() {
   led_alone_ = members().voters.size() == 1;
   set_leader(self_);
   match_followers_to_members();
-  if (members().is_quorum([&](Member voter) { return std::ranges::count(votes_, voter) != 0; })) {
-    append(Entry::of(state_.term, false, {}));
-  } else {
+  Membership next = members();
+  if (!next.is_quorum([&](Member voter) { return contains(votes_, voter); })) {
     TH_PROBE("raft.rescued");
-    Membership survivors;
-    for (const Member voter : members().voters)
-      (roster_.is_given_up(voter) ? ousted_ : survivors.voters).push_back(voter);
-    append(Entry::of(state_.term, true, encode(survivors)));
-    match_followers_to_members();
+    next = {.reigns = next.reigns};
+    for (const Member voter : members().voters) (roster_.is_given_up(voter) ? ousted_ : next.voters).push_back(voter);
   }
+  const bool alone = next.voters.size() == 1;
+  if (alone) add_reign(next.reigns, {log_.last_index().next(), ++nonce_});
+  const bool changed = alone || next != members();
+  append(Entry::of(state_.term, changed, changed ? encode(next) : Bytes()));
+  match_followers_to_members();
   term_start_ = log_.last_index();
 }
 
@@ -165,7 +169,7 @@ void Raft::begin_doubt() {
   if (state_.set_aside) return doubt_.reset();
   // It does not end here, even for a sole voter: at a start, the owner has yet to give the roster.
   open_doubt();
-  for (const Member member : doubt_->to_ask(roster_)) send(member, Question{doubt_->nonce()});
+  for (const Member member : doubt_->to_ask(roster_)) send(member, question());
 }
 
 void Raft::set_roster(Roster roster) {
@@ -182,12 +186,16 @@ void Raft::set_roster(Roster roster) {
 
 std::vector<Member> Raft::awaited() const { return doubt_ ? doubt_->awaited(roster_) : std::vector<Member>(); }
 
+Question Raft::question() const {
+  return {doubt_->nonce(), doubt_->reach() == Doubt::Reach::everyone ? roster_.given_up : std::vector<Member>()};
+}
+
 void Raft::ask_questions() {
   try_to_end_doubt();
   if (!doubt_) return;
   std::vector<Member> asked = doubt_->to_ask(roster_);
   if (last_leader_.node && !std::ranges::count(asked, last_leader_)) asked.push_back(last_leader_);
-  for (const Member member : asked) send(member, Question{doubt_->nonce()});
+  for (const Member member : asked) send(member, question());
 }
 
 void Raft::on(Member from, Term /*term*/, const Question& question) {
@@ -204,7 +212,7 @@ void Raft::on(Member from, Term term, const Answer& answer) {
   try_to_end_doubt();
   if (doubt_ && doubt_->nonce() != round) return ask_questions();
   for (const Member member : awaited()) {
-    if (!std::ranges::count(known, member)) send(member, Question{round});
+    if (!std::ranges::count(known, member)) send(member, question());
   }
 }
 
@@ -251,7 +259,7 @@ void Raft::tell_if_removed(Member sender) {
 void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
 
 void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
-  if (leader_.node || state_.set_aside || contradicts(removed.commit)) return;
+  if (leader_.node || state_.set_aside || contradicts(removed.commit, removed.by)) return;
   if (removed.by.members.has(self_) || !removed.whole) {
     if (removed.by.index > inquired_) inquire(removed.by);
     return;

@@ -42,6 +42,7 @@ struct Append {
   bool awaited = true;        // If not, the receiver may put off its sync and its reply for a heartbeat or two.
   bool take_over = false;     // With these entries the receiver has all, and should act as on a TakeOver.
   std::vector<EntryView> entries;
+  std::optional<Reigns> reigns;  // The leader's, until the receiver has acknowledged something.
 };
 
 struct Appended {
@@ -57,9 +58,11 @@ struct Refused {
 // Asks a caught-up voter to campaign now.
 struct TakeOver {};
 
-// From a replica in doubt.
+// From a replica in doubt, or one that reviews its floor or its rescue.
 struct Question {
   std::uint64_t nonce = 0;
+  // Those whom a rescue would give up. The receiver's owner holds it back unless they are silent there too.
+  std::vector<Member> without;
 };
 
 struct Answer {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "raft/reigns.h"
 
 namespace th::raft {
 
@@ -130,6 +131,19 @@ Answer Raft::describe(std::uint64_t nonce) const {
 bool Raft::contradicts(Position position) const {
   if (position.index > commit_) return position.term < log_.position(commit_).term;
   return position.index < log_.base().index ? position.term > log_.base().term : !log_.contains(position);
+}
+
+// A reign is final as soon as it is in a log, as its voter needs nobody to commit it. An only voter that cannot be
+// shown to share the other's history counts as forked, since its writes may be nowhere else.
+bool Raft::contradicts(const Reigns& reigns, LogIndex through) const {
+  const Reigns& own = members().reigns;
+  const LogIndex settled = own.empty() ? commit_ : std::max(commit_, own.back().index);
+  const Kinship kinship = compare_reigns(own, reigns, std::min(settled, through));
+  return kinship == Kinship::forked || (kinship == Kinship::unknown && members().voters == std::vector{self_});
+}
+
+bool Raft::contradicts(Position position, const Configuration& settled) const {
+  return contradicts(position) || contradicts(settled.members.reigns, std::max(position.index, settled.index));
 }
 
 // Which of the two histories is the right one cannot be told from here, so nothing is undone.

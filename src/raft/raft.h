@@ -106,6 +106,8 @@ class Raft {
   std::vector<Member> take_ousted() { return std::exchange(ousted_, {}); }
   // Whether no log can hold both this entry and those that are committed here.
   bool contradicts(Position position) const;
+  // The same for a committed entry, with the configuration in force there.
+  bool contradicts(Position position, const Configuration& settled) const;
 
   // ---- On a leader
   LogIndex propose(Bytes command);
@@ -118,7 +120,7 @@ class Raft {
   LogIndex read_index() const { return std::max(commit_, term_start_); }
   bool may_change_members() const { return leading() && commit_ >= std::max(term_start_, log_.configuration().index); }
   // Takes one step of next_members().
-  void change_members(const Membership& members);
+  void change_members(Membership members);
 
   std::span<Follower> followers() { return followers_; }
   Follower* follower(Member member);
@@ -165,6 +167,7 @@ class Raft {
   void append(Entry entry);
   Answer describe(std::uint64_t nonce) const;
   const Configuration& settled_configuration() const;
+  bool contradicts(const Reigns& reigns, LogIndex through) const;
   void set_aside();
 
   // election.cc
@@ -177,6 +180,7 @@ class Raft {
   void seek_votes();
   void take_office();
   void inquire(const Configuration& among);
+  Question question() const;
   void ask_questions();
   void try_to_end_doubt();
   void open_doubt();

@@ -324,8 +324,9 @@ TEST(Doubt, AReviewOfTheFloorRemembersWhoCalled) {
   EXPECT_TRUE(asks(D));
 }
 
-TEST(Doubt, ALearnerLeavesNoFloorThatNoVoterReaches) {
-  Group group({A, B, C});
+// B is elected and returns on an old disk, before any other voter has its entry. `learner_has_it` is how releases that
+// sent uncommitted entries to learners may have left the disks.
+void lose_an_entry_that_no_voter_has(Group& group, bool learner_has_it) {
   group.add(D);
   group.elect(A);
   group[A].change_members({{A, B, C}, {D}});
@@ -340,20 +341,142 @@ TEST(Doubt, ALearnerLeavesNoFloorThatNoVoterReaches) {
   group.drops = [](Member to, const Body& body) { return to == C && std::holds_alternative<Append>(body); };
   group.elect(B);
   group.beat();
-  ASSERT_LT(group[D].log().last().term, group[B].term());
+  ASSERT_TRUE(group[B].leading());
+  ASSERT_EQ(group[D].log().last(), old.log().last());
+  if (learner_has_it) {
+    group[D].receive(B, group[B].term(), Append{.previous = old.log().last(), .entries = {{group[B].term()}}});
+    group.settle();
+    ASSERT_EQ(group[D].log().last().term, group[B].term());
+  }
 
   group.boot(B, old, true);
   group.only({});
   group.drops = [](Member, const Body&) { return false; };
   group.elect(B);
-  ASSERT_LE(group[B].state().floor, group[A].log().last());
+}
+
+bool elects_anyone(Group& group) {
   const auto led = [&] { return group[A].leading() || group[B].leading() || group[C].leading(); };
   for (int round = 0; round < 50 && !led(); ++round) {
     for (const Member candidate : {A, B, C}) {
       if (!led()) group.elect(candidate);
     }
   }
-  EXPECT_TRUE(led());
+  return led();
+}
+
+TEST(Doubt, ALearnerLeavesNoFloorThatNoVoterReaches) {
+  Group group({A, B, C});
+  ASSERT_NO_FATAL_FAILURE(lose_an_entry_that_no_voter_has(group, false));
+  ASSERT_EQ(group[B].state().floor, group[A].log().last());
+  EXPECT_TRUE(elects_anyone(group));
+}
+
+TEST(Doubt, AFloorThatOnlyALearnerReachesIsLowered) {
+  Group group({A, B, C});
+  ASSERT_NO_FATAL_FAILURE(lose_an_entry_that_no_voter_has(group, true));
+  ASSERT_EQ(group[B].state().floor, group[D].log().last());
+  EXPECT_TRUE(elects_anyone(group));
+}
+
+// A copy of the disk of A, from when it was the only voter. The original has grown a group since, and cut its log.
+class Fork : public testing::Test {
+ protected:
+  void grow(int restarts) {
+    for (int restart = 0; restart < restarts; ++restart) lead_alone();
+    for (const Member other : {B, C}) group.add(other);
+    group[A].change_members({{A, B}});
+    group.beat();
+    group[A].change_members({{A, B, C}});
+    group.beat();
+    for (int election = 0; election < 5; ++election) {
+      group.boot(B, group[B], false);
+      group.only({B, C});
+      group.elect(B);
+    }
+    ASSERT_TRUE(group[B].leading());
+    group[B].log().compact_through(group[B].commit());
+    group.only({A});
+  }
+
+  void lead_alone() {
+    group.boot(A, group[A], false);
+    group.elect(A);
+    group.beat();
+    ASSERT_TRUE(group[A].leading());
+  }
+
+  void meet() {
+    group.boot(A, group[A], true);
+    group.only({});
+    group[A].set_roster({.holders = {A, B, C}});
+    group[A].campaign();
+    group.beat();
+    group.beat();
+  }
+
+  void SetUp() override {
+    lead_alone();
+    copy.emplace(group[A]);
+  }
+
+  Group group{{A}};
+  std::optional<Raft> copy;
+};
+
+TEST_F(Fork, IsNoneIfTheCopyHasNotLed) {
+  grow(3);
+  group.boot(A, *copy, false);
+  meet();
+  EXPECT_FALSE(group[A].state().set_aside);
+  EXPECT_TRUE(group[A].snapshot_needed());
+}
+
+TEST_F(Fork, IsSeenAfterARebootThoughTheLogIsCut) {
+  grow(0);
+  group.boot(A, *copy, false);
+  lead_alone();
+  const Log& log = group[B].log();
+  EXPECT_TRUE(group[A].contradicts(log.base(), log.configuration()));
+  meet();
+  EXPECT_TRUE(group[A].state().set_aside);
+}
+
+TEST_F(Fork, IsSeenThoughBothSidesLedAloneInTheSameTerm) {
+  grow(1);
+  group.boot(A, *copy, false);
+  lead_alone();
+  meet();
+  EXPECT_TRUE(group[A].state().set_aside);
+}
+
+TEST_F(Fork, IsAssumedIfTheLeaderNoLongerKnowsTheReign) {
+  grow(40);
+  group.boot(A, *copy, false);
+  lead_alone();
+  meet();
+  EXPECT_TRUE(group[A].state().set_aside);
+  EXPECT_FALSE(group[C].state().set_aside);
+}
+
+TEST(Raft, AVoterThatWasLeavingRescuesTheGroupForAHolderThatMissedTheMove) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(A);
+  group.only({A, C, D});
+  group[A].propose("one");
+  group[A].change_members({.voters = {A, B, C, D}, .swap = Swap{C, D}});
+  group.beat();
+  group[A].change_members({{A, B, D}});
+  group.beat();
+
+  group.only({B, C});
+  for (const Member who : {B, C})
+    group[who].set_roster({.holders = {A, B, D}, .everyone = {A, B, D}, .lost = {A, D}, .given_up = {A, D}});
+  for (int tries = 0; tries < 3; ++tries) group.elect(C);
+  ASSERT_TRUE(group[C].leading());
+  EXPECT_EQ(group[B].members().voters, (std::vector{B, C}));
+  EXPECT_TRUE(holds(group[B], "one"));
 }
 
 TEST(Doubt, AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing) {

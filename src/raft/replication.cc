@@ -27,9 +27,10 @@ LogIndex Raft::propose(Bytes command) {
   return log_.last_index();
 }
 
-void Raft::change_members(const Membership& members) {
+void Raft::change_members(Membership members) {
   TH_CHECK(may_change_members() && members.has_voter(self_));
   led_alone_ &= members.voters.size() == 1;
+  members.reigns = this->members().reigns;
   append(Entry::of(state_.term, true, encode(members)));
   match_followers_to_members();
 }
@@ -89,6 +90,7 @@ Append Raft::next_append(Follower& follower, std::uint64_t max_bytes, std::uint6
   const LogIndex previous = before(follower.next);
   Append request{log_.position(previous), commit_, follower.attempt, skips || previous == log_.base().index};
   request.awaited = follower.probing || (!follower.spare && follower.match < log_.last_index());
+  if (follower.probing || !follower.match) request.reigns = members().reigns;
   follower.probe_due = false;
   follower.quiet_ticks = 0;
   follower.told_commit = commit_;
@@ -223,6 +225,7 @@ void Raft::on(Member from, const Append& request) {
 }
 
 bool Raft::contradicts(const Append& request) const {
+  if (request.reigns && contradicts(*request.reigns, log_.last_index())) return true;
   Position position = request.previous;
   for (const EntryView& entry : request.entries) {
     if (position.index >= commit_ || contradicts(position)) break;

@@ -18,11 +18,24 @@ struct Swap {
   bool operator==(const Swap&) const = default;
 };
 
+// One election of an only voter. See raft/reigns.h.
+struct Reign {
+  LogIndex index;  // Of its first entry.
+  std::uint64_t nonce = 0;
+  bool operator==(const Reign&) const = default;
+};
+using Reigns = std::vector<Reign>;
+
 struct Membership {
   std::vector<Member> voters;
   std::vector<Member> learners;
   std::optional<Swap> swap;  // Only with an odd number of seats.
-  bool operator==(const Membership&) const = default;
+  Reigns reigns;             // The latest, oldest first. Raft carries them from each membership to the next.
+
+  // The same members in the same places, whatever their past.
+  bool operator==(const Membership& other) const {
+    return voters == other.voters && learners == other.learners && swap == other.swap;
+  }
 
   bool has_voter(Member member) const { return std::ranges::count(voters, member) != 0; }
   bool has(Member member) const { return has_voter(member) || std::ranges::count(learners, member) != 0; }

@@ -82,8 +82,8 @@ TEST_F(Moved, TheOriginalConfirmsNoDeposedLeader) {
   net.isolate(C);
   move_back(B, original);
 
-  const auto voters = decode<KnownTerms>(nodes[A].testify()).value().entries.at(0).voters;
-  const auto is_counted = [&] { return std::ranges::count(voters, decode<KnownTerms>(nodes[B].testify())->witness); };
+  const auto voters = unpack_terms(nodes[A].testify()).value().entries.at(0).voters;
+  const auto is_counted = [&] { return std::ranges::count(voters, unpack_terms(nodes[B].testify())->witness); };
   EXPECT_FALSE(is_counted());
   net.heal(A, B);
   host(A).resume();

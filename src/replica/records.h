@@ -9,7 +9,7 @@
 // What Replicas keeps in the node's log. See docs/formats/replica-records.md.
 namespace th::replica {
 
-inline constexpr std::uint32_t kRecordFormat = 3;
+inline constexpr std::uint32_t kRecordFormat = 4;
 
 // What is left of a replica that was removed. If the group comes back, its promises start from here.
 struct Tombstone {

@@ -1,0 +1,50 @@
+// Going on from a minority of disks, on the operator's word.
+
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr std::uint32_t kPartitions = 3;
+
+void begin_declaration(TestBed& bed, std::uint32_t at, std::uint32_t node, std::uint32_t other,
+                       std::optional<Result<Unheard>>& outcome) {
+  bed.cluster(at).change(DeclareLost{NodeId(node)}, [&outcome](Result<Unheard> got) { outcome = std::move(got); },
+                         {.lost_with = {NodeId(other)}});
+}
+
+Result<Unheard> declare(TestBed& bed, std::uint32_t at, std::uint32_t node, std::uint32_t other) {
+  std::optional<Result<Unheard>> outcome;
+  begin_declaration(bed, at, node, other, outcome);
+  EXPECT_TRUE(bed.eventually([&] { return outcome.has_value(); }));
+  return outcome.value_or(Unheard());
+}
+
+TEST(Rescue, IsRefusedForNodesThatOnlyOthersHear) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, kPartitions));
+  for (const std::uint32_t id : {2U, 3U}) bed.world.net().cut(NodeId(1), NodeId(id));
+  const Result<Unheard> outcome = declare(bed, 1, 2, 3);
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.error().reason, "node_running");
+}
+
+TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
+  TestBed bed;
+  bed.gateways = {4, 5};
+  ASSERT_TRUE(bed.start(5, kPartitions));
+  bed.host(1).crash();
+  ASSERT_TRUE(bed.change(4, ActivateService{"acknowledged"}));
+  for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
+  bed.boot(1);
+  std::optional<Result<Unheard>> declared;
+  begin_declaration(bed, 1, 2, 3, declared);
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.replicas(1).leads(kCatalogGroup); }));
+  EXPECT_TRUE(bed.change(1, ActivateService{"early"}));
+  bed.world.run_for(10s);
+  for (const std::uint32_t id : bed.running()) EXPECT_EQ(bed.catalog(id).services.size(), 2);
+}
+
+}  // namespace
+}  // namespace th::cluster
