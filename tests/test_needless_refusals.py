@@ -32,7 +32,6 @@ def test_a_keyed_write_needs_only_the_partitions_of_its_rows(start_cluster):
         cluster.request("POST", "/v1/tables/t/rows", [{"key": key, "n": n}], headers=headers).ok()
 
 
-@pytest.mark.xfail(reason="two columns' texts evict each other", raises=AssertionError, strict=False)
 def test_a_small_update_ends_with_a_row_cache_smaller_than_a_blocks_texts(start_cluster):
     def post(body, query="", deadline_ms=30000):
         headers = {"Content-Type": "text/csv", "Tallyhost-Deadline-Ms": str(deadline_ms)}

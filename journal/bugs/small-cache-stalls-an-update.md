@@ -1,6 +1,6 @@
 # With a small row cache, a small update holds its partition for over 30 s
 
-**Status:** Open
+**Status:** Fixed.
 
 **Found by:** the `writes` tester, at b4b186c.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each read of a strip takes a column's texts from the cache or unpacks all of them again, and the two columns evict each other.
 
-**Fix:** None was tried. A search should hold the texts of each column that it has opened.
+**Fix:** A search holds the map and the texts of each column that it has opened, until it leaves the block.
 
-**Test:** `test_a_small_update_ends_with_a_row_cache_smaller_than_a_blocks_texts`, which is expected to fail.
+**Test:** `test_a_small_update_ends_with_a_row_cache_smaller_than_a_blocks_texts`.
 
-**Cost:** None.
+**Cost:** A running write may keep one block's texts in memory beyond the cache's size.

@@ -99,14 +99,28 @@ Page BlockReader::find_page(std::uint32_t position, std::uint32_t page) const {
   return found ? found : block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
 }
 
+// Sets the map, and leaves only the dictionary of the pages.
+Result<> BlockReader::open_column(std::uint32_t position, StoredPages& into) {
+  Page dictionary;
+  if (const auto held = opened_.find(position); held != opened_.end()) {
+    std::tie(into.map, dictionary) = held->second;
+  } else {
+    into.map = TH_TRY(map_of(position));
+    dictionary = TH_TRY(dictionary_of(position, *into.map));
+    if (grain_ == Grain::strips) opened_[position] = {into.map, dictionary};
+  }
+  into.all = {.codes = into.map->codes, .dictionary = std::move(dictionary)};
+  return {};
+}
+
 Result<> BlockReader::read_stored(std::uint32_t position, Run pages, StoredPages& into) {
   into.pages = {};
-  into.map = TH_TRY(map_of(position));
+  TH_TRY(open_column(position, into));
   const PageMap& map = *into.map;
   const auto read_from = [&](std::span<const Extent> extents, Buffer& buffer) {
     return read_extents(position, map, extents.subspan(pages.begin, pages.size()), buffer);
   };
-  into.all = {.rows = rows_of(pages).size(), .codes = map.codes, .dictionary = TH_TRY(dictionary_of(position, map))};
+  into.all.rows = rows_of(pages).size();
   into.all.values = TH_TRY(read_from(map.values, into.values));
   if (!map.nulls.empty()) into.all.nulls = TH_TRY(read_from(map.nulls, into.nulls));
   into.pages = pages;

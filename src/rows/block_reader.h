@@ -67,6 +67,7 @@ class BlockReader {
   Result<std::uint32_t> first_from(const PageMap& map, std::int64_t order, Page& page);
   Result<std::shared_ptr<const PageMap>> map_of(std::uint32_t position);
   Result<Page> dictionary_of(std::uint32_t position, const PageMap& map);
+  Result<> open_column(std::uint32_t position, StoredPages& into);
 
   // What these return is valid until the next read into the same buffer.
   Result<Frames> read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,
@@ -90,6 +91,9 @@ class BlockReader {
   std::vector<Section> sections_;
   Buffer values_;
   StoredPages stored_;
+  // By position, with Grain::strips. A write goes from column to column for each row. If their texts evicted each other
+  // from a small cache, it would unpack all of them again each time.
+  absl::flat_hash_map<std::uint32_t, std::pair<std::shared_ptr<const PageMap>, Page>> opened_;
 };
 
 }  // namespace th::rows
