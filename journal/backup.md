@@ -10,7 +10,7 @@ back published results and write keys too, or a client's retry after the restore
 A checkpoint for a peer is already a set of immutable, checksummed files, served at a bounded rate. A backup adds only a fence
 before it and an HTTP relay. The command does the rest, so no node has a job to lose when it fails.
 
-The catalog is read last. Read first, it could lack a principal whose results are in the backup, and the new cluster would give
+Partitions and the catalog are saved [as of the start](backup-holds.md), but for the last id of a principal. Read first, it could lack a principal whose results are in the backup, and the new cluster would give
 that id, and so those results, to someone else.
 
 ## Putting it back

@@ -264,18 +264,25 @@ def test_tables_may_change_during_a_backup(start_cluster, tmp_path):
         source.create_table(name, NOTES)
         source.insert(name, rows)
 
-    def change_tables(_, path, __):
+    def change_tables(cluster):
+        cluster.retrying("DELETE", "/v1/tables/gone")
+        cluster.create_table("late", NOTES)
+        extra = {"name": "extra", "type": "int32", "nullable": True}
+        cluster.create_table("notes", {**NOTES, "columns": [*NOTES["columns"], extra]})
+
+    def change_tables_meanwhile(_, path, __):
         if path.startswith("/v1/backup/groups/32?"):
-            source.retrying("DELETE", "/v1/tables/gone")
-            source.create_table("late", NOTES)
-            extra = {"name": "extra", "type": "int32", "nullable": True}
-            source.create_table("notes", {**NOTES, "columns": [*NOTES["columns"], extra]})
+            change_tables(source)
         return True
 
-    with relay(source, change_tables) as url:
+    tables = source.retrying("GET", "/v1/tables").ok()
+    with relay(source, change_tables_meanwhile) as url:
         assert through(url, source, "backup", tmp_path / "backup").returncode == 0
     target = start_cluster()
     target.cli("restore", tmp_path / "backup")
+    assert target.retrying("GET", "/v1/tables").ok() == tables
+    assert target.insert("gone", rows)["duplicates"] == 100
+    change_tables(target)
     assert target.retrying("GET", "/v1/tables").ok() == source.retrying("GET", "/v1/tables").ok()
     assert target.insert("late", rows)["inserted"] == 100
     assert target.insert("notes", rows)["duplicates"] == 100
@@ -312,7 +319,7 @@ def test_an_unfinished_damaged_or_newer_backup_is_refused_before_anything_change
     checksum = xxh3(b"", ctypes.c_size_t(0), ctypes.c_uint64(99))
     varint = bytes(checksum >> shift & 127 | 128 for shift in range(0, 63, 7)) + bytes([checksum >> 63])
     (copy / "index").write_bytes(bytes([3, 99]) + varint + b"\0")
-    assert "has format 99, and this release reads up to 4" in refusal(cluster, "restore", copy)
+    assert "has format 99, and this release reads up to 5" in refusal(cluster, "restore", copy)
     assert cluster.request("GET", "/v1/tables").ok() == {"tables": []}
 
 

@@ -224,7 +224,6 @@ def test_what_was_written_during_a_backup_can_be_sent_again_in_order(start_clust
         assert insert(source, 3, "before")["inserted"] == 1
 
 
-@pytest.mark.xfail(reason="a write that is sent again conflicts with a later one", raises=AssertionError, strict=True)
 def test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced(start_cluster, tmp_path):
     def work(cluster):
         for name, path, rows in (
@@ -291,7 +290,8 @@ def test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_c
 
 
 @pytest.mark.parametrize("scratch", [False, True])
-def test_a_table_that_is_rebuilt_beside_a_scratch_table_is_in_a_backup_that_ends_well(start_cluster, tmp_path, scratch):
+@pytest.mark.parametrize("moves_at", ["/v1/backup/groups/25?", "/v1/backup/snapshots/", "/v1/backup/groups/1?"])
+def test_a_table_that_is_rebuilt_beside_a_scratch_table_is_in_the_backup(start_cluster, tmp_path, scratch, moves_at):
     def rows(cluster, table):
         return cluster.retrying("GET", f"/v1/tables/{table}/rows?key=1").ok()["rows"]
 
@@ -301,29 +301,26 @@ def test_a_table_that_is_rebuilt_beside_a_scratch_table_is_in_a_backup_that_ends
         source.retrying("DELETE", f"/v1/tables/{old}").ok()
 
     def working_meanwhile(verb, path, body):
-        if path.endswith("/catalog"):
-            if scratch:
+        with lock:
+            if scratch and (path.endswith("/catalog") or "/holds/" in path):
                 source.retrying("DELETE", "/v1/tables/scratch").ok()
                 source.create_table("scratch", NOTES)
-            if step := steps and steps.pop(0):
-                move(*step)
+            if steps and path.startswith(moves_at if len(steps) == 2 else "/v1/backup/catalog"):
+                move(*steps.pop(0))
         return source.request(verb, path, body or None)
 
-    # At the start, and at the end of each pass. The control moves sooner, since it has no idle passes.
-    steps = [None] * (3 if scratch else 1) + [("notes", "rebuilt"), ("rebuilt", "notes")]
+    lock, steps = threading.Lock(), [("notes", "rebuilt"), ("rebuilt", "notes")]
     source, target = (start_cluster(nodes=1, partitions=1) for _ in range(2))
     for table in ("notes", "scratch"):
         source.create_table(table, NOTES)
     source.insert("notes", ROWS[:10])
     done = through(working_meanwhile, source, "backup", tmp_path / "backup")
-    assert rows(source, "notes") == ROWS[:10]
-    assert done.returncode == 0 or (scratch and "keep being dropped" in done.stderr), done.stderr
-    if done.returncode == 0:
-        target.cli("restore", tmp_path / "backup")
-        assert rows(target, "notes") == ROWS[:10]
+    assert rows(source, "notes") == ROWS[:10] and not steps
+    assert done.returncode == 0, done.stderr
+    target.cli("restore", tmp_path / "backup")
+    assert rows(target, "notes") == ROWS[:10]
 
 
-@pytest.mark.xfail(reason="each drop begins another pass", raises=AssertionError, strict=True)
 def test_a_table_that_comes_and_goes_all_the_time_stops_no_backup(start_cluster, tmp_path):
     def with_a_new_scratch_table(verb, path, body):
         if path.endswith("/catalog"):

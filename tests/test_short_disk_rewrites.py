@@ -28,7 +28,6 @@ def disk(tmp_path):
     subprocess.run(["umount", folder], check=True)
 
 
-@pytest.mark.xfail(reason="the rewritten blocks fit in no checkpoint", raises=AssertionError, strict=False)
 @pytest.mark.parametrize("trigger", ["scrub", "purge"])
 def test_a_drop_frees_a_short_disk_after_a_scrub_or_purge(disk, start_cluster, trigger):
     def free_bytes():

@@ -8,9 +8,9 @@
 
 **Cause:** The catalog of the end dropped the table also from partitions that were read before the new one was filled.
 
-**Fix:** If a table has gone, the partitions are read again, and only changed files are copied. After four passes the backup fails and names
-the table.
+**Fix:** Partitions [hold their state of the start](../backup-holds.md). At first they were read again after each drop, which
+[let a scratch table stop backups](scratch-table-stops-backups.md).
 
 **Test:** `test_a_table_that_moves_to_a_new_one_during_a_backup_is_saved_and_the_move_can_be_repeated`.
 
-**Cost:** Another pass for each drop. A cluster that drops a table in every pass cannot be backed up until that pauses.
+**Cost:** See that entry.

@@ -8,8 +8,8 @@
 
 **Cause:** A table that was younger than the backup was taken for harmless, though it held rows from before the backup.
 
-**Fix:** That attempt is undone, so such a backup fails.
+**Fix:** That attempt was undone. Partitions now [hold their state of the start](../backup-holds.md).
 
-**Test:** `test_a_table_that_is_rebuilt_beside_a_scratch_table_is_in_a_backup_that_ends_well`.
+**Test:** `test_a_table_that_is_rebuilt_beside_a_scratch_table_is_in_the_backup`.
 
-**Cost:** A cluster that drops a table in every pass cannot be backed up until that pauses.
+**Cost:** See that entry.

@@ -1,6 +1,6 @@
 # An insert that is sent again after a restore can conflict, and leave deleted what it had put back
 
-**Status:** Open
+**Status:** Fixed.
 
 **Found by:** the promise tester, in the fix of [sending again after a restore](resending-after-a-restore.md).
 
@@ -8,8 +8,9 @@
 
 **Cause:** The backup holds the effects of those writes but not their keys, so they run again on a later state. That ends in the same rows only if none of them is refused.
 
-**Fix:** None was tried. The cure is to save each partition as of the index that the backup noted at its start. The earlier fix stays, because the loss that it ended was silent, and this one comes with a `409`.
+**Fix:** Each partition is saved as it was at the backup's start, with exactly the keys of the writes that it had by then: see
+[backup-holds.md](../backup-holds.md). A write that is sent again then either replays or meets the rows that it first met.
 
-**Test:** `test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced`, which is expected to fail.
+**Test:** `test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced`, and `tests/test_backup_holds.py`.
 
-**Cost:** None.
+**Cost:** See that entry. Backups have format 5, and manifests of format 4 have the holds.

@@ -4,6 +4,7 @@
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
+#include "partition/commands.h"
 #include "replica/protocol.h"
 
 namespace th {
@@ -57,22 +58,41 @@ void open_at(ApiParts& parts, NodeId leader, const replica::OpenSnapshot& reques
                 });
 }
 
-void fence_all(ApiParts& parts, Fn<void(const ClusterNow&)> done) {
-  struct State {
-    ClusterNow now;
-    std::size_t open = 0;
-    Fn<void(const ClusterNow&)> done;
+void with_latest_catalog(ApiParts& parts, Done<Catalog> done) {
+  parts.cluster.refresh(kAskTimeout, [&parts, done = std::move(done)](Result<> fresh) mutable {
+    const Catalog& catalog = *parts.cluster.catalog();
+    if (fresh) fresh = check_whole(catalog);
+    fresh ? done(catalog) : done(std::unexpected(fresh.error()));
+  });
+}
+
+// It may free room, and a full disk is a good reason for a backup.
+Proposal proposal_of(GroupId group, const HoldState& command) {
+  return {group, encode(PartitionCommand(command)), /*from_reserve=*/true};
+}
+
+// Gives the outcomes by GroupId, as HeldCluster::held_at has them.
+void tell_partitions(ApiParts& parts, const HoldState& command, Fn<void(std::vector<LogIndex>)> done) {
+  std::vector<Proposal> proposals;
+  for (PartitionId partition(0); partition.value < parts.cluster.catalog()->partitions; ++partition.value)
+    proposals.push_back(proposal_of(group_of(partition), command));
+  auto collect = [done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
+    std::vector<LogIndex> held_at(kFirstPartitionGroup);
+    for (const Result<Bytes>& outcome : outcomes)
+      held_at.push_back(outcome ? decode<LogIndex>(*outcome).value_or(LogIndex()) : LogIndex());
+    done(std::move(held_at));
   };
-  const Catalog& catalog = *parts.cluster.catalog();
-  const std::size_t groups = catalog.placement.size();
-  const auto state = std::make_shared<State>(ClusterNow{catalog}, groups, std::move(done));
-  state->now.committed.resize(groups);
-  for (GroupId group; group.value < groups; group = group.next()) {
-    fence(parts, group, [state, group](const Result<Fenced>& fenced) {
-      if (fenced) state->now.committed[group.value] = fenced->index;
-      if (--state->open == 0) state->done(state->now);
-    });
-  }
+  parts.cluster.proposer().submit(std::move(proposals), kAskTimeout, std::move(collect));
+}
+
+Result<HoldState> parse_hold(const Exchange& exchange, HoldState::Action action) {
+  HoldState command{.action = action};
+  if (!absl::SimpleAtoi(exchange.parameters[0], &command.backup))
+    return fail(Code::bad_request, "bad_id", "give the backup's number");
+  if (action == HoldState::Action::release) return command;
+  const std::chrono::seconds lease(std::min<std::uint64_t>(TH_TRY(exchange.number("lease_s")), 3600));
+  command.lease_us = Duration(lease).count();
+  return command;
 }
 
 }  // namespace
@@ -85,14 +105,53 @@ void serve_fences(ApiParts& parts) {
 }
 
 Result<> back_up_catalog(ApiParts& parts, Exchange& exchange) {
-  parts.cluster.refresh(kAskTimeout, [&parts, respond = std::move(exchange.respond)](Result<> fresh) mutable {
-    const Catalog& catalog = *parts.cluster.catalog();
-    if (fresh) fresh = check_whole(catalog);
-    if (!fresh) return respond(problem(fresh.error()));
-    fence_all(parts, [respond = std::move(respond)](const ClusterNow& now) mutable {
-      respond(binary(seal_body("catalog", encode(now))));
-    });
+  with_latest_catalog(parts, exchange.answer<Catalog>(
+                                 [](const Catalog& catalog) { return binary(seal_body("catalog", encode(catalog))); }));
+  return {};
+}
+
+// One request does all three steps, so that tables have little time to change between the two catalogs.
+Result<> take_holds(ApiParts& parts, Exchange& exchange) {
+  const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::take));
+  auto done = exchange.answer<HeldCluster>(
+      [](const HeldCluster& cluster) { return binary(seal_body("holds", encode(cluster))); });
+  with_latest_catalog(parts, [&parts, command, done = std::move(done)](Result<Catalog> before) mutable {
+    if (!before) return done(std::unexpected(before.error()));
+    auto conclude = [&parts, held = HeldCluster{*std::move(before)},
+                     done = std::move(done)](std::vector<LogIndex> held_at) mutable {
+      held.held_at = std::move(held_at);
+      with_latest_catalog(parts, [held = std::move(held), done = std::move(done)](Result<Catalog> after) mutable {
+        if (!after) return done(std::unexpected(after.error()));
+        held.after = *std::move(after);
+        done(std::move(held));
+      });
+    };
+    tell_partitions(parts, command, std::move(conclude));
   });
+  return {};
+}
+
+// A partition that misses it has another chance with the next.
+Result<> renew_holds(ApiParts& parts, Exchange& exchange) {
+  const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::renew));
+  tell_partitions(parts, command, [done = exchange.acknowledge()](const auto& /*held_at*/) mutable { done({}); });
+  return {};
+}
+
+// A hold that misses it ends with its lease.
+Result<> release_holds(ApiParts& parts, Exchange& exchange) {
+  const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::release));
+  const auto acknowledge = [&] {
+    return [done = exchange.acknowledge()](const auto& /*outcomes*/) mutable { done({}); };
+  };
+  if (exchange.query.empty()) {
+    tell_partitions(parts, command, acknowledge());
+    return {};
+  }
+  const std::uint64_t number = TH_TRY(exchange.number("partition"));
+  if (number >= parts.cluster.catalog()->partitions)
+    return fail(Code::bad_request, "unknown_partition", "there is no partition {}", number);
+  parts.cluster.proposer().submit({proposal_of(group_of(PartitionId(number)), command)}, kAskTimeout, acknowledge());
   return {};
 }
 

@@ -23,9 +23,11 @@ struct FenceGroup {
   GroupId group;
 };
 
-struct ClusterNow {
-  Catalog catalog;
-  std::vector<std::optional<LogIndex>> committed;  // By GroupId. Nothing for a group whose leader did not answer.
+// The answer to a backup that has asked every partition to hold its state.
+struct HeldCluster {
+  Catalog before;
+  std::vector<LogIndex> held_at;  // By GroupId. Zero for a partition that did not answer, and for other groups.
+  Catalog after;
 };
 
 struct OpenedSnapshot {

@@ -44,6 +44,9 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
 
       {"POST", "/v1/backup/catalog", Need::admin, back_up_catalog},
+      {"POST", "/v1/backup/holds/{id}", Need::admin, take_holds, Query::taken},
+      {"PUT", "/v1/backup/holds/{id}", Need::admin, renew_holds, Query::taken},
+      {"DELETE", "/v1/backup/holds/{id}", Need::admin, release_holds, Query::taken},
       {"GET", "/v1/backup/artifacts/{id}", Need::admin, back_up_artifact},
       {"POST", "/v1/backup/groups/{id}", Need::admin, open_snapshot, Query::taken},
       {"GET", "/v1/backup/snapshots/{id}", Need::admin, read_snapshot, Query::taken},

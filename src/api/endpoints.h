@@ -70,6 +70,7 @@ Handler get_health, get_ready, get_metrics, get_activity;                       
 Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
 Handler get_cluster, form_cluster, drain_node, lose_node, accept_time;                    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
+Handler take_holds, renew_holds, release_holds;                                           // backup_endpoints.cc
 Handler purge_table, erase_call;                                                          // erasure_endpoints.cc
 Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc
 

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "api/backup_protocol.h"
+#include "base/codec.h"
 #include "catalog/catalog.h"
 #include "cli/client.h"
 #include "env/files.h"
@@ -10,13 +12,15 @@
 // What `backup` and `restore` share. docs/formats/backup.md describes the folder.
 namespace th::backup {
 
+inline constexpr Duration kRequestTimeout = 8s;
+
 // Written last, so a folder without it is unfinished.
 struct Index {
   std::string id;
   std::int64_t began_us = 0;
   Catalog catalog;
   std::vector<Checkpoint> groups;  // By GroupId. The catalog's is empty.
-  std::vector<LogIndex> began;     // By GroupId: how far each log was committed at the start. Empty before format 4.
+  std::vector<LogIndex> began;     // By GroupId: how far each log was committed at the start. Only in format 4.
 
   std::uint64_t size_bytes() const;
 };
@@ -30,6 +34,12 @@ std::string artifact_path(const Digest& artifact);
 // Runs `work` for the groups from `first` up to `end`, on a few threads that each have a client. Stops at an error.
 Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end,
                         const std::function<Result<>(Client&, GroupId)>& work);
+
+template <class Body>
+Result<Body> decode_sealed(std::string_view subject, const Result<HttpResponse>& response) {
+  if (!response) return std::unexpected(response.error());
+  return decode<Body>(TH_TRY(unseal_body(subject, response->body)));
+}
 
 // Tries again after retryable errors, until they have gone on for a minute. An attempt that sets `advanced` before it
 // fails starts that minute again.

@@ -73,7 +73,8 @@ class Source {
   }
 
  private:
-  // The catalog was read last, so with its unfinished jobs it has every table at a version that no partition is past.
+  // The catalog is later than the partitions' states, so with its unfinished jobs it has every table at a version that
+  // none of them is past.
   void list_tables() {
     const auto add = [&](const TableInfo& table) { tables_.push_back({table.id, table.version, table.schema}); };
     for (const auto& [name, table] : index_.catalog.tables) add(table);

@@ -10,6 +10,12 @@ inline constexpr const char* kShortage = "shortage";
 // The reason of a Code::corrupt for a read that the device refused again and again.
 inline constexpr const char* kBadSector = "bad_sector";
 
+// How the system words EIO.
+inline constexpr std::string_view kRefusedRead = "Input/output error";
+
+// Whether the device itself refused to open or read a file.
+inline bool is_refused_read(const Error& error) { return error.detail.contains(kRefusedRead); }
+
 enum class DiskFault : std::uint8_t {
   shortage,  // It says nothing about the data, so the work waits for as long as it lasts.
   doubtful,  // It may pass. If it keeps coming, it counts as damage.

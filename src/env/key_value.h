@@ -30,6 +30,13 @@ class KeyValueStore {
   // Rewrites the files that hold what the keys with this prefix had before their last flushed change.
   virtual Result<> forget_history(std::string_view /*prefix*/) { return {}; }
 
+  // Whether the disk has refused a read of one of its files, which has not been read whole since. Quick.
+  virtual bool is_suspect() const { return false; }
+  // Reads those files again, and says whether the disk still refuses.
+  virtual bool has_bad_sector() { return false; }
+  // Moves all files out of the way. The store is then empty, and its users must notice.
+  virtual Result<> set_aside() { return {}; }
+
   struct Size {
     std::uint64_t stored_bytes = 0;
     std::uint64_t coming_bytes = 0;  // What flushes and compactions may add without any further write.

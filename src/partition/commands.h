@@ -96,9 +96,18 @@ struct AgeWrites {
   std::int64_t keep_unkeyed_us = 0;
 };
 
+// See Holds. Its outcome is an encoded LogIndex: that of the state which is held for the backup, or zero.
+struct HoldState {
+  enum class Action : std::uint8_t { take, renew, release };
+
+  std::uint64_t backup = 0;
+  Action action = Action::take;
+  std::int64_t lease_us = 0;
+};
+
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
-                                      UpdateRows, ClaimKey, RaiseTableFloor>;
+                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState>;
 
 }  // namespace th

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "partition/manifest.h"
 #include "partition/restore.h"
 #include "rows/loose_name.h"
 #include "rows/scan_spec.h"
@@ -172,7 +173,12 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         },
                         [&](const AgeWrites& step) -> Applied {
                           TH_TRY(writes.age(step));
+                          holds.expire(writes.clock_us());
                           return encode(Outcome());
+                        },
+                        [&](const HoldState& hold) -> Applied {
+                          const auto freeze = [&] { return FrozenContents(*this, index); };
+                          return encode(holds.apply(hold, writes.clock_us(), freeze));
                         },
                     },
                     command);

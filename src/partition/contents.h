@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "partition/holds.h"
 #include "partition/write_memory.h"
 
 namespace th {
@@ -42,6 +43,7 @@ struct Contents {
   std::set<TableId> dropped;
   WriteMemory writes;
   Restored restored;
+  Holds holds;
 };
 
 }  // namespace th

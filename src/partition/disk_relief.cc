@@ -26,10 +26,7 @@ void DiskRelief::look() {
     if (!partition) continue;
     partition->remove_derived_files();
     if (may_rewrite && rewritten < kRowsAtATime) {
-      // A block that cannot be saved would fail every checkpoint, also the one that frees a dropped table.
-      const std::uint64_t room_bytes = free_bytes / 2 - std::min(free_bytes / 2, upkeep_->unsaved_sum_bytes());
-      rewritten += partition->compact(rows::Effort::purge, room_bytes);
-      partition->unsaved_bytes();  // Brings the sum up to date.
+      rewritten += partition->compact(rows::Effort::purge);
       next_partition_ = (at + 1) % partitions.size();
     }
     if (partition->has_stale_files()) partition->request_checkpoint();

@@ -18,53 +18,89 @@ struct Meta {
   std::optional<Bytes> manifest;
 };
 
+std::vector<CheckpointFile> files_of(const Manifest& manifest) {
+  std::vector<CheckpointFile> files;
+  const auto add = [&](const std::vector<BlockRecord>& blocks) {
+    std::ranges::transform(blocks, std::back_inserter(files), file_of);
+  };
+  for (const TableRecord& table : manifest.tables) add(table.blocks);
+  add(manifest.keyed_writes);
+  add(manifest.unkeyed_writes);
+  return files;
+}
+
+void add_held_files(const std::vector<HoldRecord>& holds, std::vector<CheckpointFile>& files) {
+  if (holds.empty()) return;
+  std::set<std::string> named;
+  for (const CheckpointFile& file : files) named.insert(file.name);
+  for (const HoldRecord& hold : holds) {
+    for (const CheckpointFile& file : hold.state.files) {
+      if (named.insert(file.name).second) files.push_back(file);
+    }
+  }
+}
+
 class Saver {
  public:
   Saver(const FrozenContents& frozen, std::string_view unique)
       : frozen_(frozen), disk_(frozen.home->env.disk), folder_(frozen.home->folder), unique_(unique) {}
 
-  Result<Checkpoint> run() {
-    Checkpoint checkpoint{.index = frozen_.index};
-    if (const auto saved = save_all(checkpoint); !saved) {
+  Result<SavedContents> run() {
+    Result<SavedContents> saved = save_all();
+    if (!saved) {
       TH_PROBE("partition_checkpoint_failed");
       for (const std::string& name : created_) {
         if (!disk_.remove(folder_ + "/" + name)) log::warn("could not remove {}/{}", folder_, name);
       }
-      return std::unexpected(saved.error());
+      return saved;
     }
     for (auto& [block, name] : written_) block->moved_to_file(std::move(name));
-    return checkpoint;
+    return saved;
   }
 
  private:
-  Result<> save_all(Checkpoint& checkpoint) {
-    Manifest manifest{
-        .dropped = frozen_.dropped, .write_clock_us = frozen_.write_clock_us, .restored = frozen_.restored};
-    for (const auto& [id, version, layout, floor] : frozen_.tables) {
-      manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout, checkpoint)), floor});
-    }
-    manifest.keyed_writes = TH_TRY(save_blocks(*frozen_.keyed_writes, checkpoint));
-    manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen_.unkeyed_writes, checkpoint));
+  Result<SavedContents> save_all() {
+    Manifest manifest = TH_TRY(save_state(frozen_));
+    Checkpoint checkpoint{frozen_.index, files_of(manifest)};
+    for (const auto& [backup, hold] : frozen_.holds.by_backup())
+      manifest.holds.push_back({backup, hold.until_us, TH_TRY(save_hold(hold))});
+    add_held_files(manifest.holds, checkpoint.files);
     Meta meta{.manifest = encode(manifest)};
     if (const Bytes& bytes = *meta.manifest; bytes.size() > kMostInlineBytes) {
       checkpoint.files.push_back({TH_TRY(create("manifest", bytes)), bytes.size(), checksum(bytes)});
       meta.manifest.reset();
     }
     checkpoint.meta = encode(meta);
-    return created_.empty() ? Result<>() : disk_.sync_folder(folder_);
+    if (!created_.empty()) TH_TRY(disk_.sync_folder(folder_));
+    return SavedContents{std::move(checkpoint), std::move(manifest.holds)};
   }
 
-  Result<std::vector<BlockRecord>> save_blocks(const rows::Layout& layout, Checkpoint& checkpoint) {
+  Result<Checkpoint> save_hold(const Holds::Hold& hold) {
+    if (const auto* saved = std::get_if<std::shared_ptr<const Checkpoint>>(&hold.state)) return **saved;
+    const FrozenContents& frozen = *std::get<std::shared_ptr<const FrozenContents>>(hold.state);
+    return checkpoint_of(TH_TRY(save_state(frozen)), frozen.index);
+  }
+
+  Result<Manifest> save_state(const FrozenContents& frozen) {
+    Manifest manifest{.dropped = frozen.dropped, .write_clock_us = frozen.write_clock_us, .restored = frozen.restored};
+    for (const auto& [id, version, layout, floor] : frozen.tables) {
+      manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout)), floor});
+    }
+    manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
+    if (frozen.unkeyed_writes) manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
+    return manifest;
+  }
+
+  Result<std::vector<BlockRecord>> save_blocks(const rows::Layout& layout) {
     std::vector<BlockRecord> records;
     for (const rows::Segment& segment : layout.segments) {
       const rows::Block& block = *segment.block;
       BlockRecord record{block.file_name(), block.summary()};
       if (record.file_name.empty()) {
-        record.file_name = TH_TRY(create("block", *block.image()));
-        written_.emplace_back(&block, record.file_name);
+        if (!written_.contains(&block)) written_[&block] = TH_TRY(create("block", *block.image()));
+        record.file_name = written_.at(&block);
       }
       if (segment.dead) record.dead_stretches = segment.dead->stretches();
-      checkpoint.files.push_back({record.file_name, record.summary.size_bytes, record.summary.sum});
       records.push_back(std::move(record));
     }
     return records;
@@ -84,7 +120,7 @@ class Saver {
   const std::string& folder_;
   std::string_view unique_;
   std::vector<std::string> created_;
-  std::vector<std::pair<const rows::Block*, std::string>> written_;
+  absl::flat_hash_map<const rows::Block*, std::string> written_;
 };
 
 std::unexpected<Error> damaged(std::string_view folder, std::string_view what) {
@@ -110,18 +146,32 @@ Result<rows::Table> load_table(const std::shared_ptr<const rows::BlockHome>& hom
 
 }  // namespace
 
-Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint) {
+CheckpointFile file_of(const BlockRecord& block) {
+  return {block.file_name, block.summary.size_bytes, block.summary.sum};
+}
+
+Checkpoint checkpoint_of(const Manifest& manifest, LogIndex index) {
+  return {index, files_of(manifest), encode(Meta{.manifest = encode(manifest)})};
+}
+
+Result<Manifest> read_manifest(const Checkpoint& checkpoint, const std::string& folder,
+                               absl::FunctionRef<Result<Bytes>(const CheckpointFile&)> read) {
   if (checkpoint.meta.empty()) return Manifest();
   const Meta meta = TH_TRY(decode_versioned<Meta>(checkpoint.meta, folder));
   if (meta.manifest) return decode<Manifest>(*meta.manifest);
   const auto file =
       std::ranges::find_if(checkpoint.files, [](const CheckpointFile& one) { return one.name.ends_with(".manifest"); });
   if (file == checkpoint.files.end()) return damaged(folder, "it names no manifest");
-  const auto bytes = read_file(disk, folder + "/" + file->name);
-  if (!bytes && only_unreadable(bytes.error())) return std::unexpected(bytes.error());
-  if (!bytes) return damaged(folder, bytes.error().detail);
-  if (checksum(*bytes) != file->sum) return damaged(folder, file->name);
-  return decode<Manifest>(*bytes);
+  return decode<Manifest>(TH_TRY(read(*file)));
+}
+
+Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint) {
+  return read_manifest(checkpoint, folder, [&](const CheckpointFile& file) -> Result<Bytes> {
+    auto bytes = read_file(disk, folder + "/" + file.name);
+    if (!bytes && !only_unreadable(bytes.error())) return damaged(folder, bytes.error().detail);
+    if (bytes && checksum(*bytes) != file.sum) return damaged(folder, file.name);
+    return bytes;
+  });
 }
 
 std::optional<rows::DeadRows> check_block(const rows::BlockSummary& summary,
@@ -139,7 +189,8 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
       home(contents.home),
       dropped(contents.dropped.begin(), contents.dropped.end()),
       write_clock_us(contents.writes.clock_us()),
-      restored(contents.restored) {
+      restored(contents.restored),
+      holds(contents.holds) {
   contents.for_each_table([](rows::Table& table) { table.seal(); });
   for (const auto& [id, table] : contents.tables)
     tables.push_back({id, table.version, table.rows.version().layout, table.floor});
@@ -147,7 +198,7 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
   unkeyed_writes = contents.writes.unkeyed().version().layout;
 }
 
-Result<Checkpoint> save_contents(const FrozenContents& frozen, std::string_view unique) {
+Result<SavedContents> save_contents(const FrozenContents& frozen, std::string_view unique) {
   return Saver(frozen, unique).run();
 }
 
@@ -162,7 +213,8 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
                     .shapes = shapes,
                     .dropped = {manifest.dropped.begin(), manifest.dropped.end()},
                     .writes = {std::move(keyed), std::move(unkeyed), manifest.write_clock_us},
-                    .restored = std::move(manifest.restored)};
+                    .restored = std::move(manifest.restored),
+                    .holds = Holds(std::move(manifest.holds))};
   for (TableRecord& record : manifest.tables) {
     if (!record.id || !validate(record.schema)) return damaged(home->folder, "a table's schema");
     rows::Table table =

@@ -2,6 +2,8 @@
 
 // How a partition's contents become a checkpoint, and back (docs/formats/blocks.md).
 
+#include <absl/functional/function_ref.h>
+
 #include "partition/contents.h"
 #include "replica/state_machine.h"
 
@@ -28,6 +30,7 @@ struct Manifest {
   std::vector<BlockRecord> keyed_writes;
   std::vector<BlockRecord> unkeyed_writes;
   Restored restored;
+  std::vector<HoldRecord> holds;
 };
 
 // Contents at one log entry, with every row in a block.
@@ -49,12 +52,25 @@ struct FrozenContents {
   std::int64_t write_clock_us;
   Restored restored;
   std::shared_ptr<const rows::Layout> keyed_writes;
-  std::shared_ptr<const rows::Layout> unkeyed_writes;
+  std::shared_ptr<const rows::Layout> unkeyed_writes;  // May be null.
+  Holds holds;
+};
+
+struct SavedContents {
+  Checkpoint checkpoint;
+  std::vector<HoldRecord> holds;
 };
 
 // Writes the blocks that are in no file yet, under names that start with `unique`. A failure leaves no new file.
-Result<Checkpoint> save_contents(const FrozenContents& frozen, std::string_view unique);
+Result<SavedContents> save_contents(const FrozenContents& frozen, std::string_view unique);
 
+CheckpointFile file_of(const BlockRecord& block);
+// A checkpoint that has the manifest in its meta, however large. The manifest has no holds.
+Checkpoint checkpoint_of(const Manifest& manifest, LogIndex index);
+
+// `read` gives the bytes of the manifest's file, if it has one.
+Result<Manifest> read_manifest(const Checkpoint& checkpoint, const std::string& folder,
+                               absl::FunctionRef<Result<Bytes>(const CheckpointFile&)> read);
 Result<Manifest> read_manifest(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint);
 // The dead rows of a block, or nothing if the description cannot be that of a block of this table.
 std::optional<rows::DeadRows> check_block(const rows::BlockSummary& summary,

@@ -1,5 +1,7 @@
 #include "partition/partition.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/log.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr std::uint64_t kLargeBlockBytes = 1_MiB;
 // Apply measures a partition's memory each time that it has allocated this much, and lets one that holds less go on.
 constexpr std::uint64_t kMeasureEveryBytes = 64_KiB;
+// An undo takes a replica out of service for a moment, which less than this is not worth.
+constexpr std::uint64_t kBytesWorthAnUndo = 256_KiB;
 constexpr std::uint64_t kSealedTextBytes = 32_KiB;
 constexpr std::uint32_t kLocatedRowsForAMergedRow = 8;  // They take the same time to write.
 // The memory tables that fill one block. Compaction that keeps up leaves about a dozen.
@@ -51,10 +55,12 @@ Result<> warm_successor(const rows::Merge& merge) {
   return {};
 }
 
-std::uint64_t live_bytes(const rows::MergePlan& plan) {
+// What a merge adds to the next checkpoint: the live rows of the sources that are in files already.
+std::uint64_t bytes_to_save_again(const rows::MergePlan& plan) {
   std::uint64_t size_bytes = 0;
-  for (const rows::Segment& source : plan.sources)
-    size_bytes += source.block->summary().size_bytes * source.live_rows() / source.rows;
+  for (const rows::Segment& source : plan.sources) {
+    if (!source.block->image()) size_bytes += source.block->summary().size_bytes * source.live_rows() / source.rows;
+  }
   return size_bytes;
 }
 
@@ -82,6 +88,7 @@ void Partition::publish() {
   for (const auto& [id, table] : contents_->tables) next->tables_.emplace_back(id, table.rows.version());
   next->write_id_bytes_ = contents_->writes.size_bytes();
   next->remembers_writes_ = !contents_->writes.empty();
+  next->is_held_ = !contents_->holds.empty();
   next->limits_ = &upkeep_->env().limits;
   std::shared_ptr<const PartitionVersion> swapped = std::move(next);
   const std::lock_guard lock(version_mutex_);
@@ -101,6 +108,8 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   replace_contents(std::move(contents));
   measure_unsaved();
   waits_for_checkpoint_ = false;
+  remerged_bytes_ = 0;
+  if (merges_wait_) host_->request_checkpoint();
   std::vector<rows::KeyFiles*> tables;
   for (const auto& [id, table] : contents_->tables) tables.push_back(table.rows.version().key_files.get());
   rows::adopt_key_files(*home_, tables);
@@ -114,15 +123,17 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   std::vector<Bytes> outcomes;
   outcomes.reserve(commands.size());
   std::uint64_t written_bytes = 0;
-  bool frees_files = false;
+  bool frees_room = false;
   const std::lock_guard lock(mutex_);
   for (const Command& command : commands) {
     Bytes& outcome = outcomes.emplace_back();
     if (!command.bytes.empty()) {
       const auto decoded = TH_TRY(decode_entry<PartitionCommand>(command.bytes));
+      const std::size_t holds = contents_->holds.size();
       outcome = TH_TRY(contents_->apply(decoded, command.index));
       contents_->for_each_table([this](rows::Table& table) { catch_up(table); });
-      frees_files = frees_files || std::holds_alternative<DropTable>(decoded);
+      // A new hold keeps blocks in memory until they are saved, and one that has ended frees files.
+      frees_room = frees_room || std::holds_alternative<DropTable>(decoded) || contents_->holds.size() != holds;
     }
     applied_ = command.index;
     written_bytes += command.bytes.size();
@@ -133,7 +144,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   }
   publish();
 
-  if (frees_files) host_->request_checkpoint();
+  if (frees_room) host_->request_checkpoint();
   contents_->for_each_table([&](rows::Table& table) { written_bytes += table.take_updated_bytes(); });
   upkeep_->count_written(written_bytes);
   bool untidy = false;
@@ -160,10 +171,14 @@ void Partition::catch_up(rows::Table& table) {
   while (is_far_behind(*table.version().layout, block_rows)) {
     auto plan = rows::choose_merge(*table.version().layout, rows::Effort::thrifty, block_rows);
     if (!plan) return;
+    const std::uint64_t size_bytes = bytes_to_save_again(*plan);
+    if (!claim_room(size_bytes)) return;
+    const absl::Cleanup release = [&] { upkeep_->release_room(size_bytes); };
     const auto merge = rows::merge_segments(*std::move(plan), home_);
     if (!merge) return;
     TH_PROBE("partition_apply_merged");
     TH_CHECK(table.install(*merge));
+    remerged_bytes_ += size_bytes;
     upkeep_->count_merged(merge->origins.size());
     if (worth_a_checkpoint(*merge)) host_->request_checkpoint();
   }
@@ -175,14 +190,31 @@ Fn<Result<Checkpoint>()> Partition::freeze(Purpose /*purpose*/) {
   contents_->for_each_table([](rows::Table& table) { table.clear_shed(); });
   publish();
   if (!untidy_.exchange(true)) upkeep_->wake();
-  return [this, frozen = std::move(frozen), unique = upkeep_->unique_name()] {
-    Result<Checkpoint> saved = save_contents(frozen, unique);
+  return [this, frozen = std::move(frozen), unique = upkeep_->unique_name(),
+          remerged_bytes = remerged_bytes_.load()]() -> Result<Checkpoint> {
+    Result<SavedContents> saved = save_contents(frozen, unique);
     const std::lock_guard relock(mutex_);
+    if (saved) contents_->holds.moved_to_files(saved->holds);
     measure_unsaved();
     // Also after a failure, or a full disk would keep out the entry that drops a table.
     waits_for_checkpoint_ = false;
-    return saved;
+    if (!saved) return std::unexpected(after_failed_save(std::move(saved).error()));
+    remerged_bytes_ -= remerged_bytes;
+    merges_wait_ = false;
+    return std::move(saved->checkpoint);
   };
+}
+
+// The disk may have filled since a merge. Starting again from the last checkpoint brings back its sources.
+Error Partition::after_failed_save(Error cause) {
+  if (cause.code != Code::disk_full || remerged_bytes_ < kBytesWorthAnUndo) return cause;
+  merges_wait_ = true;
+  cause.reason = kUnsavedMerges;
+  return cause;
+}
+
+bool Partition::claim_room(std::uint64_t size_bytes) {
+  return (size_bytes == 0 || !merges_wait_) && upkeep_->claim_room(size_bytes);
 }
 
 std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {
@@ -219,19 +251,24 @@ std::uint32_t Partition::make_locator(rows::Effort effort) {
   return plan->rows / kLocatedRowsForAMergedRow + 1;
 }
 
-std::uint32_t Partition::compact(rows::Effort effort, std::uint64_t room_bytes) {
+std::uint32_t Partition::compact(rows::Effort effort) {
   if (const std::uint32_t rows = make_locator(effort)) return rows;
   const std::lock_guard merging(merge_mutex_);
   auto plan = choose_merge(effort);
-  if (!plan || live_bytes(*plan) > room_bytes) return 0;
+  if (!plan) return 0;
   const Result<std::uint32_t> rows = run_merge(*std::move(plan));
   if (rows) return *rows;
+  if (rows.error().code == Code::disk_full) return 0;
   log::warn("compaction waits for the next write: {}", rows.error().detail);
   untidy_ = false;
   return 0;
 }
 
 Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan) {
+  const std::uint64_t size_bytes = bytes_to_save_again(plan);
+  if (!claim_room(size_bytes))
+    return fail(Code::disk_full, "disk_full", "the disk has no room to rewrite a block of {} bytes", size_bytes);
+  const absl::Cleanup release = [&] { upkeep_->release_room(size_bytes); };
   const auto merge = rows::merge_segments(std::move(plan), home_);
   if (!merge) return std::unexpected(merge.error());
   TH_TRY(warm_successor(*merge));
@@ -240,6 +277,8 @@ Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan) {
     bool installed = false;
     contents_->for_each_table([&](rows::Table& table) { installed = installed || table.install(*merge); });
     if (installed) publish();
+    if (installed) remerged_bytes_ += size_bytes;
+    if (size_bytes > 0) measure_unsaved();
   }
   if (worth_a_checkpoint(*merge)) host_->request_checkpoint();
   return static_cast<std::uint32_t>(merge->origins.size());

@@ -33,6 +33,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   std::uint64_t write_id_bytes() const { return write_id_bytes_; }
   // Whether AgeWrites has anything to age.
   bool remembers_writes() const { return remembers_writes_; }
+  // Whether a backup holds an earlier state.
+  bool is_held() const { return is_held_; }
   // Null for a table that is unknown or dropped.
   const rows::TableVersion* find(TableId table) const;
 
@@ -44,6 +46,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> tables_;
   std::uint64_t write_id_bytes_ = 0;
   bool remembers_writes_ = false;
+  bool is_held_ = false;
   const Limits* limits_ = nullptr;
 };
 
@@ -99,7 +102,8 @@ class Partition final : public StateMachine {
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   bool waits_for_checkpoint() const override { return waits_for_checkpoint_; }
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
-  Fn<Result<bool>()> shed(Reach reach) override;
+  Fn<Result<bool>()> shed() override;
+  bool is_held() const override { return version()->is_held(); }
   void discard() override;
   Bytes heat() const override;
   void warm(std::string_view heat) override;
@@ -109,8 +113,8 @@ class Partition final : public StateMachine {
   // Whether there may be something to merge.
   bool untidy() const { return untidy_; }
   // Makes one merge or locator, while apply() goes on, and returns its size in rows; 0 if there was nothing to do.
-  // It leaves a merge whose blocks would take more than `room_bytes`.
-  std::uint32_t compact(rows::Effort effort, std::uint64_t room_bytes = UINT64_MAX);
+  // It leaves a merge for which the disk has no room.
+  std::uint32_t compact(rows::Effort effort);
   // Measures the memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;
@@ -125,8 +129,10 @@ class Partition final : public StateMachine {
   std::optional<rows::MergePlan> choose_merge(rows::Effort effort);
   void catch_up(rows::Table& table);
   std::uint32_t make_locator(rows::Effort effort);
-  // With `merge_mutex_` held. Returns the rows that it wrote.
+  // With `merge_mutex_` held. Returns the rows that it wrote, or Code::disk_full.
   Result<std::uint32_t> run_merge(rows::MergePlan plan);
+  bool claim_room(std::uint64_t size_bytes);
+  Error after_failed_save(Error cause);
   // These two with `mutex_` held.
   std::uint64_t measure_unsaved() const;
   bool holds_too_much();
@@ -141,6 +147,8 @@ class Partition final : public StateMachine {
   std::shared_ptr<const rows::BlockHome> home_;
   std::atomic<bool> untidy_ = false;
   std::atomic<bool> waits_for_checkpoint_ = false;
+  std::atomic<std::uint64_t> remerged_bytes_ = 0;  // What merges have taken out of files since the last checkpoint.
+  std::atomic<bool> merges_wait_ = false;          // For a checkpoint, since one had no room for them.
 
   std::mutex merge_mutex_;  // Held from the choice of a merge until it is installed.
 

@@ -7,7 +7,8 @@
 namespace th {
 
 // Cuts the checkpoint into steps that leave a partition with exactly `tables`. Holds one step at a time, and blocks.
-// The keys of writes after the entry `began`, if one is given, are left out: the operator sends those writes again.
+// The keys of writes after the entry `began`, if one is given, are left out. Backups of format 4 need that, as
+// they hold some of the writes that the operator sends again.
 Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
                        const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink);
 

@@ -1,4 +1,4 @@
-// Rewrites a partition's blocks without their dead rows, for a backup or a purge.
+// Rewrites a partition's blocks without their dead rows, for a purge.
 
 #include "partition/contents.h"
 #include "partition/partition.h"
@@ -36,8 +36,8 @@ std::optional<rows::MergePlan> plan_rewrite(const Contents& contents, const std:
 
 // The blocks are listed once, so that it ends even if deletes never do. No merge is under way at that moment, since one
 // would hand its sources' newly dead rows to a block that is not on the list. Any later merge leaves them out.
-Fn<Result<bool>()> Partition::shed(Reach reach) {
-  return [this, reach, left = std::optional<Blocks>()]() mutable -> Result<bool> {
+Fn<Result<bool>()> Partition::shed() {
+  return [this, left = std::optional<Blocks>()]() mutable -> Result<bool> {
     const std::lock_guard merging(merge_mutex_);
     std::unique_lock lock(mutex_);
     if (!left) {
@@ -51,7 +51,6 @@ Fn<Result<bool>()> Partition::shed(Reach reach) {
       std::ignore = TH_TRY(run_merge(*std::move(plan)));
       return false;
     }
-    if (reach == Reach::checkpoint) return true;
     const auto current = version();
     for (const auto& [id, table] : current->tables_) table.key_files->remove_outdated();
     TH_TRY(home_->keys->remove_leftovers());

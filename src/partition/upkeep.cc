@@ -69,6 +69,14 @@ void Upkeep::count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes) 
 
 bool Upkeep::has_spare_memory() const { return unsaved_sum_bytes_ / 2 <= env_.limits.new_rows_bytes; }
 
+bool Upkeep::claim_room(std::uint64_t size_bytes) {
+  const std::uint64_t wanted_bytes = (merging_bytes_ += size_bytes) + unsaved_sum_bytes_;
+  // The other half is for the log and the results.
+  if (size_bytes == 0 || wanted_bytes <= env_.disk.free_bytes().value_or(UINT64_MAX) / 2) return true;
+  release_room(size_bytes);
+  return false;
+}
+
 void Upkeep::hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions) {
   std::vector<std::pair<std::uint64_t, std::size_t>> holders;
   std::uint64_t total = 0;

@@ -30,7 +30,11 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   void count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes);
   // Whether that sum is below twice its budget. Above it, checkpoints have fallen far behind or fail.
   bool has_spare_memory() const;
-  std::uint64_t unsaved_sum_bytes() const { return unsaved_sum_bytes_; }
+  // A merge makes blocks that the next checkpoint must write before it deletes any. One that did not fit would fail
+  // every checkpoint, also the one that frees a dropped table. So this says whether the disk has room for so much more,
+  // which is then spoken for until release_room(). Blocks.
+  bool claim_room(std::uint64_t size_bytes);
+  void release_room(std::uint64_t size_bytes) { merging_bytes_ -= size_bytes; }
   void count_merged(std::uint64_t rows) { merged_rows_.Increment(static_cast<double>(rows)); }
   void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }
 
@@ -49,6 +53,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   std::atomic<std::uint64_t> names_ = 0;
   std::atomic<std::uint64_t> written_bytes_ = 0;
   std::atomic<std::uint64_t> unsaved_sum_bytes_ = 0;
+  std::atomic<std::uint64_t> merging_bytes_ = 0;
   std::atomic<bool> round_due_ = false;
   std::mutex mutex_;
   std::vector<std::weak_ptr<Partition>> partitions_;

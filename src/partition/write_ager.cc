@@ -26,9 +26,12 @@ void WriteAger::tick() {
     const Term term = led[group] = replicas_.hint(group).term;
     const auto before = led_.find(group);
     const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
-    if (before == led_.end() || before->second != term || !partition || !partition->version()->remembers_writes())
-      continue;
-    replicas_.propose(group, command, [](const Result<Bytes>& /*a lost step only lengthens the retention*/) {});
+    if (before == led_.end() || before->second != term || !partition) continue;
+    const bool held = partition->is_held();
+    if (!held && !partition->version()->remembers_writes()) continue;
+    replicas_.propose(
+        group, command, [](const Result<Bytes>& /*a lost step only lengthens the retention*/) {},
+        /*from_reserve=*/held);
   }
   led_ = std::move(led);
   timer_.start(limits.write_id_tick, [this] { tick(); });

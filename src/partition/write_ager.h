@@ -7,8 +7,9 @@
 
 namespace th {
 
-// Proposes AgeWrites to the partitions that this node leads and that remember a write. It counts only time that passed,
-// on the monotonic clock, within one term of its own leadership, so no span is counted twice. Loop thread only.
+// Proposes AgeWrites to the partitions that this node leads and that remember a write or are held by a backup. It
+// counts only time that passed, on the monotonic clock, within one term of its own leadership, so no span is counted
+// twice. Loop thread only.
 class WriteAger {
  public:
   // Every partition group of `replicas` has a Partition as its machine.

@@ -126,6 +126,8 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
   if (made.error().code == Code::corrupt || made.error().code == Code::not_found) {
     return machines_.report_damage(replica, made.error());
   }
+  if (made.error().reason == kUnsavedMerges && replica.health == Health::ready)
+    return machines_.recover(replica, made.error());
   try_again(replica, made.error());
 }
 
@@ -223,7 +225,7 @@ void Checkpoints::carry(Replica& replica) {
       [this, replica = replica.shared_from_this(), pin = store_.pin()](Result<Run> run) {
         store_.unpin(pin);
         carrying_.erase(replica->id);
-        if (!run) return env_.halt(run.error());
+        if (!run) return store_.bear(run.error());  // A later review comes back to it.
         if (replica->health == Health::leaving) return;
         raft::Log& log = replica->raft.log();
         LogIndex index = run->first;

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "replica/set_aside.h"
 
 namespace th {
 
@@ -30,7 +31,7 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
       machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
       checkpoints(env, groups, store, machines),
       purger(env, groups, store, machines, checkpoints),
-      snapshot_server(env, node_bus, groups, store, machines, checkpoints, purger),
+      snapshot_server(env, node_bus, groups, store, machines, checkpoints),
       snapshot_fetcher(env, node_bus, groups, store, machines, gauge),
       steward(env, groups, peers),
       bus(node_bus),
@@ -227,6 +228,9 @@ void Replicas::Parts::carry_out_verdicts(Replica& replica) {
   }
   if (raft.state().set_aside && !std::exchange(replica.announced_aside, true)) {
     log::error("group {} has another history here than on its leader, so this replica is set aside", replica.id);
+    env.executor.post(Pool::storage, [&disk = env.disk] {
+      if (const Result<> marked = mark_fork(disk); !marked) log::warn("{}", marked.error().detail);
+    });
   }
   for (raft::Outgoing& message : raft.outbox()) {
     if (auto* const removed = std::get_if<raft::Removed>(&message.body)) {

@@ -2,6 +2,7 @@
 
 #include "replica/fences.h"
 #include "replica/forfeits.h"
+#include "replica/purger.h"
 #include "replica/shipper.h"
 #include "replica/snapshot_fetcher.h"
 #include "replica/snapshot_server.h"

@@ -133,7 +133,6 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
   groups_.touch(replica);
 }
 
-// After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
 void Machines::recover(Replica& replica, const Error& cause) {
   if (cause.reason == kNewerFormat) return env_.halt(cause);
   const DiskFault fault = classify(cause);
@@ -177,7 +176,10 @@ void Machines::recheck(const std::shared_ptr<Replica>& replica, std::uint64_t re
   auto conclude = [this, replica, restores, pause, still_damaged](const Result<>& whole) {
     if (!still_damaged()) return;
     if (!whole && !only_unreadable(whole.error())) return void(unreadable_.erase(replica->id));
-    if (!whole || replica->busy || replica->applying)
+    // Results are in no file of the group's. A bad sector elsewhere in the store must not keep it down for good.
+    const bool store_suspect =
+        kind_of(replica->id) == GroupKind::results && env_.key_values.is_suspect() && pause <= 2 * kFirstRecheck;
+    if (!whole || store_suspect || replica->busy || replica->applying)
       return recheck(replica, restores, std::min(2 * pause, kLongestRecheck));
     log::info("the files of group {} can be read again, and are whole", replica->id);
     restore(*replica);
@@ -342,8 +344,15 @@ void Machines::run(Job& job) const {
 
 void Machines::finish(Job& job) {
   Replica& replica = *job.replica;
+  if (!job.loaded) {
+    store_.bear(job.loaded.error());
+    env_.loop.start_timer(kRetryDelay, [this, replica = job.replica] {
+      replica->applying = false;
+      groups_.touch(*replica);
+    });
+    return;
+  }
   replica.applying = false;
-  if (!job.loaded) return env_.halt(job.loaded.error());
   groups_.touch(replica);
   if (replica.health != Health::ready) return;
   if (!job.outcomes) return recover(replica, job.outcomes.error());

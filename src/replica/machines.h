@@ -29,6 +29,8 @@ class Machines {
   void restore(Replica& replica);
   // How often any replica has begun to restore, as it does when it is new here or takes a peer's copy.
   std::uint64_t restores() const { return restores_; }
+  // After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
+  void recover(Replica& replica, const Error& cause);
   // If its files were only unreadable, the replica goes on from them once they pass their checksums.
   void report_damage(Replica& replica, const Error& cause);
   // Whether it is damaged for that reason alone, so that its files may be the last good copy.
@@ -61,7 +63,6 @@ class Machines {
 
   std::shared_ptr<StateMachine> make(GroupId group, std::weak_ptr<Replica> replica);
   void finish_restore(Replica& replica, const Result<>& restored);
-  void recover(Replica& replica, const Error& cause);
   void retry_restore(const std::shared_ptr<Replica>& replica);
   void recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause);
   // `machine` is null once it has been discarded.

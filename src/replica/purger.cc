@@ -3,14 +3,13 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "replica/cleared_ranges.h"
+#include "replica/set_aside.h"
 
 namespace th::replica {
 namespace {
 
 constexpr Duration kPoll = 10ms;
 constexpr Duration kPatience = 30s;  // For one wait. A retry finds done whatever was done meanwhile.
-// What the node set aside as damaged. It is never read again, and a purge begins only when every group has a majority.
-constexpr std::array kSetAside{"groups.old", "log.damaged", "results.damaged"};
 
 // Each cut checkpoints every group that was written to, which must not become a node's main work.
 Duration between_cuts(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s); }
@@ -21,8 +20,8 @@ std::unexpected<Error> interrupted(GroupId group) {
 
 Result<> remove_leftovers(Env& env) {
   TH_TRY(forget_cleared_ranges(env.key_values));
-  for (const char* name : kSetAside) TH_TRY(env.disk.remove(name));
-  return env.disk.sync_folder("");
+  // A purge begins only when every group has a majority.
+  return remove_set_aside(env.disk, TH_TRY(list_set_aside(env.disk)));
 }
 
 }  // namespace
@@ -62,14 +61,14 @@ void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant 
   });
 }
 
-void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, StateMachine::Reach reach, Done<> done) {
+void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> done) {
   const auto caught_up = [replica, through] {
     return replica->health == Health::leaving || (replica->health == Health::ready && replica->applied >= through);
   };
   await(fmt::format("group {} to catch up", replica->id), caught_up,
-        [this, replica, reach, done = std::move(done)](Result<> waited) mutable {
+        [this, replica, done = std::move(done)](Result<> waited) mutable {
           if (!waited || replica->health == Health::leaving) return done(std::move(waited));
-          step(std::make_shared<Shedding>(replica, replica->restores, replica->machine->shed(reach), std::move(done)));
+          step(std::make_shared<Shedding>(replica, replica->restores, replica->machine->shed(), std::move(done)));
         });
 }
 
@@ -90,9 +89,18 @@ void Purger::step(const std::shared_ptr<Shedding>& shedding) {
           replica.busy = false;
           groups_.touch(replica);
           if (!finished) return shedding->done(fail(Code::unavailable, "purge_failed", "{}", finished.error().detail));
-          *finished ? shedding->done({}) : step(shedding);
+          *finished ? await_backups(shedding) : step(shedding);
         });
   });
+}
+
+// What a backup holds from now on has been shed.
+void Purger::await_backups(const std::shared_ptr<Shedding>& shedding) {
+  const auto released = [replica = shedding->replica] {
+    return replica->health == Health::leaving || !replica->machine->is_held();
+  };
+  await(fmt::format("a backup to finish with group {}", shedding->replica->id), released,
+        [shedding](Result<> waited) { shedding->done(std::move(waited)); });
 }
 
 void Purger::purge(std::vector<LogIndex> through, Done<> done) {
@@ -106,7 +114,7 @@ void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
   const std::shared_ptr<Replica> replica = purge->unshed.back();
   purge->unshed.pop_back();
   const LogIndex through = replica->id.value < purge->through.size() ? purge->through[replica->id.value] : LogIndex();
-  shed(replica, through, StateMachine::Reach::all_files, [this, purge, replica](Result<> outcome) {
+  shed(replica, through, [this, purge, replica](Result<> outcome) {
     if (!outcome) return purge->done(std::move(outcome));
     checkpoints_.request(*replica);
     purge->shed.emplace_back(replica, replica->restores);

@@ -13,8 +13,6 @@ class Purger {
  public:
   Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints);
 
-  // Runs StateMachine::shed() to its end, once the replica has applied `through`.
-  void shed(std::shared_ptr<Replica> replica, LogIndex through, StateMachine::Reach reach, Done<> done);
   // Succeeds once no file holds what was deleted up to these entries, which are by GroupId. Errors are retryable.
   void purge(std::vector<LogIndex> through, Done<> done);
   // Keeps the log from holding anything for long, however little is written.
@@ -26,7 +24,10 @@ class Purger {
 
   // Calls `done` from a later turn once the condition holds, or with an error that names `what` if that takes too long.
   void await(std::string what, Fn<bool()> condition, Done<> done, Instant give_up = Instant::max());
+  // Runs StateMachine::shed() to its end, once the replica has applied `through`.
+  void shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> done);
   void step(const std::shared_ptr<Shedding>& shedding);
+  void await_backups(const std::shared_ptr<Shedding>& shedding);
   void shed_next(const std::shared_ptr<Purge>& purge);
   void await_checkpoints(const std::shared_ptr<Purge>& purge);
   void cut_log(const std::shared_ptr<Purge>& purge);

@@ -13,13 +13,12 @@ constexpr Duration kAbandonedAfter = 15s;
 }  // namespace
 
 SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines,
-                               Checkpoints& checkpoints, Purger& purger)
+                               Checkpoints& checkpoints)
     : env_(env),
       groups_(groups),
       store_(store),
       machines_(machines),
       checkpoints_(checkpoints),
-      purger_(purger),
       tails_(env, groups),
       sent_bytes_(env.metrics.counter("snapshot_sent_bytes_total", "Bytes of snapshots that peers read.")) {
   bus.serve<OpenSnapshot>(
@@ -53,11 +52,7 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
   if (!has_place_for(reader))
     return done(fail(Code::unavailable, "other_snapshots", "node {} is sending other snapshots", env_.self));
   preparing_.emplace(reader, Request{request, std::move(done)});
-  if (!request.backup) return prepare(reader, *replica);
-  purger_.shed(replica->shared_from_this(), request.at_least, StateMachine::Reach::checkpoint,
-               [this, reader, replica = replica->shared_from_this()](const Result<>& shed) {
-                 shed ? prepare(reader, *replica) : answer(reader, std::unexpected(shed.error()));
-               });
+  prepare(reader, *replica);
 }
 
 bool SnapshotServer::has_place_for(const Reader& reader) const {

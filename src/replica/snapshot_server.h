@@ -4,7 +4,6 @@
 #include "replica/checkpoints.h"
 #include "replica/copy_tails.h"
 #include "replica/protocol.h"
-#include "replica/purger.h"
 
 namespace th::replica {
 
@@ -14,8 +13,7 @@ namespace th::replica {
 // time, and a request that it repeats waits for the one that is being made. Nodes and backups have places of their own.
 class SnapshotServer {
  public:
-  SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines, Checkpoints& checkpoints,
-                 Purger& purger);
+  SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines, Checkpoints& checkpoints);
 
   // Closes the snapshots that their readers have abandoned.
   void tick();
@@ -52,7 +50,6 @@ class SnapshotServer {
   const Store& store_;
   Machines& machines_;
   Checkpoints& checkpoints_;
-  Purger& purger_;
   CopyTails tails_;
   std::map<std::uint64_t, Loan> loans_;
   std::map<Reader, Request> preparing_;  // With each reader's latest request.

@@ -38,6 +38,9 @@ struct Command {
 // Ends the name of a file that a state machine has made from its others, and can do without.
 inline constexpr std::string_view kDerivedSuffix = ".derived";
 
+// The reason of a checkpoint's Code::disk_full, if one would need less room after a restore() from the last.
+inline constexpr const char* kUnsavedMerges = "unsaved_merges";
+
 // What a Raft group replicates. The replica never overlaps two calls of apply(), restore() or freeze().
 //
 // Files: once it has stored a checkpoint, and before restore(), the replica deletes all that the checkpoint does not
@@ -77,13 +80,14 @@ class StateMachine {
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
   virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
 
-  enum class Reach : std::uint8_t { checkpoint, all_files };
-  // Returns a job that sees to it that what has been deleted so far is in no later checkpoint, or in no file at all
-  // once the next checkpoint has replaced the last. Each call does a bounded part, and returns whether that was all. It
-  // runs on Pool::storage, beside apply() only, and not after a restore().
-  virtual Fn<Result<bool>()> shed(Reach /*reach*/) {
+  // Returns a job that sees to it that what has been deleted so far is in no file once the next checkpoint has replaced
+  // the last. Each call does a bounded part, and returns whether that was all. It runs on Pool::storage, beside apply()
+  // only, and not after a restore().
+  virtual Fn<Result<bool>()> shed() {
     return [] { return true; };
   }
+  // Whether it keeps an earlier state for a backup, which shed() does not touch. Quick, and safe from any thread.
+  virtual bool is_held() const { return false; }
 
   // What its reads have cached, in a few bytes. Quick, and safe from any thread.
   virtual Bytes heat() const { return {}; }

@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/planted.h"
+#include "env/disk_faults.h"
 #include "replica/replicas.h"
 
 namespace th::replica {
@@ -272,6 +273,15 @@ Result<> Store::load(Run& run) const {
     entry.payload = std::make_shared<const Bytes>(stored->entry.bytes);
   }
   return {};
+}
+
+void Store::bear(const Error& cause) {
+  constexpr Duration kQuiet = 10s;
+  constexpr Duration kPatience = 30s;
+  const Instant now = env_.loop.now();
+  if (std::exchange(read_failed_at_, now) < now - kQuiet) reads_fail_since_ = now;
+  if (!only_unreadable(cause) || now - reads_fail_since_ > kPatience) return env_.halt(cause);
+  log::warn("the log could not be read, and will be tried again: {}", cause.detail);
 }
 
 std::uint64_t Store::first_needed_segment(const Replica& replica) const {

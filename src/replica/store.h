@@ -67,6 +67,9 @@ class Store {
   void unpin(Pin pin) { pins_.erase(pin); }
   // Reads the payloads that were evicted. Blocks; safe from any thread.
   Result<> load(Run& run) const;
+  // Takes an error of load(), whose caller tries again later. It halts the node over wrong bytes, or once reads have
+  // kept failing for long, since only a start can do without the log.
+  void bear(const Error& cause);
 
   // The oldest segment that a restart of this replica would need.
   std::uint64_t first_needed_segment(const Replica& replica) const;
@@ -125,6 +128,9 @@ class Store {
   std::map<GroupId, Tombstone> tombstones_;
   Generations generations_;
   std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.
+
+  Instant reads_fail_since_;
+  Instant read_failed_at_ = Instant::min();
 
   Bytes scratch_;
   Turn turn_;

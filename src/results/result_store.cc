@@ -309,6 +309,8 @@ Result<ResultStore::View> ResultStore::confirm(const View& before) const {
   return after;
 }
 
+void ResultStore::report_if_lost() const { std::ignore = reported(confirm(view())); }
+
 PublishOutcome ResultStore::find(const CallKey& key) const { return for_caller(reported(look_up(key))); }
 
 Result<StoredResult> ResultStore::read(const CallId& id, std::optional<std::uint32_t> piece) const {
@@ -463,10 +465,9 @@ Result<> ResultStore::finish_erasures() const {
   return env_.key_values.write(marks);
 }
 
-// A dump holds only what the keys have now.
-Fn<Result<bool>()> ResultStore::shed(Reach reach) {
-  return [this, reach]() -> Result<bool> {
-    if (reach == Reach::all_files) TH_TRY(reported(finish_erasures()));
+Fn<Result<bool>()> ResultStore::shed() {
+  return [this]() -> Result<bool> {
+    TH_TRY(reported(finish_erasures()));
     return true;
   };
 }

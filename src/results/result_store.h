@@ -32,11 +32,15 @@ class ResultStore final : public StateMachine {
   // The highest RaiseFloor applied. Safe from any thread.
   std::uint64_t catalog_floor() const;
 
+  // Reports damage if the store no longer holds the group, without waiting for a call to find that. Blocks; safe from
+  // any thread.
+  void report_if_lost() const;
+
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   bool keeps_more_than(std::uint64_t size_bytes) const override;
-  Fn<Result<bool>()> shed(Reach reach) override;
+  Fn<Result<bool>()> shed() override;
   void discard() override;
 
  private:

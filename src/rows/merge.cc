@@ -1,6 +1,7 @@
 #include "rows/merge.h"
 
 #include "base/check.h"
+#include "rows/column_codec.h"
 #include "rows/nearly_sorted.h"
 
 namespace th::rows {
@@ -97,6 +98,22 @@ Result<Merge> merge_segments(MergePlan plan, const std::shared_ptr<const BlockHo
     merge.blocks.push_back(std::make_shared<const Block>(home, plan.shape, std::move(image)));
   }
   return merge;
+}
+
+Result<BlockImage> without_dead_rows(std::shared_ptr<const Shape> shape, const BlockImage& image,
+                                     const DeadRows& dead) {
+  const BlockSummary& summary = image.summary;
+  const std::string_view bytes = image.bytes;
+  const std::vector<Section> sections = TH_TRY(parse_head(bytes.substr(0, summary.head_bytes), summary));
+  const MergePlan plan{std::move(shape)};
+  const auto read = [&](std::uint32_t position) -> Result<ColumnValues> {
+    const ColumnType type = plan.shape->type(position);
+    if (position >= summary.columns) return ColumnValues::of(null_column(), summary.rows, type);
+    return decode_column(bytes.substr(sections[position].offset, sections[position].size_bytes), summary.rows, type);
+  };
+  std::vector<std::uint32_t> rows;
+  add_live_rows(dead, summary.rows, 0, rows);
+  return std::move(TH_TRY(write_blocks(plan, rows, read)).front());
 }
 
 }  // namespace th::rows

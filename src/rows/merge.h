@@ -25,4 +25,7 @@ struct Merge {
 // Reads and writes whole blocks, so it belongs on Pool::storage.
 Result<Merge> merge_segments(MergePlan plan, const std::shared_ptr<const BlockHome>& home);
 
+// A block without its dead rows, of which it has a live one. The image has passed its checksum. It needs no node.
+Result<BlockImage> without_dead_rows(std::shared_ptr<const Shape> shape, const BlockImage& image, const DeadRows& dead);
+
 }  // namespace th::rows

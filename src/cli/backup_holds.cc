@@ -1,0 +1,88 @@
+#include "cli/backup_holds.h"
+
+#include <condition_variable>
+
+#include "base/hash.h"
+#include "cli/backup_folder.h"
+#include "os/secret.h"
+
+namespace th::backup {
+namespace {
+
+// It outlasts the minute for which a backup bears failures, and ends within the time for which a purge waits.
+constexpr std::chrono::seconds kLease = 90s;
+constexpr Duration kRenewalInterval = 10s;
+constexpr Duration kTakeTimeout = 2 * kRequestTimeout;
+
+std::optional<std::string> find_dropped_table(const Catalog& before, const Catalog& after) {
+  for (const auto& [name, table] : before.tables) {
+    const auto found = after.tables.find(name);
+    if (found == after.tables.end() || found->second.id != table.id) return name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Holds::~Holds() {
+  renewer_ = {};
+  release_all();
+}
+
+std::string Holds::target() const { return fmt::format("/v1/backup/holds/{}", start_.backup); }
+
+Result<Holds::Start> Holds::take() {
+  TH_TRY(persist([this] { return attempt(); }));
+  renewer_ = std::jthread([this](const std::stop_token& stop) { renew_until(stop); });
+  return start_;
+}
+
+// Partitions do not take their holds at one instant. If rows move to another table and their first is dropped in that
+// time, the holds may have them in neither. So holds count only if no table was dropped while they were taken.
+Result<> Holds::attempt() {
+  if (!before_) begin_anew();
+  const HttpRequest request{.method = "POST", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
+  HeldCluster held = TH_TRY(decode_sealed<HeldCluster>("holds", client_.send(request, kTakeTimeout)));
+  if (!before_) before_ = std::move(held.before);
+  if (held.after.cluster != before_->cluster)
+    return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
+  if (const auto dropped = find_dropped_table(*before_, held.after)) {
+    before_.reset();
+    return fail(Code::unavailable, "tables_dropped", "tables are dropped without a moment's pause, last {}", *dropped);
+  }
+  start_.held_at.resize(held.held_at.size());
+  Result<> outcome;
+  for (GroupId group = group_of(PartitionId(0)); group.value < held.held_at.size(); group = group.next()) {
+    if (held.held_at[group.value]) start_.held_at[group.value] = held.held_at[group.value];
+    if (!start_.held_at[group.value])
+      outcome = fail(Code::unavailable, "no_leader", "no leader answered for group {}", group);
+  }
+  start_.catalog = std::move(held.after);
+  return outcome;
+}
+
+void Holds::begin_anew() {
+  release_all();
+  start_ = {checksum(make_secret()) | 1, std::chrono::system_clock::now().time_since_epoch() / 1us};
+}
+
+// Holds that are not released, or not renewed, end with their lease.
+void Holds::release_all() {
+  if (start_.backup != 0) std::ignore = client_.send({.method = "DELETE", .target = target()}, kRequestTimeout);
+}
+
+void Holds::release(Client& client, PartitionId partition) const {
+  std::ignore =
+      client.send({.method = "DELETE", .target = fmt::format("{}?partition={}", target(), partition)}, kRequestTimeout);
+}
+
+void Holds::renew_until(const std::stop_token& stop) {
+  const HttpRequest request{.method = "PUT", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  for (Duration pause = kRenewalInterval; !stopped.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });)
+    pause = client_.send(request, kRequestTimeout) ? kRenewalInterval : kRenewalInterval / 10;
+}
+
+}  // namespace th::backup

@@ -1,0 +1,167 @@
+#include "cli/group_copy.h"
+
+#include <thread>
+
+#include "base/contains.h"
+#include "base/hash.h"
+#include "cli/backup_folder.h"
+#include "replica/snapshot_files.h"
+
+namespace th::backup {
+namespace {
+
+constexpr std::chrono::seconds kPollWait = 5s;
+constexpr Duration kPauseInLine = 100ms;
+constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its snapshot.
+
+}  // namespace
+
+GroupCopy::GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group)
+    : client_(client), disk_(disk), cluster_(cluster), backup_(backup), group_(group), folder_(group_folder(group)) {}
+
+Result<Checkpoint> GroupCopy::copy_latest() {
+  return run([this]() -> Result<Checkpoint> {
+    TH_TRY(keep_only(snapshot_.checkpoint.files));
+    for (const CheckpointFile& file : snapshot_.checkpoint.files) TH_TRY(copy(file));
+    TH_TRY(finish_folder());
+    return snapshot_.checkpoint;
+  });
+}
+
+Result<Checkpoint> GroupCopy::copy_held(LogIndex held_at) {
+  return run([&] { return copy_hold(held_at); });
+}
+
+Result<Checkpoint> GroupCopy::run(absl::FunctionRef<Result<Checkpoint>()> copy_snapshot) {
+  Result<Checkpoint> stored;
+  const auto attempt = [&]() -> Result<> {
+    TH_TRY(open());
+    stored = copy_snapshot();
+    const std::string query = stored || stored.error().code != Code::corrupt ? "" : fmt::format("?bad_file={}", file_);
+    std::ignore = client_.send({.method = "DELETE", .target = target() + query}, kRequestTimeout);  // Or it times out.
+    if (!query.empty()) {
+      stored.error().code = Code::unavailable;  // The leader checks its copy, and repairs it.
+      advanced_ = false;
+    }
+    if (stored || stored.error().code == Code::disk_full) return {};  // That disk is ours.
+    return std::unexpected(stored.error());
+  };
+  TH_TRY(persist(attempt, &advanced_));
+  return stored;
+}
+
+// A large checkpoint takes long to write. Each repeat of the request waits for the same one.
+Result<> GroupCopy::open() {
+  const HttpRequest request{
+      .method = "POST",
+      .target = fmt::format("/v1/backup/groups/{}?wait_s={}&backup={}", group_, kPollWait.count(), backup_)};
+  for (const auto give_up = std::chrono::steady_clock::now() + kLongestWait;;) {
+    const auto response = client_.send(request, kPollWait + 3s);
+    const bool in_line = !response && contains(std::array{"slow_snapshot", "other_snapshots"}, response.error().reason);
+    if (in_line && std::chrono::steady_clock::now() < give_up) {
+      advanced_ = true;
+      std::this_thread::sleep_for(kPauseInLine);
+      continue;
+    }
+    snapshot_ = TH_TRY(decode_sealed<OpenedSnapshot>("snapshot", response));
+    if (snapshot_.cluster == cluster_) return {};
+    return fail(Code::conflict, "other_cluster", "{} is a node of another cluster", client_.url());
+  }
+}
+
+Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
+  const auto manifest_of = [this](const Checkpoint& checkpoint) {
+    return read_manifest(checkpoint, folder_, [this](const CheckpointFile& file) { return read(file); });
+  };
+  const Manifest latest = TH_TRY(manifest_of(snapshot_.checkpoint));
+  const auto hold = std::ranges::find(latest.holds, backup_, &HoldRecord::backup);
+  if (hold == latest.holds.end() || hold->state.index != held_at) {
+    return fail(Code::conflict, "hold_ended",
+                "group {} did not hear from this backup for too long; delete the folder and start again", group_);
+  }
+  Manifest held = TH_TRY(manifest_of(hold->state));
+  TH_TRY(keep_only(hold->state.files));
+  rows::Shapes shapes;
+  for (TableRecord& table : held.tables) {
+    TH_TRY(validate(table.schema));
+    for (BlockRecord& block : table.blocks) TH_TRY(copy_live_rows(block, shapes.get(table.id, table.schema)));
+  }
+  for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
+  TH_TRY(finish_folder());
+  return checkpoint_of(held, held_at);
+}
+
+Result<> GroupCopy::keep_only(const std::vector<CheckpointFile>& files) {
+  std::map<std::string, Copied> kept;
+  for (const CheckpointFile& file : files) {
+    const auto found = copied_.find(file.name);
+    if (found != copied_.end() && found->second.source_sum == file.sum) kept.insert(*found);
+  }
+  copied_ = std::move(kept);
+  for (const std::string& name : TH_TRY(disk_.list(folder_))) {
+    if (!copied_.contains(name)) TH_TRY(disk_.remove(folder_ + "/" + name));
+  }
+  return files.empty() ? disk_.remove(folder_) : disk_.make_folder(folder_);
+}
+
+Result<> GroupCopy::finish_folder() { return copied_.empty() ? Result<>() : disk_.sync_folder(folder_); }
+
+Result<> GroupCopy::copy(const CheckpointFile& described) {
+  if (!replica::is_plain_name(described.name)) return fail(Code::failed, "file_name", "a node names a file elsewhere");
+  if (copied_.contains(described.name)) return {};
+  const auto out = TH_TRY(disk_.open(folder_ + "/" + described.name, FileSystem::Mode::create));
+  TH_TRY(fetch(described, [&](std::uint64_t offset, std::string_view chunk) { return out->write(offset, chunk); }));
+  TH_TRY(out->sync());
+  TH_TRY(replica::verify(*out, described));
+  copied_[described.name] = {described.sum};
+  return {};
+}
+
+// A deleted row never reaches this machine's disk. The node need not rewrite the block, for which it may lack the room.
+Result<> GroupCopy::copy_live_rows(BlockRecord& block, const std::shared_ptr<const rows::Shape>& shape) {
+  const auto dead = check_block(block.summary, block.dead_stretches, *shape);
+  if (!dead || !replica::is_plain_name(block.file_name))
+    return fail(Code::failed, "bad_manifest", "a node describes a block that cannot be");
+  if (!*dead) return copy(file_of(block));
+  std::optional<rows::BlockSummary> summary;
+  if (const auto earlier = copied_.find(block.file_name); earlier != copied_.end()) summary = earlier->second.rewritten;
+  if (!summary) {
+    const rows::BlockImage live =
+        TH_TRY(rows::without_dead_rows(shape, {block.summary, TH_TRY(read(file_of(block)))}, *dead));
+    const auto out = TH_TRY(disk_.open(folder_ + "/" + block.file_name, FileSystem::Mode::create));
+    TH_TRY(out->write(0, live.bytes));
+    TH_TRY(out->sync());
+    summary = live.summary;
+    copied_[block.file_name] = {block.summary.sum, summary};
+  }
+  block.summary = *std::move(summary);
+  block.dead_stretches.clear();
+  return {};
+}
+
+Result<Bytes> GroupCopy::read(const CheckpointFile& described) {
+  Bytes bytes;
+  TH_TRY(fetch(described, [&](std::uint64_t /*offset*/, std::string_view chunk) {
+    bytes += chunk;
+    return Result<>();
+  }));
+  if (bytes.size() == described.size_bytes && checksum(bytes) == described.sum) return bytes;
+  return fail(Code::corrupt, "checksum", "{} has the wrong checksum", described.name);
+}
+
+Result<> GroupCopy::fetch(const CheckpointFile& described,
+                          absl::FunctionRef<Result<>(std::uint64_t, std::string_view)> take) {
+  const std::vector<CheckpointFile>& files = snapshot_.checkpoint.files;
+  file_ = std::ranges::find(files, described.name, &CheckpointFile::name) - files.begin();
+  for (std::uint64_t offset = 0; offset < described.size_bytes;) {
+    const HttpRequest request{.method = "GET", .target = fmt::format("{}?file={}&offset={}", target(), file_, offset)};
+    const Bytes chunk = TH_TRY(client_.send(request, kRequestTimeout)).body;
+    if (chunk.empty()) break;
+    TH_TRY(take(offset, chunk));
+    offset += chunk.size();
+    advanced_ = true;
+  }
+  return {};
+}
+
+}  // namespace th::backup
