@@ -68,14 +68,7 @@ def test_init_says_why_emptied_nodes_form_no_new_cluster(start_cluster):
     assert "stop all nodes, then empty their folders" in tallyhost("cluster", "init", *options, check=False).stderr
 
 
-STILL_IN_THE_LOG = pytest.mark.xfail(
-    reason="a replica deletes its blocks for a copy only once its leader's log has moved on",
-    raises=AssertionError,
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("log_keep_bytes", ["4MiB", pytest.param("512MiB", marks=STILL_IN_THE_LOG)])
+@pytest.mark.parametrize("log_keep_bytes", ["4MiB", "512MiB"])
 def test_a_full_node_hears_of_a_drop_that_leaves_more_than_its_reserve(tmp_path, log_keep_bytes):
     with with_one_small_disk(tmp_path / "cluster", 1, log_keep_bytes) as cluster:
         load(cluster, "kept", 40)

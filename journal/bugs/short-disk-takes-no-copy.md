@@ -1,6 +1,6 @@
 # A full node never heard of a drop, and a repair needed room for two copies
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the `writes` tester, at b4b186c.
 
@@ -10,10 +10,11 @@ repaired on a disk with 511 MiB free.
 **Cause:** A follower without room gets no entries, and a copy needed its whole size free above the reserve.
 
 **Fix:** A follower without room asks for copies of its partitions, and takes one that is a 32nd smaller, into the reserve. A replica that
-cannot go on from its own files deletes them first if it must. A sound one never does, since two that did so at once could leave one copy,
-so a remainder that is larger than the free space is still not taken.
+cannot go on from its own files deletes them first if it must. So does a sound one, if it has at least two other voters and each says that it
+is sound, has room and fetches no copy. Of two that ask at once, neither goes on.
 
-**Test:** `test_a_full_node_hears_of_a_drop_and_catches_up` and `ShortCopies.ADamagedPartitionIsRepairedOnADiskThatCannotHoldItTwice`.
-`test_a_full_node_hears_of_a_drop_that_leaves_more_than_its_reserve` is expected to fail while the leader's log still reaches the node.
+**Test:** `test_a_full_node_hears_of_a_drop_and_catches_up`, `test_a_full_node_hears_of_a_drop_that_leaves_more_than_its_reserve` and
+`ShortCopies.ADamagedPartitionIsRepairedOnADiskThatCannotHoldItTwice`.
 
-**Cost:** While a node is full, its leaders make a checkpoint of each written partition every 10 s.
+**Cost:** While a node is full, its leaders make a checkpoint of each written partition every 10 s. A partition has one copy less while it is
+replaced.

@@ -82,9 +82,15 @@ struct OpenSnapshot {
   };
   GroupId group;
   LogIndex at_least;
-  // The random id of the backup that reads it, whose files must not even hold a deleted row as a dead one. Absent for a
-  // node's own copy.
+  // The random id of the backup that reads it. Absent for a node's own copy.
   std::optional<std::uint64_t> backup;
+};
+
+// Asks whether the receiver's replica is sound, and in no danger of deleting its own blocks to make room for a copy.
+struct AskIfKept {
+  static constexpr MessageKind kKind{120, Lane::consensus};
+  using Reply = bool;
+  GroupId group;
 };
 
 struct ReadSnapshot {

@@ -61,7 +61,9 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
       store_(store),
       machines_(machines),
       gauge_(gauge),
-      installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {}
+      installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {
+  bus.serve<AskIfKept>([this](NodeId, AskIfKept request, Done<bool> done) { done(is_kept(request.group)); });
+}
 
 // A follower without room gets no entries, and so none that drop a table or expire anything. Only a copy can free its
 // room.
@@ -186,11 +188,52 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
     fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
   if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
   const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
-  if (!partition || !needs_snapshot(replica) || machines_.may_be_whole(replica.id) || replica.busy ||
-      replica.applying || !gauge_.would_fit(size_bytes, fetch->shrinks, own_bytes)) {
-    return finish(fetch, refusal);
+  if (!partition || !could_make_room(*fetch)) return finish(fetch, refusal);
+  // Its own blocks can serve nothing any more, and a peer has shown that it has the rows.
+  if (needs_snapshot(replica)) return make_room(fetch, refusal);
+  fetch->shrinks ? ask_if_kept(fetch, refusal) : finish(fetch, refusal);
+}
+
+bool SnapshotFetcher::could_make_room(const Fetch& fetch) const {
+  const Replica& replica = *fetch.replica;
+  return !machines_.may_be_whole(replica.id) && !replica.busy && !replica.applying && !replica.raft.state().set_aside &&
+         gauge_.would_fit(size_of(fetch.snapshot.checkpoint), fetch.shrinks, size_of(replica.base.checkpoint));
+}
+
+// A sound replica says no from before it asks until it has its copy. So of several that ask at once, none goes on.
+void SnapshotFetcher::ask_if_kept(const FetchPtr& fetch, const Result<>& refusal) {
+  std::vector<Member> others = fetch->replica->raft.members().voters;
+  std::erase(others, store_.self());
+  if (others.size() < 2) return finish(fetch, refusal);
+  struct Poll {
+    std::size_t open = 0;
+    bool all_kept = true;
+  };
+  const auto poll = std::make_shared<Poll>(others.size());
+  for (const Member other : others) {
+    bus_.ask(other.node, AskIfKept{fetch->replica->id}, kSignOfLifeTimeout,
+             [this, fetch, refusal, poll](const Result<bool>& kept) {
+               poll->all_kept = poll->all_kept && kept.value_or(false);
+               if (--poll->open > 0) return;
+               const Replica& replica = *fetch->replica;
+               const bool safe = poll->all_kept && replica.health == Health::ready && !replica.raft.leading() &&
+                                 !replica.raft.contradicts(fetch->snapshot.position);
+               safe&& could_make_room(*fetch) ? make_room(fetch, refusal) : finish(fetch, refusal);
+             });
   }
-  // Its own blocks can serve nothing any more, and a peer has shown that it has the rows. The next attempt has room.
+}
+
+bool SnapshotFetcher::is_kept(GroupId group) const {
+  const Replica* replica = groups_.find(group);
+  const auto need = needs_.find(group);
+  return replica != nullptr && replica->health == Health::ready && !replica->raft.state().set_aside &&
+         !replica->raft.state().in_doubt && replica->applied && !wants_snapshot(*replica) &&
+         (need == needs_.end() || !need->second.fetching);
+}
+
+// The next attempt has room.
+void SnapshotFetcher::make_room(const FetchPtr& fetch, const Result<>& refusal) {
+  Replica& replica = *fetch->replica;
   machines_.report_damage(replica, {Code::corrupt, "no_room", "its blocks make room for a copy"});
   replica.busy = fetch->has_folder = true;
   offload(

@@ -11,8 +11,8 @@ namespace th::replica {
 // only.
 //
 // Files arrive in "incoming/" and are checked. They move to the group's folder before the log names them, and the old
-// files go only after that, so a crash at any point leaves one whole checkpoint. Only a partition that cannot go
-// on from its own files, on a disk that cannot hold it twice, deletes them first.
+// files go only after that, so a crash at any point leaves one whole checkpoint. Only a partition on a disk that cannot
+// hold it twice deletes them first: if it cannot go on from them, or if all other voters keep theirs.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge);
@@ -54,6 +54,10 @@ class SnapshotFetcher {
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
   void admit(const FetchPtr& fetch);
+  bool could_make_room(const Fetch& fetch) const;
+  void ask_if_kept(const FetchPtr& fetch, const Result<>& refusal);
+  bool is_kept(GroupId group) const;
+  void make_room(const FetchPtr& fetch, const Result<>& refusal);
   bool may_read_again(Fetch& fetch, const Error& cause) const;
   void next_chunk(const FetchPtr& fetch);
   void move_in(const FetchPtr& fetch);
