@@ -180,19 +180,19 @@ def test_results_outlast_a_start_at_which_they_cannot_be_read(noise, calls, star
     assert again.headers["tallyhost-call-id"] == first.headers["tallyhost-call-id"]
 
 
-@pytest.mark.xfail(reason="A store that cannot be opened takes no copy.", raises=AssertionError, strict=True)
 def test_a_bad_sector_in_the_result_store_is_repaired_from_the_peers(noise, calls, start_cluster):
     cluster = start_cluster(partitions=1)
-    with_a_result_in_files(cluster, noise)
+    first = with_a_result_in_files(cluster, noise)
     cluster.stop(1)
     with calls.failing("read", errno.EIO, max((cluster.data_dir(1) / "results").glob("*.sst"))):
-        cluster.cli("cluster", "start-node", 1, check=False)
+        cluster.start(1)
         eventually(lambda: "is damaged here" in cluster.log(1), "the node to meet the error")
         eventually(lambda: set_aside(cluster) or "can be read again" in cluster.log(1), "the node to try again")
         assert set_aside(cluster)
+    cluster.await_healthy()
+    assert ask(cluster, 0).body == first.body
 
 
-@pytest.mark.xfail(reason="The node stops, and asks no peer.", raises=AssertionError, strict=True)
 def test_a_bad_sector_in_the_log_is_repaired_from_the_peers(calls, start_cluster):
     cluster = with_rows_in_files(start_cluster(partitions=1))
     cluster.stop(1)

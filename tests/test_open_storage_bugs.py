@@ -23,7 +23,6 @@ def test_idle_tables_take_little_memory_in_each_partition(start_cluster):
     assert resident_mib(cluster) - before < 15
 
 
-@pytest.mark.xfail(reason="only a purge deletes what was set aside", raises=AssertionError, strict=True)
 def test_what_a_node_set_aside_as_damaged_goes_unasked(start_cluster):
     cluster = start_cluster(partitions=1, limits={"scrub_interval": "1s"})
     cluster.stop(3)

@@ -66,6 +66,7 @@ struct NodeReport {
   std::vector<Digest> unloadable;                  // The native code of live versions that it has failed to load.
   std::optional<std::int64_t> certificate_ends_s;  // Since the Unix epoch.
   std::vector<NodeId> unreached;                   // Running nodes to which it cannot connect.
+  bool doubts_results = false;                     // A file of its result store could not be read.
 };
 
 struct ClusterReport {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
+#include "node/caretaker.h"
 #include "partition/write_ager.h"
 #include "results/earlier_ranges.h"
 #include "results/result_clock.h"
@@ -59,6 +60,7 @@ struct Node::Parts {
   Cluster& cluster = *store->cluster;
   ResultClock result_clock{env, replicas};
   WriteAger write_ager{env, replicas};
+  Caretaker caretaker{env, bus, replicas, cluster};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
   ShardHost shard_host{env, bus, replicas, artifacts, cluster};
@@ -91,6 +93,7 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
     report.demoted = parts_->shard_host.demotions().all();
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();
+    report.doubts_results = parts_->caretaker.doubts_results();
     if (parts_->inspect_machine) parts_->inspect_machine(report);
   });
 }

@@ -34,6 +34,13 @@ class RocksErasure : public testing::Test {
   RocksStore store{folder / "results", limits};
 };
 
+TEST_F(RocksErasure, ANodeThatStopsRewritesNoFileAndSaysSo) {
+  ASSERT_TRUE(store.write({{"k", noise(1)}}) && store.flush() && store.write({{"k", ""}}) && store.flush());
+  store.interrupt();
+  EXPECT_FALSE(store.forget_history("k"));
+  EXPECT_TRUE(files_hold(noise(1)));
+}
+
 TEST_F(RocksErasure, ItWorksOnAShortDiskWhileAnExpiredRangeWaitsForItsRewrite) {
   limits.disk_reserve_bytes = std::filesystem::space(folder.path()).available / 4 * 3;
   for (int key = 0; key < 5000; ++key) ASSERT_TRUE(store.write({{fmt::format("k{:04}", key), noise(key)}}));

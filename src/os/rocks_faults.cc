@@ -24,7 +24,10 @@ bool is_errno(const rocksdb::Status& status, int number) {
 
 class BackgroundErrors final : public rocksdb::EventListener {
  public:
+  explicit BackgroundErrors(RefusedFiles& refused) : refused_(refused) {}
+
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    refused_.note(error->ToString());
     // A compaction that the disk refused has changed nothing. RocksDB would remember a lack of room, until there is
     // room for all of its input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
     if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsIOError()) *error = rocksdb::Status();
@@ -33,6 +36,9 @@ class BackgroundErrors final : public rocksdb::EventListener {
     if (error->IsIOError() && error->severity() > rocksdb::Status::kHardError)
       *error = rocksdb::Status(*error, rocksdb::Status::kHardError);
   }
+
+ private:
+  RefusedFiles& refused_;
 };
 
 class RereadFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
@@ -66,10 +72,10 @@ class RereadFiles final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-void handle_disk_faults(rocksdb::Options& options) {
+void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused) {
   static rocksdb::Env* const kEnv = rocksdb::NewCompositeEnv(std::make_shared<RereadFiles>()).release();
   options.env = kEnv;
-  options.listeners.push_back(std::make_shared<BackgroundErrors>());
+  options.listeners.push_back(std::make_shared<BackgroundErrors>(refused));
 }
 
 // RocksDB 7.8 loses a flush that starts while it is stopped and no Resume() runs, and the next Resume() waits for that

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/result.h"
+#include "os/refused_files.h"
 
 namespace rocksdb {
 class DB;
@@ -13,8 +14,9 @@ class Status;
 // Has RocksDB treat the errors of the disk as env/disk_faults.h does.
 namespace th {
 
-// A failed write can then be resumed, and a table's read that stays refused gives kBadSector.
-void handle_disk_faults(rocksdb::Options& options);
+// A failed write can then be resumed, and a table's read that stays refused gives kBadSector. The errors of work in the
+// background go to `refused`, which outlives the database.
+void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused);
 // Lets a database that an error has stopped try again. Returns whether it takes writes now.
 bool resume(rocksdb::DB& database);
 // Every call that flushes the database goes through this. It is made again if an earlier error was in its way.

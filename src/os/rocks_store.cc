@@ -72,7 +72,7 @@ rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   return table;
 }
 
-rocksdb::Options database_options(const Limits& limits) {
+rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(limits)));
@@ -96,7 +96,7 @@ rocksdb::Options database_options(const Limits& limits) {
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
-  handle_disk_faults(options);
+  handle_disk_faults(options, refused);
   options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
@@ -238,17 +238,21 @@ Result<> RocksStore::with_database(IfAbsent if_absent, Action action) {
     reading.lock();
   }
   const rocksdb::Status status = action(*database_);
+  if (!status.ok()) refused_.note(status.ToString());
   if (!is_damage(status)) return to_result(status);
   const std::uint64_t damaged = opened_count_;
   reading.unlock();
   const std::lock_guard writing(mutex_);
-  if (database_ && opened_count_ == damaged) TH_TRY(set_aside(status));
+  if (database_ && opened_count_ == damaged) TH_TRY(move_away(status.ToString()));
   return to_result(status);
 }
 
 Result<> RocksStore::open(IfAbsent if_absent) {
   const std::lock_guard writing(mutex_);
   if (database_) return {};
+  // Each attempt would take half a second, and every group makes several.
+  if (refusal_ && refused_.any()) return std::unexpected(*refusal_);
+  refusal_.reset();
   std::error_code error;
   absent_ = !std::filesystem::exists(folder_, error) && !error;
   if (absent_ && if_absent == IfAbsent::skip) return {};
@@ -256,7 +260,7 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   TH_TRY(PosixFiles(folder_.parent_path()).make_folder(folder_.filename()));
 
   rocksdb::DB* opened = nullptr;
-  rocksdb::Options options = database_options(limits_);
+  rocksdb::Options options = database_options(limits_, refused_);
   options.compaction_filter_factory = dead_;
   const rocksdb::Status status = rocksdb::DB::Open(options, folder_, &opened);
   database_.reset(opened);
@@ -264,17 +268,27 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   compactions_paused_ = true;
   if (database_) pace_compactions(*database_);
   // Without its CURRENT file, a database's other files make it an invalid argument.
-  return is_damage(status) || status.IsInvalidArgument() ? set_aside(status) : to_result(status);
+  if (is_damage(status) || status.IsInvalidArgument()) return move_away(status.ToString());
+  if (status.ok()) return {};
+  refused_.note(status.ToString());
+  refusal_ = to_result(status).error();
+  return std::unexpected(*refusal_);
 }
 
-Result<> RocksStore::set_aside(const rocksdb::Status& cause) {
+Result<> RocksStore::set_aside() {
+  const std::lock_guard writing(mutex_);
+  return refused_.any() ? move_away("a file cannot be read, and the other nodes hold every group") : Result<>();
+}
+
+Result<> RocksStore::move_away(std::string_view cause) {
   const std::string name = folder_.filename();
-  log::error("the result store is damaged, and moves to {}.damaged: {}", folder_.string(), cause.ToString());
+  log::error("the result store is damaged, and moves to {}.damaged: {}", folder_.string(), cause);
   PosixFiles parent(folder_.parent_path());
   // It stays open if it cannot move. Opened again it would lack its newest writes, and nobody would know.
   TH_TRY(parent.remove(name + ".damaged"));
   TH_TRY(parent.rename(name, name + ".damaged"));
   database_.reset();
+  refused_.clear();
   return parent.sync_folder("");
 }
 
@@ -331,6 +345,11 @@ KeyValueStore::Size RocksStore::size() {
   database_->GetLiveFilesMetaData(&files);
   for (const auto& file : files) size.coming_bytes += file.being_compacted ? file.size : 0;
   return size;
+}
+
+void RocksStore::interrupt() {
+  const std::shared_lock reading(mutex_);
+  if (database_) database_->DisableManualCompaction();
 }
 
 // A disk that cannot be measured counts as full.

@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "env/key_value.h"
+#include "os/refused_files.h"
 
 namespace rocksdb {
 class DB;
@@ -20,7 +21,7 @@ namespace th {
 //
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
 // Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
-// A read that the disk refuses moves nothing.
+// A read that the disk refuses moves nothing, and only makes the store suspect.
 //
 // A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the
 // disk. reclaim() then rewrites one file at a time, and so needs no more room than what is alive in one file.
@@ -37,7 +38,13 @@ class RocksStore final : public KeyValueStore {
   Result<> flush() override;
   Result<> reclaim(std::string_view from, std::string_view to) override;
   Result<> forget_history(std::string_view prefix) override;
+  bool is_suspect() const override { return refused_.any(); }
+  bool has_bad_sector() override { return refused_.reread(); }
+  Result<> set_aside() override;
   Size size() override;
+
+  // For a node that stops. Ends the rewriting of files, which may take minutes, and fails every later one.
+  void interrupt();
 
  private:
   class DeadRanges;
@@ -46,7 +53,8 @@ class RocksStore final : public KeyValueStore {
   template <class Action>
   Result<> with_database(IfAbsent if_absent, Action action);
   Result<> open(IfAbsent if_absent);
-  Result<> set_aside(const rocksdb::Status& cause);
+  // With `mutex_` held.
+  Result<> move_away(std::string_view cause);
   std::uint64_t free_bytes() const;
   // Returns whether they are paused.
   bool pace_compactions(rocksdb::DB& database);
@@ -54,9 +62,11 @@ class RocksStore final : public KeyValueStore {
 
   const std::filesystem::path folder_;
   const Limits& limits_;
+  RefusedFiles refused_{folder_};
   std::shared_mutex mutex_;  // Exclusive to open or close.
   std::unique_ptr<rocksdb::DB> database_;
   bool absent_ = false;
+  std::optional<Error> refusal_;  // Of the last attempt to open, which stands while the store is suspect.
   std::uint64_t opened_count_ = 0;
 
   std::mutex pacing_mutex_;

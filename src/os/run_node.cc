@@ -6,6 +6,7 @@
 
 #include "base/secret_hash.h"
 #include "node/node.h"
+#include "node/unreadable_log.h"
 #include "os/boot_memory.h"
 #include "os/control_group.h"
 #include "os/data_folder.h"
@@ -20,6 +21,7 @@
 #include "os/secret.h"
 #include "os/stop_watchdog.h"
 #include "os/time_zones.h"
+#include "wal/wal.h"
 
 namespace th {
 namespace {
@@ -112,9 +114,11 @@ class Runtime {
   ~Runtime() {
     io_.stop();
     compiler_.stop();
+    key_values_.interrupt();
     pools_.stop();
     loop_.drop_tasks();
     node_.reset();
+    unreadable_log_.reset();
     loop_.drop_tasks();
   }
 
@@ -135,6 +139,19 @@ class Runtime {
     log::info("serving clients at {} and peers at {}", options.cluster.profile.url, options.cluster.profile.address);
     loop_.run();
     return {};
+  }
+
+  // Returns whether another start is worth it.
+  Result<bool> deal_with_unreadable_log() {
+    bool worth_a_start = false;
+    const StopSignal signal(loop_, [this] { loop_.stop(); });
+    unreadable_log_.emplace(env_, [&](bool outcome) {
+      worth_a_start = outcome;
+      loop_.stop();
+    });
+    TH_TRY(listeners_[0]->listen());
+    loop_.run();
+    return worth_a_start;
   }
 
  private:
@@ -159,7 +176,34 @@ class Runtime {
   Env env_;
   std::optional<std::int64_t> certificate_ends_s_;
   std::unique_ptr<Node> node_;
+  std::optional<UnreadableLog> unreadable_log_;
 };
+
+// A node that has failed to open leaves parts of itself behind, so each stage of a start has all of this anew.
+struct Stage {
+  EventLoop loop;
+  Resources resources;
+  NodeOptions options;
+};
+
+Result<std::unique_ptr<Stage>> set_stage(const NodeConfig& config) {
+  auto stage = std::make_unique<Stage>();
+  stage->resources = TH_TRY(acquire(stage->loop, config));
+  stage->options = node_options(config, stage->resources);
+  return stage;
+}
+
+Result<> run_on(std::unique_ptr<Stage> stage, const NodeConfig& config) {
+  const auto runtime = [&] { return Runtime(stage->loop, config, stage->resources, stage->options); };
+  Result<> outcome = runtime().run(stage->options, config.memory_bytes);
+  if (outcome || outcome.error().reason != kUnreadableLog) return outcome;
+  stage.reset();
+  stage = TH_TRY(set_stage(config));
+  if (!TH_TRY(runtime().deal_with_unreadable_log())) return outcome;
+  stage.reset();
+  stage = TH_TRY(set_stage(config));
+  return runtime().run(stage->options, config.memory_bytes);
+}
 
 }  // namespace
 
@@ -174,13 +218,11 @@ Result<> run_node(NodeConfig config) {
   if (config.cores == 0) config.cores = available_cores();
   if (config.memory_bytes == 0) config.memory_bytes = available_memory_bytes();
   MemoryWatch::set_bound(config.memory_bytes);
-  EventLoop loop;
-  Resources resources = TH_TRY(acquire(loop, config));
-  const NodeOptions options = node_options(config, resources);
+  auto stage = TH_TRY(set_stage(config));
 
   start_logging(config.id, config.log_level);
   fit_connections(config.limits);
-  const Result<> outcome = Runtime(loop, config, resources, options).run(options, config.memory_bytes);
+  const Result<> outcome = run_on(std::move(stage), config);
   if (outcome) log::info("stopped");
   finish_logging();
   return outcome;

@@ -170,6 +170,8 @@ void Shipper::dispatch(Member to, std::vector<Parcel> parcels) {
     return std::ranges::all_of(parcel.run.entries, [](const raft::Entry& entry) { return entry.payload != nullptr; });
   });
   if (cached) return send(to, std::move(parcels));
+  std::vector<GroupId> held;
+  for (const Parcel& parcel : parcels) held.push_back(parcel.run.group);
   // Not Pool::storage: after a failover, a commit may be waiting for these.
   offload(
       env_, Pool::apply,
@@ -177,10 +179,11 @@ void Shipper::dispatch(Member to, std::vector<Parcel> parcels) {
         for (Parcel& parcel : parcels) TH_TRY(store.load(parcel.run));
         return std::move(parcels);
       },
-      [this, to, pin = store_.pin()](Result<std::vector<Parcel>> loaded) {
+      [this, to, held = std::move(held), pin = store_.pin()](Result<std::vector<Parcel>> loaded) {
         store_.unpin(pin);
-        if (!loaded) return env_.halt(loaded.error());
-        send(to, *std::move(loaded));
+        if (loaded) return send(to, *std::move(loaded));
+        store_.bear(loaded.error());
+        end_cargo(to, held, /*delivered=*/false);
       });
 }
 
@@ -197,17 +200,21 @@ void Shipper::send(Member to, std::vector<Parcel> parcels) {
   }
   const Cargo cargo{store_.self().incarnation, to.incarnation, store_.generation(store_.self()), items};
   bus_.ask(to.node, cargo, kCargoTimeout, [this, to, held = std::move(held)](const Result<>& delivered) {
-    --docks_[to].under_way;
-    groups_.wake();
-    for (const GroupId group : held) {
-      Replica* replica = groups_.find(group);
-      raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
-      if (!follower) continue;
-      follower->held = false;
-      follower->probing |= !delivered;  // The next tick finds out what arrived.
-      groups_.touch(*replica);
-    }
+    end_cargo(to, held, delivered.has_value());
   });
+}
+
+void Shipper::end_cargo(Member to, const std::vector<GroupId>& held, bool delivered) {
+  --docks_[to].under_way;
+  groups_.wake();
+  for (const GroupId group : held) {
+    Replica* replica = groups_.find(group);
+    raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
+    if (!follower) continue;
+    follower->held = false;
+    follower->probing |= !delivered;  // The next tick finds out what arrived.
+    groups_.touch(*replica);
+  }
 }
 
 }  // namespace th::replica

@@ -47,6 +47,7 @@ class Shipper {
   std::vector<Parcel> pack(Member to, Dock& dock);
   void dispatch(Member to, std::vector<Parcel> parcels);
   void send(Member to, std::vector<Parcel> parcels);
+  void end_cargo(Member to, const std::vector<GroupId>& held, bool delivered);
 
   Env& env_;
   Bus& bus_;

@@ -36,6 +36,7 @@ Result<std::unique_ptr<Wal>> Wal::open(Env& env, Fn<void(WalPosition, std::strin
     found = DiskState::damaged;
     recovered.emplace();
   }
+  if (!recovered && is_refused_read(recovered.error())) recovered.error().reason = kUnreadableLog;
   const std::vector<wal::SegmentScan> live = TH_TRY(std::move(recovered));
   if (!live.empty()) {
     const wal::LogEnd end{live.back().header.run, {live.back().header.number, live.back().end_offset}};

@@ -14,6 +14,9 @@ struct Batch;
 class SegmentFiles;
 }  // namespace wal
 
+// The reason with which Wal::open() fails if the disk refuses to read the log. Nothing has been changed then.
+inline constexpr const char* kUnreadableLog = "unreadable_log";
+
 // The one checksummed log of a node, under "log/", holding opaque records. Loop thread only.
 //
 // The records that one write takes to the disk survive a crash together or not at all, and those appended in one task
