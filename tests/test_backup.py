@@ -247,10 +247,12 @@ def test_a_backup_takes_nothing_from_a_damaged_replica(start_cluster, tmp_path):
     source = start_cluster()
     Ledger(source).write(1000)
     source.cli("backup", tmp_path / "first")  # It puts the leaders' rows into files.
+    source.pause(2)  # The checkpoints that follow a backup replace some blocks.
     blocks = list(source.data_dir(2).rglob("*.block"))
     assert blocks
     for block in blocks:
         block.write_bytes(bytes(block.stat().st_size))
+    source.resume(2)
     source.cli("backup", tmp_path / "second")
     target = start_cluster(nodes=1)
     target.cli("restore", tmp_path / "second")
