@@ -4,7 +4,6 @@ from collections import Counter
 from pathlib import Path
 
 import payments
-import pytest
 from conftest import StartCluster
 from harness import tallyhost
 
@@ -45,7 +44,6 @@ def build(folder: Path, version: int) -> Path:
     return folder / f"v{version}.wasm"
 
 
-@pytest.mark.xfail(reason="calls wait for checks of their whole window", raises=AssertionError, strict=False)
 def test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -84,11 +84,56 @@ def test_rare_rows_that_add_to_a_common_member_are_caught_in_the_end(start_clust
     assert answers(cluster, "disputed-mixed") == {1}
 
 
-@pytest.mark.xfail(reason="only a later check of a whole window finds it", raises=AssertionError, strict=False)
 def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
     start_cluster: StartCluster, wasm: Path
 ) -> None:
     assert answers(serve(start_cluster, wasm, DISPUTED), "disputed-mixed") == {1}
+
+
+def answers_from_slices(cluster: Cluster, route: str, question: dict[str, int]) -> set[int]:
+    """Asks until every host has used its slices."""
+    before = {node: cluster.metric("slice_orders_total", node) for node in cluster.ids}
+    seen = set()
+
+    def sliced() -> bool:
+        seen.add(cluster.call(f"payments/{route}", question).ok())
+        return all(cluster.metric("slice_orders_total", node) > count for node, count in before.items())
+
+    eventually(sliced, "orders from slices")
+    return seen
+
+
+def test_a_check_of_one_window_or_filter_does_not_vouch_for_the_next(start_cluster: StartCluster, wasm: Path) -> None:
+    rows = (
+        Payment(ACCOUNT, n, disputed=1) if n in DISPUTED else Payment(n // 2 % 500, n, card=n % 2) for n in range(ROWS)
+    )
+    cluster = payments.serve(start_cluster(partitions=3, limits=LIMITS), wasm, rows)
+    assert answers_from_slices(cluster, "disputed-mixed", {"from": -ROWS, "to": 5000}) == {0}
+    assert answers(cluster, "disputed-mixed") == {1}
+    everything = {"from": 0, "to": ROWS}
+    assert answers_from_slices(cluster, "disputed-card", everything | {"card": 1}) == {0}
+    assert {cluster.call("payments/disputed-card", everything | {"card": 0}).ok() for _ in range(30)} == {1}
+
+
+def test_rows_that_are_too_many_for_one_check_are_checked_in_stretches(start_cluster: StartCluster, wasm: Path) -> None:
+    """No plain run fits the cap on memory. So the right mark gets its slices, and the wrong one no answer."""
+    cluster = serve(start_cluster, wasm, DISPUTED)
+    assert answers(cluster, "hoarded") == {len(DISPUTED)}
+    for _ in range(10):
+        reply = cluster.call("payments/hoarded-once", {"from": 0, "to": ROWS})
+        assert (reply.status, reply.json()["reason"] if reply.status == 422 else reply.json()) == (422, "memory")
+
+
+@pytest.mark.xfail(reason="only a later check of a whole window finds it", raises=AssertionError, strict=False)
+def test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer(
+    start_cluster: StartCluster, wasm: Path
+) -> None:
+    cluster = serve(start_cluster, wasm, set())
+    assert answers_from_slices(cluster, "disputed-mixed", {"from": 0, "to": ROWS}) == {0}
+    for n in sorted(DISPUTED):
+        payments.insert(cluster, [Payment(ACCOUNT, n, disputed=1)])
+        payments.insert(cluster, (Payment(ACCOUNT, ts) for ts in range(n + 1, n + 2000)))
+    assert answers(cluster, "disputed-mixed") == {1}
 
 
 def test_proof_outlives_a_restore(start_cluster: StartCluster, wasm: Path, tmp_path: Path) -> None:

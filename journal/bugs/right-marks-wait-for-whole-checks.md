@@ -1,6 +1,6 @@
 # A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the call fix tester, in the fix of [marks that are wrong only on rare rows](../rare-rows.md).
 
@@ -8,8 +8,9 @@
 
 **Cause:** An answer is held until its whole window has been scanned four times, once for each argument, and the record of that is lost with each deploy and restart.
 
-**Fix:** None was tried. The check should run where slices are made ahead, and a window that has to be scanned anyway should be answered from the plain run. The earlier fix stays, since it ended wrong answers.
+**Fix:** A habit's rows are checked where its slices are made ahead: before a deploy goes live, before a planned change of leader, after a restart and on followers. Any other
+order that lacks a check gets the plain run, and the check follows it.
 
-**Test:** `test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline`, which is expected to fail.
+**Test:** `test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline`.
 
-**Cost:** None.
+**Cost:** A deploy or a hand-over waits for those checks too, within `slicing_patience`. A window that is no habit, and is too long for a plain run, is still refused until its check has ended.

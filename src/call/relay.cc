@@ -95,13 +95,14 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
   void reply(Result<Bytes> merged) {
     report_.partial = [&]() -> Result<Bytes> {
       if (merged && merger_ && merger_->holds_back()) {
-        report_.kept = TH_TRY(relay_.kept_.keep(
-            hold_relayed_tallies(env_, relay_.waves_, *std::move(merger_), sources_, deadline_), deadline_));
+        report_.kept = TH_TRY(
+            relay_.kept_.keep(hold_relayed_tallies(env_, relay_.waves_, *std::move(merger_), sources_, deadline_),
+                              box_.coordinator(), deadline_));
       }
       return std::move(merged);
     }();
-    for (const KeptSource& source : sources_) {
-      if (source.kept && !report_.kept) relay_.waves_.release_in_passing(source);
+    for (std::size_t leg = 0; leg < legs_.size() && !report_.kept; ++leg) {
+      if (const KeptId kept = legs_[leg].report.kept) relay_.waves_.release_in_passing({order_.legs[leg].host, kept});
     }
     --relay_.open_orders_;
     box_.add(std::move(report_), deadline_);

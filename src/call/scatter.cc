@@ -62,10 +62,53 @@ NodeId Scatter::preferred_leader(PartitionId partition) const {
 
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
   if (grouping_ == Grouping::by_leader) return ask_together(positions, prefer);
+  if (grouping_ == Grouping::in_small_shares) return ask_in_small_shares(positions, prefer);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
   for (const std::uint32_t position : positions) shares[preferred_leader(partitions()[position])].push_back(position);
   sources_ = std::max(sources_, static_cast<std::uint32_t>(shares.size()));
   for (const auto& [node, share] : shares) ask_together(share, prefer);
+}
+
+// Each order has half of a share as it was with all data nodes, since the partitions need not be alike.
+void Scatter::ask_in_small_shares(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
+  const auto hosts = std::ranges::count_if(scope_.catalog->nodes | std::views::values, [](const NodeInfo& node) {
+    return node.profile.role == NodeRole::data && node.state != NodeState::removed;
+  });
+  const std::size_t most = std::max<std::size_t>(partitions().size() / std::max<std::size_t>(2 * hosts, 1), 1);
+  std::map<NodeId, std::vector<std::uint32_t>> shares;
+  for (const std::uint32_t position : positions)
+    shares[router_.leader(group_of(partitions()[position]))].push_back(position);
+  sources_ = std::max(sources_, static_cast<std::uint32_t>(positions.size() / most));
+  for (const auto& [node, share] : shares) {
+    for (std::size_t first = 0; first < share.size(); first += most)
+      ask_together(std::span(share).subspan(first, std::min(most, share.size() - first)), prefer);
+  }
+}
+
+bool Scatter::lacks_a_host() const {
+  return std::ranges::any_of(scope_.catalog->nodes | std::views::values, [](const NodeInfo& node) {
+    return node.profile.role == NodeRole::data && node.state != NodeState::active && node.state != NodeState::removed;
+  });
+}
+
+// Replies that have parts of one share may repeat each other's keys, so only the largest of them all counts.
+std::uint64_t Scatter::least_bytes_as_planned() const {
+  const bool replanned = lacks_a_host();  // The shares of the healthy cluster may be gone from the catalog.
+  std::uint64_t undisturbed_bytes = 0;
+  std::uint64_t largest_other_bytes = 0;
+  for (const Part& part : parts_) {
+    if (!part.report) continue;
+    const std::uint64_t bytes = part.report->partial->size();
+    const auto is_disturbed = [this](PartitionId partition) {
+      return stood_in_for_.contains(preferred_leader(partition));
+    };
+    if (replanned || std::ranges::any_of(part.partitions, is_disturbed)) {
+      largest_other_bytes = std::max(largest_other_bytes, bytes);
+    } else {
+      undisturbed_bytes += bytes;
+    }
+  }
+  return undisturbed_bytes + largest_other_bytes;
 }
 
 void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
@@ -74,10 +117,10 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
     return Paths::Wanted{position, router_.leader(group_of(plan_.targets.partitions[position]))};
   });
-  has_stand_ins_ |= std::ranges::any_of(positions, [this](std::uint32_t position) {
-    const PartitionId partition = partitions()[position];
-    return router_.leader(group_of(partition)) != preferred_leader(partition);
-  });
+  for (const std::uint32_t position : positions) {
+    const NodeId preferred = preferred_leader(partitions()[position]);
+    if (router_.leader(group_of(partitions()[position])) != preferred) stood_in_for_.insert(preferred);
+  }
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
   sources_ = std::max(sources_, split.hosts);
@@ -152,7 +195,9 @@ void Scatter::on_report(std::uint32_t tag, Report report) {
   part.ask = {};
   last_host_ = report.last_host ? report.last_host : part.host;
   for (const Declined& declined : report.declined) router_.learn(group_of(declined.partition), declined.hint);
+  const KeptId kept = report.kept;
   Result<> taken = take(part, std::move(report));
+  if (kept && !part.report) waves_.release({part.host, kept});
   if (!taken) return done_(std::move(taken));
   if (!part.report || part.report->covered.size() < part.partitions.size()) ask_for_rest(part);
   if (part.report && gate_.complete()) done_({});

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "base/memory_account.h"
 #include "call/bound_plan.h"
@@ -32,6 +33,7 @@ class Scatter final : Waves::Asker {
   enum class Grouping : std::uint8_t {
     by_leader,
     as_planned,  // Those that also have the same preferred leader. No merge is then larger than in a healthy cluster.
+    in_small_shares,  // A few of one leader, for when the preferred leaders have changed for a node that is away.
   };
 
   // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
@@ -48,7 +50,11 @@ class Scatter final : Waves::Asker {
   // Whether any partition was asked for twice. There may then be more replies than hosts, with the same keys in each.
   bool asked_again() const { return !refused_.empty(); }
   // Whether any partition was asked for from another node than its preferred leader.
-  bool has_stand_ins() const { return has_stand_ins_; }
+  bool has_stand_ins() const { return !stood_in_for_.empty(); }
+  // Whether a data node is absent, dead or being drained.
+  bool lacks_a_host() const;
+  // The replies so far would take at least this much in a healthy cluster.
+  std::uint64_t least_bytes_as_planned() const;
   // Whether the plan failed with the error of a host or relay.
   bool failed_on_host() const { return failed_on_host_; }
 
@@ -59,6 +65,7 @@ class Scatter final : Waves::Asker {
 
  private:
   void ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  void ask_in_small_shares(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
   void ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
   NodeId preferred_leader(PartitionId partition) const;
   bool awaits_new_leaders() const;
@@ -92,7 +99,7 @@ class Scatter final : Waves::Asker {
   std::uint64_t received_bytes_ = 0;
   MemoryAccount::Lease lease_;  // For those.
   bool failed_on_host_ = false;
-  bool has_stand_ins_ = false;
+  std::set<NodeId> stood_in_for_;  // Preferred leaders.
 };
 
 }  // namespace th

@@ -208,15 +208,20 @@ void Waves::on_report(NodeId from, Report report) {
   const auto ask = close_ask(report.id, from);
   if (!ask) {
     TH_PROBE("late_report_dropped");
+    if (report.kept) release({from, report.kept});
     return;
   }
+  if (report.kept && !report.partial) release({from, std::exchange(report.kept, {})});
   if (!ask->poll.id) return ask->asker->on_report(ask->tag, std::move(report));
   asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
+  if (report.kept) keepers_.emplace(report.id, from);
   witnesses_.hold(std::move(report), ask->poll);
 }
 
 void Waves::on_witnessed(Report report, bool passed) {
   const auto ask = close_ask(report.id, NodeId{});
+  const auto keeper = keepers_.extract(report.id);
+  if (keeper && !(ask && passed)) release({keeper.mapped(), report.kept});
   if (ask) ask->asker->on_report(ask->tag, passed ? std::move(report) : Report{.declined = std::move(report.declined)});
 }
 
@@ -239,7 +244,7 @@ void Waves::watch() {
     });
   }
   if (!outgoing_.empty()) schedule_wave();
-  if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+  if (!asks_.empty() || !keepers_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
 }
 
 bool Waves::is_hopeless(const Ask& ask, Duration silence) {

@@ -28,6 +28,7 @@ class Waves {
   class Asker {
    public:
     virtual ~Asker() = default;
+    // It has to release the report's kept tallies.
     virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
     // The partitions that a host was asked for directly. If it is silent and one of them has a new leader, the ask is
@@ -122,6 +123,7 @@ class Waves {
   Fn<void(Testimony)> testimony_listener_;
   AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   absl::flat_hash_map<AskId, Ask> asks_;
+  absl::flat_hash_map<AskId, NodeId> keepers_;  // Of the tallies of reports that wait for the witnesses.
   std::unordered_map<NodeId, Host> hosts_;
   std::vector<NodeId> outgoing_;
   bool busy_ = false;

@@ -36,11 +36,13 @@ std::vector<Stretch> stretches_of(const ScanSpec& spec, std::span<const Feed::Sh
   return stretches;
 }
 
+double share_within(const Stretch& stretch, Range part) {
+  return stretch.orders.overlaps(part) ? stretch.rows * length(stretch.orders & part) / length(stretch.orders) : 0;
+}
+
 double rows_within(std::span<const Stretch> stretches, Range part) {
   double total = 0;
-  for (const auto& [orders, count] : stretches) {
-    if (orders.overlaps(part)) total += count * length(orders & part) / length(orders);
-  }
+  for (const Stretch& stretch : stretches) total += share_within(stretch, part);
   return total;
 }
 
@@ -56,17 +58,42 @@ std::int64_t order_at(std::span<const Stretch> stretches, double place) {
   return stretches.back().orders.max;
 }
 
-Range around(std::int64_t order, std::uint64_t reach) {
-  const std::uint64_t below = std::min(reach, Range{Range::all().min, order}.spread());
-  const std::uint64_t above = std::min(reach, Range{order, Range::all().max}.spread());
-  const auto bits = static_cast<std::uint64_t>(order);
-  return {static_cast<std::int64_t>(bits - below), static_cast<std::int64_t>(bits + above)};
-}
+Range around(std::int64_t order, std::uint64_t reach) { return widen({order, order}, reach); }
 
 }  // namespace
 
 std::uint64_t rows_in_window(const ScanSpec& spec, std::span<const Feed::Shard> shards) {
   return static_cast<std::uint64_t>(rows_within(stretches_of(spec, shards), Range::all()));
+}
+
+double rows_in_range(TableId table, Feed::Shard shard, Range window) {
+  const rows::TableVersion* const version = shard.version->find(table);
+  if (version == nullptr) return 0;
+  double total = share_within({version->memory_order, static_cast<double>(version->memory_rows)}, window);
+  for (const rows::Segment& segment : version->layout->segments)
+    total += share_within({segment.order, static_cast<double>(segment.rows)}, window);
+  return total;
+}
+
+const rows::Shape* shape_of(TableId table, std::span<const Feed::Shard> shards) {
+  for (const Feed::Shard& shard : shards) {
+    if (const rows::TableVersion* const version = shard.version->find(table)) return version->layout->shape.get();
+  }
+  return nullptr;
+}
+
+Range widen(Range range, std::uint64_t reach) {
+  const std::uint64_t below = std::min(reach, Range{Range::all().min, range.min}.spread());
+  const std::uint64_t above = std::min(reach, Range{range.max, Range::all().max}.spread());
+  return {static_cast<std::int64_t>(static_cast<std::uint64_t>(range.min) - below),
+          static_cast<std::int64_t>(static_cast<std::uint64_t>(range.max) + above)};
+}
+
+void set_window(ScanSpec& spec, std::span<const Feed::Shard> shards, Range window) {
+  const rows::Shape* const shape = shape_of(spec.table, shards);
+  if (shape == nullptr || !shape->order) return;
+  spec.filters.push_back({shape->schema.order_by, abi::Compare::ge, std::vector{window.min}});
+  spec.filters.push_back({shape->schema.order_by, abi::Compare::le, std::vector{window.max}});
 }
 
 bool narrow_window(ScanSpec& spec, std::span<const Feed::Shard> shards, std::uint64_t rows, std::uint64_t draw) {
@@ -79,9 +106,7 @@ bool narrow_window(ScanSpec& spec, std::span<const Feed::Shard> shards, std::uin
   for (std::uint64_t bit = std::uint64_t{1} << 63; bit != 0; bit /= 2) {
     if (rows_within(stretches, around(middle, reach | bit)) <= static_cast<double>(rows)) reach |= bit;
   }
-  const ColumnId column = table->layout->shape->schema.order_by;
-  spec.filters.push_back({column, abi::Compare::ge, std::vector{around(middle, reach).min}});
-  spec.filters.push_back({column, abi::Compare::le, std::vector{around(middle, reach).max}});
+  set_window(spec, shards, around(middle, reach));
   return true;
 }
 

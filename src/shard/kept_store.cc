@@ -11,18 +11,27 @@ KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.lo
   bus.serve<FetchSlice>([this](NodeId, FetchSlice fetch, Done<Bytes> done) {
     answer_locally(fetch.kept, std::move(fetch.question), std::move(done));
   });
+  // The owner has died, or its releases may be lost. If it still wants the tallies, it orders them again.
+  bus.on_peer_reset([this](NodeId peer, Lane lane) {
+    if (lane != Lane::calls) return;
+    std::vector<KeptId> orphans;
+    for (const auto& [id, kept] : kept_) {
+      if (kept.owner == peer) orphans.push_back(id);
+    }
+    for (const KeptId id : orphans) release(id);
+  });
 }
 
-Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline) {
+Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline) {
   auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
     offload(
         env_, Pool::request, [tallies, question = std::move(question)] { return tallies->answer(question); },
         std::move(done));
   };
-  return keep({tallies->size_bytes(), std::move(answer)}, deadline);
+  return keep({tallies->size_bytes(), std::move(answer)}, owner, deadline);
 }
 
-Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
+Result<KeptId> KeptStore::keep(Holding holding, NodeId owner, Instant deadline) {
   // The last eighth is for the tallies of cheap calls. An empty store takes any, or no retry would ever find room.
   const std::uint64_t most = env_.limits.kept_tally_bytes;
   const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes;
@@ -34,8 +43,8 @@ Result<KeptId> KeptStore::keep(Holding holding, Instant deadline) {
   kept_bytes_ += holding.size_bytes;
   const KeptId id = last_id_ = last_id_.next();
   const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
-  kept_.emplace(
-      id, Kept{std::move(holding), env_.loop.start_timer(lifetime, [this, id] { release(id); }), std::move(lease)});
+  kept_.emplace(id, Kept{std::move(holding), owner, env_.loop.start_timer(lifetime, [this, id] { release(id); }),
+                         std::move(lease)});
   return id;
 }
 
@@ -44,7 +53,7 @@ bool KeptStore::crowded() const { return kept_bytes_ > env_.limits.kept_tally_by
 void KeptStore::release(KeptId id) {
   const auto entry = kept_.extract(id);
   if (!entry) return;
-  auto& [holding, expiry, lease] = entry.mapped();
+  auto& [holding, owner, expiry, lease] = entry.mapped();
   kept_bytes_ -= holding.size_bytes;
   env_.loop.cancel_timer(expiry);
   if (holding.on_release) holding.on_release();

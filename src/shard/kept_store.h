@@ -9,8 +9,8 @@
 
 namespace th {
 
-// The tallies that this host keeps for top-K rounds, until they are released or their call's deadline passes.
-// Loop thread only.
+// The tallies that this host keeps for top-K rounds, until they are released, their call's deadline passes, or the
+// connection to their owner breaks, which is the node that ordered them. Loop thread only.
 class KeptStore {
  public:
   // Tallies that are here, or that a relay can reach.
@@ -22,8 +22,8 @@ class KeptStore {
 
   KeptStore(Env& env, Bus& bus);
 
-  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, Instant deadline);
-  Result<KeptId> keep(Holding holding, Instant deadline);
+  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline);
+  Result<KeptId> keep(Holding holding, NodeId owner, Instant deadline);
   void release(KeptId id);
   void answer(Question question, Done<Bytes> done);
   bool crowded() const;
@@ -31,6 +31,7 @@ class KeptStore {
  private:
   struct Kept {
     Holding holding;
+    NodeId owner;
     Loop::TimerId expiry;
     MemoryAccount::Lease lease;
   };

@@ -288,8 +288,15 @@ Result<Disclosure> OrderRun::conclude() {
 }
 
 bool OrderRun::start_again() {
-  if (!error_ || !deserves_more(*error_)) return false;
-  if (error_->reason == kNoMemory) {
+  if (!error_) return false;
+  const bool shares_instances =
+      setup_.program->manifest().stages[setup_.job.stage].combine && !setup_.plain && setup_.shards.size() > 1;
+  if (shares_instances && error_->code == Code::budget && error_->reason == "memory") {
+    TH_PROBE("order_started_again_plainly");
+    setup_.plain = true;
+  } else if (!deserves_more(*error_)) {
+    return false;
+  } else if (error_->reason == kNoMemory) {
     setup_.memory_pause = std::max(2 * setup_.memory_pause, Scheduler::kLongTask);
     if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
   } else if (setup_.dear) {
@@ -313,7 +320,8 @@ bool OrderRun::start_again() {
 void OrderRun::finish() {
   if (start_again()) return;
   const Instant start = env_.loop.now();
-  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start), cold_, setup_.dear};
+  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),
+                  cold_,      setup_.dear,         setup_.warms};
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -18,6 +18,7 @@ namespace th {
 // An order with a partition that takes long runs in Scheduler::Place::dear, and starts again there if that shows only
 // on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
 // One that passes `cpu_ms` while it reads cold blocks, as on a new leader, starts again and reads them beforehand.
+// One that passes `memory_bytes` where an instance may have taken several partitions starts again plainly.
 // A dear order that has waited too long to be likely to finish gives way to those behind it.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
@@ -46,6 +47,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration worked{};
     bool cold = false;  // It read blocks past the row cache, or into it.
     bool dear = false;
+    bool warmed = false;  // See Setup::warms.
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
     bool on_copy = false;

@@ -25,6 +25,7 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Version
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
   if (dear_costs_.size() > kRememberedCosts) dear_costs_.clear();
+  if (warming_.size() > kRememberedCosts) warming_.clear();
   choose_way(std::move(setup), std::move(done));
   release_waiting();
 }
@@ -80,9 +81,13 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
   setup.expected =
       setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
+  if (warming_.erase(setup.job.flow) != 0) setup.dear = setup.warms = true;
   auto on_outcome = [this, flow = setup.job.flow, way, done = std::move(done)](OrderRun::Outcome outcome) mutable {
     const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
+    // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.
+    const bool over_cap = !outcome.disclosure && outcome.disclosure.error().reason == "cpu";
+    if (outcome.warmed && outcome.cold && (cut_short || over_cap)) warming_.insert(flow);
     if (!cut_short) {
       CostEstimate& estimate = shard_costs_[{flow, way}];
       const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();

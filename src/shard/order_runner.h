@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "shard/copy_run.h"
 #include "shard/cost_estimate.h"
@@ -48,6 +49,7 @@ class OrderRunner {
   unsigned ahead_of_copy_ = 0;
   std::map<std::pair<FlowId, Way>, CostEstimate> shard_costs_;
   std::map<FlowId, Duration> dear_costs_;
+  std::set<FlowId> warming_;  // Their next order reads its rows beforehand, as the last one came to.
   prometheus::Counter& on_copy_;
 };
 

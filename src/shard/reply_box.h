@@ -22,6 +22,7 @@ class ReplyBox {
   void add(Answer answer, Instant deadline);
   // Rides with the replies, if any are owed.
   void add(Testimony testimony);
+  NodeId coordinator() const { return coordinator_; }
 
   Duration hold() const { return hold_; }
 

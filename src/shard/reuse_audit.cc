@@ -127,13 +127,20 @@ void ReuseAudit::try_held(const std::shared_ptr<Record>& record) {
   }
 }
 
+void ReuseAudit::prove_ahead(Setup setup, Task done) {
+  const std::shared_ptr<Record> record = record_of(setup);
+  if (record->trust == Trust::plain) return done ? done() : void();
+  WholeAudit::Wish wish{.setup = std::move(setup), .dear = !done, .ahead = true};
+  if (done) wish.done = [done = std::move(done)](bool /*passed*/) mutable { done(); };
+  record->whole->prove(std::move(wish));
+}
+
 void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done) {
   const bool plain = setup.plain = record->trust != Trust::trusted;
   const std::string_view name = stage_of(setup).name;
   auto program = setup.program;  // It holds the name.
-  if (!plain && stage_of(setup).additive) done = once_vouched(record, setup, std::move(done));
-  runner_(std::move(setup), [this, name, program = std::move(program), record, plain,
-                             done = std::move(done)](Outcome outcome) mutable {
+  auto earn = [this, name, program = std::move(program), record, plain,
+               done = std::move(done)](Outcome outcome) mutable {
     const std::int64_t one_in = record->trust == Trust::on_trial ? kTriedOneIn : kAuditedOneIn;
     record->credit = std::min(record->credit + std::max(outcome.worked, kLeastOrderCost) / one_in, kAdvance);
     if (outcome.contradiction && record->trust != Trust::plain) {
@@ -145,20 +152,71 @@ void ReuseAudit::run_and_earn(const std::shared_ptr<Record>& record, Setup setup
       outcome.disclosure = fail(Code::io, "stage_demoted", "the stage's shortcuts proved wrong while it ran");
     }
     done(std::move(outcome));
+  };
+  if (!stage_of(setup).additive || record->trust == Trust::plain) return runner_(std::move(setup), std::move(earn));
+  run_additive(record->whole, std::move(setup), std::move(earn));
+}
+
+void ReuseAudit::run_additive(const std::shared_ptr<WholeAudit>& whole, Setup setup, Fn<void(Outcome)> done) {
+  const Proofs::Standing standing = whole->standing_of(setup);
+  if (standing == Proofs::Standing::unproved) return run_unproved(whole, {std::move(setup)}, std::move(done));
+  if (setup.plain) return runner_(std::move(setup), std::move(done));
+  Setup copy = setup;
+  runner_(std::move(setup), [this, whole, standing, setup = std::move(copy),
+                             done = std::move(done)](Outcome outcome) mutable {
+    if (!outcome.disclosure) return done(std::move(outcome));
+    if (auto members = whole->untried_in(*outcome.disclosure)) {
+      return run_unproved(whole, {.setup = std::move(setup), .members = *std::move(members), .newer = outcome.newer},
+                          std::move(done));
+    }
+    if (standing == Proofs::Standing::ageing) {
+      whole->prove({.setup = std::move(setup), .dear = true});
+    } else if (outcome.reused) {
+      whole->check_one_if_due(setup);
+    }
+    done(std::move(outcome));
   });
 }
 
-Fn<void(ReuseAudit::Outcome)> ReuseAudit::once_vouched(std::shared_ptr<Record> record, Setup setup,
-                                                       Fn<void(Outcome)> done) {
-  return [this, record = std::move(record), setup = std::move(setup), done = std::move(done)](Outcome outcome) mutable {
+// The check starts after the plain run, and so takes no time from the call that caused it.
+void ReuseAudit::run_unproved(std::shared_ptr<WholeAudit> whole, WholeAudit::Wish wish, Fn<void(Outcome)> done) {
+  TH_PROBE("reuse_audit.unproved_order");
+  Setup plain = wish.setup;
+  plain.plain = true;
+  runner_(std::move(plain),
+          [this, whole = std::move(whole), wish = std::move(wish), done = std::move(done)](Outcome outcome) mutable {
+            const bool capped = !outcome.disclosure && outcome.disclosure.error().code == Code::budget;
+            const bool trapped = !outcome.disclosure && outcome.disclosure.error().code == Code::failed;
+            if (capped && !wish.setup.plain)
+              return await_proof(std::move(whole), std::move(wish.setup), std::move(outcome), std::move(done));
+            wish.dear = outcome.dear;
+            if (!capped && !trapped) whole->prove(std::move(wish));
+            done(std::move(outcome));
+          });
+}
+
+// A shortcut may stay within a cap that the plain run has passed. Only then does an order wait for its check, as the
+// other choice is a final refusal of a call that will soon be answered.
+void ReuseAudit::await_proof(std::shared_ptr<WholeAudit> whole, Setup setup, Outcome capped, Fn<void(Outcome)> done) {
+  Setup copy = setup;
+  runner_(std::move(setup), [this, whole = std::move(whole), setup = std::move(copy), capped = std::move(capped),
+                             done = std::move(done)](Outcome outcome) mutable {
     if (!outcome.disclosure) return done(std::move(outcome));
-    const auto held = std::make_shared<std::pair<Setup, Outcome>>(std::move(setup), std::move(outcome));
-    record->whole->vouch(held->first, held->second, [this, record, held, done = std::move(done)](bool sound) mutable {
-      if (sound && record->trust == Trust::trusted) return done(std::move(held->second));
-      held->first.plain = true;
-      runner_(std::move(held->first), std::move(done));
-    });
-  };
+    TH_PROBE("reuse_audit.outcome_waited");
+    WholeAudit::Wish wish{.setup = std::move(setup),
+                          .dear = capped.dear,
+                          .members = whole->untried_in(*outcome.disclosure).value_or(Members()),
+                          .newer = outcome.newer};
+    wish.done = [this, whole, deadline = wish.setup.deadline, capped = std::move(capped), outcome = std::move(outcome),
+                 done = std::move(done)](bool passed) mutable {
+      if (passed && !whole->untried_in(*outcome.disclosure)) return done(std::move(outcome));
+      // With Code::io, the coordinator asks for the partitions again.
+      if (passed || env_.loop.now() >= deadline)
+        capped.disclosure = fail(Code::io, "unproved", "node {} is still checking the stage's mark", env_.self);
+      done(std::move(capped));
+    };
+    whole->prove(std::move(wish));
+  });
 }
 
 // A trial may run up a debt. So may the first reuse with new arguments, since a function may be additive for some

@@ -24,7 +24,7 @@ namespace th {
 //              run.
 //   trusted    Orders take shortcuts. Now and then one is held back for the same check, and if it reused anything, to
 //              compare its partial with a plain run of the same versions. Of a large order, a part of the window is
-//              run both ways instead. WholeAudit looks after what samples miss.
+//              run both ways instead. An additive order that WholeAudit does not vouch for still runs plainly.
 //   plain      After any difference, for as long as this host has the service loaded. The order that showed it runs
 //              again plainly. Demotions tells the other hosts.
 class ReuseAudit {
@@ -38,6 +38,9 @@ class ReuseAudit {
 
   // Calls `done` on the loop, later.
   void run(Setup setup, Fn<void(Outcome)> done);
+  // Checks the rows of an additive stage's order that is yet to come. Calls `done`, perhaps at once. Without `done`, it
+  // leaves the cores to calls, and may leave the check for another time.
+  void prove_ahead(Setup setup, Task done);
   std::vector<DemotedStage> demoted() const;
   bool has_demoted(const Digest& native, std::uint32_t stage) const {
     const auto found = records_.find({native, stage});
@@ -70,7 +73,9 @@ class ReuseAudit {
   std::shared_ptr<Record> record_of(const Setup& setup);
   void try_held(const std::shared_ptr<Record>& record);
   void run_and_earn(const std::shared_ptr<Record>& record, Setup setup, Fn<void(Outcome)> done);
-  Fn<void(Outcome)> once_vouched(std::shared_ptr<Record> record, Setup setup, Fn<void(Outcome)> done);
+  void run_additive(const std::shared_ptr<WholeAudit>& whole, Setup setup, Fn<void(Outcome)> done);
+  void run_unproved(std::shared_ptr<WholeAudit> whole, WholeAudit::Wish wish, Fn<void(Outcome)> done);
+  void await_proof(std::shared_ptr<WholeAudit> whole, Setup setup, Outcome capped, Fn<void(Outcome)> done);
   bool is_due(const Record& record, const Setup& setup, bool reused) const;
   void audit(const std::shared_ptr<Record>& record, Setup setup, Outcome outcome, Fn<void(Outcome)> done);
   void examine(std::shared_ptr<Record> record, Setup setup, std::optional<Reused> reused, Duration longest, Task done);

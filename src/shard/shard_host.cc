@@ -7,6 +7,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/audit_window.h"
 
 namespace th {
 namespace {
@@ -47,7 +48,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
       demotions_(env, cluster, audit_),
-      standby_(env, bus, replicas, artifacts, runner_.slicer()),
+      standby_(env, bus, replicas, artifacts, runner_.slicer(), std::bind_front(&ShardHost::prove_ahead, this)),
       dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
@@ -102,6 +103,17 @@ void ShardHost::run_dry(const Bytes& job, const std::vector<PartitionId>& partit
   setup.program = artifacts_.find(setup.job.native);
   if (setup.shards.empty() || !setup.program) return done({});
   audit_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
+}
+
+void ShardHost::prove_ahead(const slices::Habit& habit, std::span<const PartitionId> partitions, Task done) {
+  std::vector<PartitionId> sound(partitions.begin(), partitions.end());
+  std::erase_if(sound, [this](PartitionId partition) { return !version_of(replicas_, group_of(partition)); });
+  OrderRun::Setup setup = setup_for(sound);
+  setup.job = habit.job;
+  setup.program = artifacts_.find(setup.job.native);
+  if (setup.shards.empty() || !setup.program) return done ? done() : void();
+  set_window(setup.job.inputs[0], setup.shards, {habit.first, habit.last});
+  audit_.prove_ahead(std::move(setup), std::move(done));
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
@@ -216,7 +228,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     dry_runs_.note(accepted.order.job);
   auto on_outcome = [this, deadline, should_be_plain, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
-    if (!should_be_plain(report)) complete(report, std::move(outcome), deadline, wants_receipt);
+    if (!should_be_plain(report)) complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
     reply(coordinator, std::move(report), deadline);
   };
   audit_.run({.order = std::move(accepted.order),
@@ -229,7 +241,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
              std::move(on_outcome));
 }
 
-void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt) {
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
+                         bool wants_receipt) {
   if (outcome.details.size() != report.covered.size()) {
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
@@ -251,7 +264,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, Instant dead
 
   report.partial = [&]() -> Result<Bytes> {
     Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));
-    if (disclosure.kept) report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept), deadline));
+    if (disclosure.kept) report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept), coordinator, deadline));
     return std::move(disclosure.reply);
   }();
 }

@@ -56,11 +56,12 @@ class ShardHost {
   // Lacks a job, and has no shards unless all those replicas are here.
   OrderRun::Setup setup_for(const std::vector<PartitionId>& partitions) const;
   void run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done);
+  void prove_ahead(const slices::Habit& habit, std::span<const PartitionId> partitions, Task done);
   void on_wave(NodeId from, Wave wave);
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
-  void complete(Report& report, OrderRun::Outcome outcome, Instant deadline, bool wants_receipt);
+  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt);
   void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
 
   Env& env_;

@@ -1,20 +1,21 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <map>
 
-#include "shard/order_run.h"
+#include "shard/proofs.h"
 #include "shard/stage_check.h"
 
 namespace th {
 
-// Decides when one trusted additive stage is checked on whole windows (see check_whole()), and runs those checks.
+// Runs the checks of one additive stage on whole windows (see WholeCheck), and says which shortcuts they vouch for.
 //
-// A sample vouches only for the members of the partial that its rows added to. While any other member is *untried*, a
-// shortcut's outcome waits for a check of all its own rows in two cases: if it adds to an untried member, and if it
-// reuses partials over far more rows than were checked with its arguments. The second is for a member such as "accounts
-// with three disputes", to which no slice adds anything though the whole window does.
+// A sample misses rare rows. So an order reuses partials only once Proofs has a check for it, and a shortcut's outcome
+// is used only if each member of the partial that it adds to is *tried*: rows that added to it have passed a check. Any
+// other order runs plainly, and leaves a check behind. A check that ends in an error proves nothing.
 //
-// Whatever has been tried, one partition of a window that reused partials is checked now and then, beside the orders.
+// Whatever has been proved, one partition of a window that reused partials is checked now and then, beside the orders.
 // Loop thread only.
 class WholeAudit : public std::enable_shared_from_this<WholeAudit> {
  public:
@@ -24,29 +25,42 @@ class WholeAudit : public std::enable_shared_from_this<WholeAudit> {
   WholeAudit(Env& env, Scheduler& scheduler, Fn<void(const StageFinding&, Duration)> checked);
 
   void note_tried(const Members& members) { tried_.note(members); }
-  // Calls `done`, perhaps at once, with whether the outcome of a shortcut may be used.
-  void vouch(const Setup& setup, const OrderRun::Outcome& outcome, Fn<void(bool)> done);
+  // Before an order takes shortcuts.
+  Proofs::Standing standing_of(const Setup& setup) const;
+  // After it has: the members that the outcome adds to, if any of them is untried.
+  std::optional<Members> untried_in(const Disclosure& disclosure) const;
+
+  struct Wish {
+    Setup setup;
+    bool dear = false;    // It runs in Scheduler::Place::dear, as its order did, or so as to leave the cores to calls.
+    bool ahead = false;   // No call has asked for it.
+    Members members;      // They are to be tried.
+    bool newer = false;   // The outcome that added to them may have had rows which the setup lacks.
+    Fn<void(bool)> done;  // Hears, perhaps at once, whether the rows have passed.
+  };
+  // Checks the order's rows unless they are proved. One check runs at a time, and one dear one. A wish without `done`
+  // is dropped if it would have to wait for its turn.
+  void prove(Wish wish);
+  void check_one_if_due(const Setup& setup);
 
  private:
-  struct Claim {
-    Members members;
-    std::uint64_t reused_rows = 0;  // Of its window, or none if it reused nothing.
-    bool newer = false;
+  struct Lane {
+    bool busy = false;
+    std::deque<Wish> waiting;
   };
+  class Checking;
 
-  void settle(Setup setup, Claim claim, Fn<void(bool)> done);
-  bool needs_check(const Setup& setup, const Claim& claim) const;
-  void check_one_if_due(const Setup& setup);
-  void check(const Setup& setup, std::span<const Feed::Shard> shards, Task done);
+  void go_on(Lane& lane);
+  void start(Lane& lane, Wish wish);
 
   Env& env_;
   Scheduler& scheduler_;
   Fn<void(const StageFinding&, Duration)> checked_;
   Members tried_;
-  std::map<std::uint64_t, std::uint64_t> checked_rows_;  // By the checksum of the arguments.
+  Proofs proofs_;
+  std::map<std::uint64_t, Instant> failed_;  // By the checksum of the question: when it may be checked again.
   bool slipped_ = false;
-  bool holding_ = false;       // A check is running that an outcome waits for,
-  std::vector<Task> waiting_;  // and these wait for their turn.
+  std::array<Lane, 2> lanes_;
   bool checking_one_ = false;
   Instant rests_until_;
 };

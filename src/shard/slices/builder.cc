@@ -64,7 +64,7 @@ bool Builder::is_building(const Family& family, Range window) const {
 // Their waiters have all given up.
 void Builder::drop_abandoned() {
   std::erase_if(chores_, [now = shelf_->env.loop.now()](const auto& each) {
-    return !each.second.running && !each.second.is_repeated(now) && each.second.wish.wanted_until < now;
+    return !each.second.running && !each.second.is_wanted(now);
   });
 }
 
@@ -73,9 +73,8 @@ void Builder::start_turns() {
   while (running_ < env.executor.width(Pool::scan) && !chores_.empty()) {
     const auto urgency = [now = env.loop.now()](const auto& each) {
       const Chore& chore = each.second;
-      const bool repeated = chore.is_repeated(now);
-      return std::tuple(!chore.running, chore.wish.pace, repeated, repeated || chore.wish.wanted_until > now,
-                        chore.reached(), each.first.timeline);
+      return std::tuple(!chore.running, chore.wish.pace, chore.is_repeated(now), chore.is_wanted(now), chore.reached(),
+                        each.first.timeline);
     };
     const Chore& first = std::ranges::max_element(chores_, {}, urgency)->second;
     if (first.running || (first.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending()))) return;
@@ -86,8 +85,10 @@ void Builder::start_turns() {
 void Builder::start_turn(const Chore& first) {
   std::vector<Key> keys;
   std::vector<Errand> errands;
+  const Instant now = shelf_->env.loop.now();
   for (auto& [key, chore] : chores_) {
-    const bool joins = !chore.running && chore.next == first.next && keys.size() + 1 < kMostErrands;
+    const bool in_the_way = first.is_wanted(now) && !chore.is_wanted(now);
+    const bool joins = !chore.running && !in_the_way && chore.next == first.next && keys.size() + 1 < kMostErrands;
     if (!joins && &chore != &first) continue;
     chore.running = true;
     keys.push_back(key);

@@ -14,8 +14,8 @@ inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 
 // Makes the slices of long windows in short turns. Windows that are asked for again and again go first, then those that
 // somebody still waits for, and then the rest. Within each kind, the chore that has come least far back goes next. A
-// turn makes its next leaf for every chore that lacks it, so families go through a table side by side. Loop thread
-// only.
+// turn makes its next leaf for every chore that lacks it, so families go through a table side by side, but one that
+// is still wanted takes no abandoned one along. Loop thread only.
 class Builder {
  public:
   // Gentle chores run one at a time, when there are no others, and leave most of a core to calls.
@@ -56,6 +56,7 @@ class Builder {
   struct Chore {
     std::int64_t reached() const { return next ? next->leaf.max : INT64_MAX; }
     bool is_repeated(Instant now) const;
+    bool is_wanted(Instant now) const { return is_repeated(now) || wish.wanted_until > now; }
 
     Wish wish;  // Its window contains those of all its waiters.
     std::shared_ptr<Timeline> timeline;

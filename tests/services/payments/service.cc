@@ -2,6 +2,8 @@
 
 #include <tallyhost/service.h>
 
+#include <array>
+#include <deque>
 #include <map>
 
 using namespace tallyhost;
@@ -44,6 +46,36 @@ struct InDispute {
 TH_ROUTE("POST /disputed-once", InDispute<1>);
 TH_ROUTE("POST /disputed-thrice", InDispute<3>);
 TH_ROUTE("POST /disputed-mixed", InDispute<1, true>);
+
+struct DisputesOfACard : InDispute<1, true> {
+  struct Args {
+    std::int64_t from, to, card;
+    TH_FIELDS(from, to, card)
+  };
+  static NoArgs partition_args(const Args&) { return {}; }
+  static Plan handle(const Request&, const Args& args) {
+    return scan(ts.between(args.from, args.to), card == args.card);
+  }
+  static Response reduce(const Args&, const Partial& all) { return InDispute::reduce({}, all); }
+};
+TH_ROUTE("POST /disputed-card", DisputesOfACard);
+
+// It has the memory for a slice, and not for a whole partition. With `Once` it is wrongly marked.
+template <bool Once>
+struct Hoarder : InDispute<1> {
+  static constexpr Budget budget{.memory_bytes = 12 << 20};
+  static void partition(Rows<account, disputed> rows, Partial& out) {
+    std::deque<std::array<std::int64_t, 64>> hoard;
+    for (auto [who, is_disputed] : rows) hoard.push_back({who, is_disputed ? 1 : 0});
+    std::map<std::int64_t, int> seen;
+    for (const auto& row : hoard) {
+      ++out.payments;
+      if (row[1] != 0 && (++seen[row[0]] == 1 || !Once)) ++out.accounts;
+    }
+  }
+};
+TH_ROUTE("POST /hoarded-once", Hoarder<true>);
+TH_ROUTE("POST /hoarded", Hoarder<false>);
 
 // Rightly marked, though few rows or none add to its second member.
 struct Disputes {
