@@ -5,7 +5,6 @@ import json
 import re
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from small_tables import create_with
@@ -86,14 +85,14 @@ def test_the_nodes_secret_gives_the_first_token_only_until_the_cluster_is_in_use
     eventually(lambda: "audit: POST /v1/cluster/init by (the nodes' secret): 409" in cluster.log(1), "the audit's line")
 
 
-@pytest.mark.xfail(
-    reason="the store refuses an erased result before its owner is known", raises=AssertionError, strict=True
-)
 def test_anothers_erased_result_looks_like_no_result(cluster: Cluster) -> None:
     Ledger(cluster)
     path = f"/v1/calls/{cluster.call('risk/summary', ALL_TIME).headers['tallyhost-call-id']}"
     cluster.retrying("DELETE", path).ok()
-    assert cluster.retrying("GET", path, token=token_with(cluster, "other")).status == 404
+    other = token_with(cluster, "other")
+    for each in (path, f"{path}/receipt"):
+        assert cluster.retrying("GET", each, token=other).status == 404
+        assert cluster.retrying("GET", each).status == 410
 
 
 def test_no_answer_may_be_cached(cluster: Cluster) -> None:

@@ -1,6 +1,6 @@
 # Another principal's erased result gives `410`, and not `404`
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the `guards` tester, at b4b186c.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The result store refuses an erased result before the endpoint has seen whose it was.
 
-**Fix:** None was tried. The store should return the tombstone's principal.
+**Fix:** A read by id gets the tombstone, and the endpoint looks at its principal first. An expired result has no owner any more, and every id of its age gets `410`, used or not.
 
-**Test:** `tests/test_disclosure.py`, `test_anothers_erased_result_looks_like_no_result`, is expected to fail.
+**Test:** `tests/test_disclosure.py`, `test_anothers_erased_result_looks_like_no_result`.
 
 **Cost:** None.

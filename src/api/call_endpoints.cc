@@ -85,7 +85,7 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
       return exchange.respond(
           problem(result.error().code == Code::not_found ? unknown_call().error() : result.error()));
     if (result->principal == caller.principal->id || caller.principal->rights.admin)
-      return exchange.respond(render(*result, caller));
+      return exchange.respond(result->erased() ? problem(result_gone().error()) : render(*result, caller));
     HttpResponse refusal = problem(unknown_call().error());
     audit_refusal(exchange.request, caller.name, refusal);
     exchange.respond(std::move(refusal));

@@ -18,6 +18,9 @@ constexpr Duration kReturnTrip = 5ms;
 // A node tells this many of its refusals at most, which at one message each in every kWatchInterval takes an eighth of
 // a small machine (Limits::host_message_cost).
 constexpr std::size_t kMostDoors = 16;
+// Each read holds a whole body, at its group's leader and here, before its size is known. So a node has this many out
+// in a group, which is at most 48 MiB in all with the usual pieces, and the others wait for their turn.
+constexpr std::size_t kMostReadsOfAGroup = 2;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
@@ -170,7 +173,20 @@ void Calls::read(const CallId& id, Done<StoredResult> done, std::optional<Durati
   const Instant deadline = env_.loop.now() + timeout.value_or(env_.limits.default_deadline);
   const Number number = ++last_number_;
   auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
-  forward(number, enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then)}));
+  enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then), State::waiting});
+  reads_[id.group].line.insert(number);
+  move_reads(id.group);
+}
+
+void Calls::move_reads(GroupId group) {
+  Reads& reads = reads_[group];
+  while (reads.running < kMostReadsOfAGroup && !reads.line.empty()) {
+    const Number number = reads.line.extract(reads.line.begin()).value();
+    Pending& pending = pending_.at(number);
+    ++reads.running;
+    pending.state = State::forwarded;
+    forward(number, pending);
+  }
 }
 
 // The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one
@@ -284,7 +300,9 @@ void Calls::ask_for_piece(Number number, Pending& pending, std::uint32_t piece) 
 void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piece) {
   Result<StoredResult>& whole = pending.assembly->outcome.result;
   const std::uint32_t count = whole->pieces->count;
-  if (piece) {
+  // Only the reader of a result has to see whose it was.
+  if (piece && piece->erased() && pending.flow) piece = result_gone();
+  if (piece && !piece->erased()) {
     whole->response.body += piece->response.body;
     const std::uint32_t next = std::get<ReadPiece>(pending.message.wish).number + 1;
     if (next < count) return ask_for_piece(number, pending, next);
@@ -321,7 +339,9 @@ void Calls::give_up(Number number) {
   const Pending& pending = pending_.at(number);
   const GroupId group = pending.message.group;
   Error error = [&] {
-    if (pending.state == State::waiting) return Admission::refusal();
+    if (pending.state == State::waiting && pending.flow) return Admission::refusal();
+    if (pending.state == State::waiting)
+      return fail(Code::unavailable, "overloaded", "earlier reads of result group {} have not ended", group).error();
     if (pending.tries > 1 || !pending.asked.to) {
       return fail(Code::unavailable, "no_leader", "no leader answered for result group {}", group).error();
     }
@@ -332,7 +352,12 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow) admission_.leave(*pending.flow, number, ending_of(outcome));
+  if (pending.flow) {
+    admission_.leave(*pending.flow, number, ending_of(outcome));
+  } else if (Reads& reads = reads_[pending.message.group]; reads.line.erase(number) == 0) {
+    --reads.running;
+    move_reads(pending.message.group);
+  }
   answer(number, std::move(outcome));
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/memory_account.h"
 #include "call/admission.h"
@@ -24,7 +25,7 @@ class Calls {
 
   // Calls `done` by the deadline. The caller has checked that the principal may call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
-  // The caller checks that the reader may see it.
+  // The caller checks that the reader may see it, and only then whether it is a tombstone.
   void read(const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
 
   bool idle() const { return pending_.empty() && held_count_ == 0 && unsent_refusals_.empty(); }
@@ -53,6 +54,12 @@ class Calls {
     std::unique_ptr<Assembly> assembly;
   };
 
+  // Of stored results, in one group.
+  struct Reads {
+    std::size_t running = 0;
+    std::set<Number> line;
+  };
+
   // A call as it came.
   struct Arrival {
     CallRequest request;
@@ -68,6 +75,7 @@ class Calls {
   void review_holds();
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const StartCall& call);
+  void move_reads(GroupId group);
   void watch_soon();
   Pending& enter(Number number, Pending pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);
@@ -94,6 +102,7 @@ class Calls {
   Admission admission_;
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
+  std::map<GroupId, Reads> reads_;
   EarlyRetries early_retries_;
   Refusing unannounced_;
   std::deque<std::pair<Instant, Task>> unsent_refusals_;  // With when they are due.

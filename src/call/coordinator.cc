@@ -77,6 +77,7 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
        respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
         count_calls(-1);
         if (key) release_key(key->key, outcome);
+        if (!key) outcome.replayed = false;  // Its caller asked once.
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
         ToCoordinator::Reply reply = std::move(outcome);
         if (superseded) reply = parts_.replicas.hint(group);
@@ -165,7 +166,7 @@ void Coordinator::read(const CallId& id, std::optional<std::uint32_t> piece, Res
   // The store would take the id of a call that never started for one of the oldest.
   if (!id.term) return respond(refusal(id, fail(Code::not_found, "unknown_call", "that call never started")));
   auto find = [id, piece](const ResultStore& results) {
-    return CallOutcome{.id = id, .result = results.read(id, piece)};
+    return CallOutcome{.id = id, .result = results.read_even_if_erased(id, piece)};
   };
   look_up(id.group, std::move(find), std::move(respond));
 }

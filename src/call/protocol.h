@@ -11,13 +11,6 @@
 
 namespace th {
 
-// Tells a call that its node has sent again, as it does when the coordinator is slow to answer, from another like it.
-struct Forwarding {
-  std::uint64_t draw = 0;  // Random. It also chooses the call's result group.
-  std::uint64_t number = 0;
-  auto operator<=>(const Forwarding&) const = default;
-};
-
 struct StartCall {
   CallRequest request;
   std::optional<CallKey> key;

@@ -103,15 +103,15 @@ TEST_F(NewerFormat, OfAManifest) {
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {
-  store(result_group(0), encode(Newer{4}));
-  expect_refusal("has format 4");
+  store(result_group(0), encode(Newer{5}));
+  expect_refusal("has format 5");
 }
 
 TEST_F(NewerFormat, OfTheResultStore) {
   store_empty(result_group(0));
-  ASSERT_TRUE(env_.key_values.write({{results::Keys(result_group(0)).origin(), encode(4U)}}));
+  ASSERT_TRUE(env_.key_values.write({{results::Keys(result_group(0)).origin(), encode(5U)}}));
   ASSERT_TRUE(env_.key_values.flush());
-  expect_refusal("has format 4");
+  expect_refusal("has format 5");
 }
 
 class NewerEntry : public NewerFormat, public testing::WithParamInterface<std::uint32_t> {};

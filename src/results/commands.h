@@ -51,7 +51,13 @@ struct StoredResult {
 
   // Whether only its id and principal are left. No service can answer with this status.
   bool erased() const { return response.status == 0; }
+  StoredResult tombstone() const { return {.id = id, .principal = principal, .response = {.status = 0}}; }
 };
+
+// The refusal of a result that was erased, or of a key whose result has expired.
+inline std::unexpected<Error> result_gone() {
+  return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired or was erased");
+}
 
 // An idempotency key in its scope, and the request that used it.
 struct CallKey {
@@ -59,12 +65,21 @@ struct CallKey {
   Digest fingerprint{};
 };
 
-// Put-if-absent under the key; without one, a plain put.
+// Tells a call without a key that its node has sent again, as it does when the coordinator is slow to answer or has
+// a successor, from another like it.
+struct Forwarding {
+  std::uint64_t draw = 0;  // Random. It also chooses the call's result group.
+  std::uint64_t number = 0;
+  auto operator<=>(const Forwarding&) const = default;
+};
+
+// Put-if-absent under the key or the forwarding; without either, a plain put.
 struct Publish {
   std::optional<CallKey> key;
   StoredResult result;
   // From a coordinator that may have missed a RaiseFloor: the catalog that it used.
   std::optional<std::uint64_t> catalog_version;
+  std::optional<Forwarding> forwarding;
 };
 
 // Its outcome is an encoded PublishOutcome: nothing if this result was stored, else the one that was there, or

@@ -7,7 +7,11 @@
 // What a result group keeps in the key-value store. docs/formats/results.md describes it.
 namespace th::results {
 
-inline constexpr std::uint32_t kFormat = 3;
+inline constexpr std::uint32_t kFormat = 4;
+
+// A Forwarding is remembered for the rest of the span of this length, on the group's clock, in which it was published,
+// and for the next. It need only outlast its call's deadline.
+inline constexpr std::int64_t kForwardingSpanUs = std::int64_t{10} * 60 * 1'000'000;
 
 // Under an idempotency key. Once the result has expired, it is the tombstone.
 struct KeyRecord {
@@ -58,14 +62,13 @@ class Keys {
   Bytes key_records_end() const { return prefix_ + 'l'; }
   Bytes key_record(const Digest& key) const { return key_records_begin().append(key.begin(), key.end()); }
 
-  Bytes results_begin() const { return prefix_ + 'r'; }
-  Bytes result(CallOrder call) const {
-    Bytes key = results_begin();
-    for (const std::uint64_t number : {call.term.value, call.serial}) {
-      for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
-    }
-    return key;
+  // Holds the CallOrder of the result. The spans come one after another, so that one deletion ends each.
+  Bytes forwarding(std::uint64_t span, Forwarding name = {}) const {
+    return with_numbers(prefix_ + 'n', {span, name.draw, name.number});
   }
+
+  Bytes results_begin() const { return prefix_ + 'r'; }
+  Bytes result(CallOrder call) const { return with_numbers(results_begin(), {call.term.value, call.serial}); }
   Bytes piece(CallOrder call, std::uint32_t number) const { return result(call) + 'b' + encode(number); }
   Bytes results_end(CallOrder last) const { return result(last) + '~'; }
 
@@ -79,6 +82,13 @@ class Keys {
   }
 
  private:
+  static Bytes with_numbers(Bytes key, std::initializer_list<std::uint64_t> numbers) {
+    for (const std::uint64_t number : numbers) {
+      for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
+    }
+    return key;
+  }
+
   static_assert(kResultGroups < 127);
   Bytes prefix_;
 };

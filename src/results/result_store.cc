@@ -31,23 +31,23 @@ std::unexpected<Error> lost(GroupId group, std::string_view what) {
   return fail(Code::corrupt, "results_lost", "the result store of group {} {}", group, what);
 }
 
-std::unexpected<Error> expired() {
-  return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired or was erased");
-}
-
 std::unexpected<Error> no_result() {
   return fail(Code::not_found, "no_result", "no result is stored under this call id");
+}
+
+std::uint64_t forwarding_span(const Retention& retention) {
+  return static_cast<std::uint64_t>(retention.clock_us / results::kForwardingSpanUs);
 }
 
 // The answer for a key that has a record which is not forgotten, given the record's result if that is still stored.
 Result<PublishOutcome> answer_for(GroupId group, const CallKey& key, const KeyRecord& record, CallOrder expired_through,
                                   std::optional<StoredResult> stored) {
-  if (record.call <= expired_through) return PublishOutcome(expired());
+  if (record.call <= expired_through) return PublishOutcome(result_gone());
   if (record.fingerprint != key.fingerprint) {
     return PublishOutcome(fail(Code::key_reused, "key_reused", "this idempotency key was used for another request"));
   }
   if (!stored) return lost(group, "has a key without its result");
-  if (stored->erased()) return PublishOutcome(expired());
+  if (stored->erased()) return PublishOutcome(result_gone());
   return PublishOutcome(std::move(stored));
 }
 
@@ -162,6 +162,15 @@ class ResultStore::Batch {
     erased = true;
   }
 
+  // The result of another attempt at a call without a key, if there is one that has not expired.
+  Result<std::optional<StoredResult>> earlier_attempt(const Forwarding& forwarding) const {
+    const std::uint64_t span = forwarding_span(retention);
+    auto call = TH_TRY(get<CallOrder>(store_.keys_.forwarding(span, forwarding)));
+    if (!call && span > 0) call = TH_TRY(get<CallOrder>(store_.keys_.forwarding(span - 1, forwarding)));
+    if (!call || *call <= retention.results.passed) return std::nullopt;
+    return get<StoredResult>(store_.keys_.result(*call));
+  }
+
   Result<PublishOutcome> publish(const Publish& command) {
     const results::Keys& keys = store_.keys_;
     const CallOrder call = order_of(command.result.id);
@@ -175,12 +184,20 @@ class ResultStore::Batch {
         return answer_for(store_.group_, *command.key, *record, retention.results.passed, std::move(first));
       }
     }
+    if (command.forwarding) {
+      if (auto first = TH_TRY(earlier_attempt(*command.forwarding))) {
+        TH_PROBE("results: a second publication of a call without a key");
+        // No later erasure could tell that these are of the same answer.
+        if (loose != nullptr) drop(*loose);
+        return first->erased() ? PublishOutcome(result_gone()) : PublishOutcome(std::move(first));
+      }
+    }
     if (call <= retention.results.passed) {
       return PublishOutcome(fail(Code::unavailable, "stale_call", "the call outlasted the retention of results"));
     }
     if (call <= progress.newest) {
       if (auto stored = TH_TRY(get<StoredResult>(keys.result(call))))
-        return stored->erased() ? PublishOutcome(expired()) : PublishOutcome(std::move(stored));
+        return stored->erased() ? PublishOutcome(result_gone()) : PublishOutcome(std::move(stored));
     }
     if (command.catalog_version && *command.catalog_version < progress.catalog_floor) {
       TH_PROBE("results: a publication from below the floor");
@@ -193,6 +210,7 @@ class ResultStore::Batch {
     if (call <= progress.newest) retention_changed_ |= retention.results.exclude(call);
     progress.newest = std::max(progress.newest, call);
     put(keys.result(call), encode(command.result));
+    if (command.forwarding) put(keys.forwarding(forwarding_span(retention), *command.forwarding), encode(call));
     if (command.key) {
       put(keys.key_record(command.key->key), encode(KeyRecord{command.key->fingerprint, call}));
       ++progress.keys_written;
@@ -209,7 +227,7 @@ class ResultStore::Batch {
     if (call > retention.results.passed) {
       const auto stored = TH_TRY(get<StoredResult>(key));
       if (!stored || stored->principal != command.owner.value_or(stored->principal)) return Result<>(no_result());
-      put(key, encode(StoredResult{.id = stored->id, .principal = stored->principal, .response = {.status = 0}}));
+      put(key, encode(stored->tombstone()));
       pieces = stored->pieces.value_or(Pieces()).count;
     } else if (command.owner) {
       return Result<>();  // Whose it was is not known any more, and a rewrite of files is not for everyone to ask.
@@ -314,6 +332,12 @@ void ResultStore::report_if_lost() const { std::ignore = reported(confirm(view()
 PublishOutcome ResultStore::find(const CallKey& key) const { return for_caller(reported(look_up(key))); }
 
 Result<StoredResult> ResultStore::read(const CallId& id, std::optional<std::uint32_t> piece) const {
+  StoredResult result = TH_TRY(read_even_if_erased(id, piece));
+  if (result.erased()) return result_gone();
+  return result;
+}
+
+Result<StoredResult> ResultStore::read_even_if_erased(const CallId& id, std::optional<std::uint32_t> piece) const {
   return for_caller(reported(look_up(order_of(id), piece)));
 }
 
@@ -337,10 +361,9 @@ Result<Result<StoredResult>> ResultStore::look_up(CallOrder call, std::optional<
     return Result<StoredResult>(fail(Code::expired, "result_expired", "results of calls this old have expired"));
   }
   if (!stored || call <= now.forgotten) return Result<StoredResult>(no_result());
-  if (stored->erased()) return Result<StoredResult>(expired());
   if (piece && stored->pieces && *piece < stored->pieces->count) {
     if (!body) return lost(group_, "has a result without one of its pieces");
-    if (body->empty()) return Result<StoredResult>(expired());  // It was erased between the two reads.
+    if (body->empty()) return Result<StoredResult>(stored->tombstone());  // It was erased between the two reads.
     stored->response.body = *std::move(body);
   }
   return Result<StoredResult>(*std::move(stored));
@@ -428,6 +451,7 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   if (batch.erased) host_->request_checkpoint();
 
   const CallOrder was_expired = retention_.results.passed;
+  const std::uint64_t former_span = forwarding_span(retention_);
   progress_ = batch.progress;
   retention_ = std::move(batch.retention);
   if (!commands.empty()) applied_ = commands.back().index;
@@ -440,6 +464,8 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
     erased_at_us_ = retention_.clock_us;
     if (TH_TRY(disk_is_short())) TH_TRY(erase_expired());
   }
+  if (const std::uint64_t span = forwarding_span(retention_); span > std::max<std::uint64_t>(former_span, 1))
+    TH_TRY(env_.key_values.erase_range(keys_.forwarding(0), keys_.forwarding(span - 1)));
   if (batch.ageing) TH_TRY(sweep(*batch.ageing));
   return outcomes;
 }

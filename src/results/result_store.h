@@ -26,6 +26,8 @@ class ResultStore final : public StateMachine {
   // Code::not_found or Code::expired if it is not there.
   // With the number of one of its Pieces, the response has that piece as its body.
   Result<StoredResult> read(const CallId& id, std::optional<std::uint32_t> piece = {}) const;
+  // The same, but it gives the tombstone of an erased result, for a reader who has yet to see whose that was.
+  Result<StoredResult> read_even_if_erased(const CallId& id, std::optional<std::uint32_t> piece) const;
 
   // Whether AgeResults has anything left to do. Safe from any thread.
   bool needs_ageing() const;

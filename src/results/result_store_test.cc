@@ -107,6 +107,27 @@ TEST_F(Results, TheFirstPublicationUnderAKeyWinsInAndAcrossBatches) {
   EXPECT_EQ(a.read(2), "no_result");
 }
 
+TEST_F(Results, TheAttemptsAtACallWithoutAKeyStoreOneResultAndLeaveNoTombstone) {
+  const auto attempt = [](std::uint64_t number, std::uint64_t serial, std::string body) {
+    Publish command{.result = {.id = id(serial)}, .forwarding = Forwarding{7, number}};
+    command.result.response.body = std::move(body);
+    return encode(ResultCommand(command));
+  };
+  const auto pass = [](Duration time) {
+    return encode(ResultCommand(AgeResults{time.count(), Duration(24h).count(), Duration(24h).count()}));
+  };
+  EXPECT_THAT(a.run({pass(9min), attempt(1, 1, "first"), attempt(1, 2, "second"), attempt(2, 3, "other")}),
+              ElementsAre("none", "first", "none"));
+  EXPECT_THAT(a.run({pass(10min), attempt(1, 4, "late")}), ElementsAre("first"));
+  EXPECT_EQ(a.read(2), "no_result");
+  EXPECT_EQ(a.read(4), "no_result");
+  a.checkpoint();
+  const std::size_t with_names = a.pairs();
+  a.run({pass(10min)});
+  a.checkpoint();
+  EXPECT_EQ(a.pairs(), with_names - 2);
+}
+
 TEST_F(Results, ALateDuplicateNeitherReplacesNorResurrects) {
   const std::vector<Bytes> duplicates{publish(key("k"), 1, "late"), publish({}, 2, "late")};
   a.run({publish(key("k"), 1, "keyed"), publish({}, 2, "plain"), age(0s)});
