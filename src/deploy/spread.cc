@@ -13,6 +13,11 @@ constexpr Duration kAskAllAfter = 400ms;
 // Small beside the seconds that compiling has taken.
 constexpr Duration kAskAgainAfter = 250ms;
 
+// A deploy that outlasts either of the other two limits is refused, and its retry would wait in the same way.
+Duration patience_for_slices(const Limits& limits) {
+  return std::min({limits.slicing_patience, limits.compile_timeout / 2, limits.unlisted_artifact_life / 4});
+}
+
 class Warming : public std::enable_shared_from_this<Warming> {
  public:
   Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
@@ -22,7 +27,7 @@ class Warming : public std::enable_shared_from_this<Warming> {
         unasked_(std::move(nodes)),
         native_(native),
         replaces_(replaces),
-        patient_until_(env.loop.now() + env.limits.slicing_patience),
+        patient_until_(env.loop.now() + patience_for_slices(env.limits)),
         done_(std::move(done)) {}
 
   void start() {

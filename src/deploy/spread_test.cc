@@ -1,0 +1,26 @@
+#include "deploy/spread.h"
+
+#include <gtest/gtest.h>
+
+#include "deploy/protocol.h"
+#include "fake/world.h"
+
+namespace th::deploy {
+namespace {
+
+TEST(WarmNodes, NoPatienceForSlicesOutlastsTheTimeThatADeployHas) {
+  fake::World world;
+  world.limits().slicing_patience = 1h;
+  Env& env = world.boot(NodeId(1));
+  Bus& bus = world.host(env.self).make<Bus>(env);
+  bus.serve<Warm>([](NodeId /*from*/, const Warm& /*warm*/, Done<Warm::Reply> done) { done(Warm::Reply{true}); });
+  std::optional<std::size_t> warmed;
+  warm_nodes(env, bus, {env.self}, Digest{1}, Digest{2}, [&](std::size_t nodes) { warmed = nodes; });
+  world.run_for(Limits().slicing_patience);
+  EXPECT_EQ(warmed, std::nullopt);
+  world.run_for(Limits().compile_timeout - Limits().slicing_patience);
+  EXPECT_EQ(warmed, 1);
+}
+
+}  // namespace
+}  // namespace th::deploy
