@@ -13,6 +13,6 @@ arrived. Either way the coordinator ordered everything again, and nothing counte
 **Fix:** A reply above 128 KiB leaves in pieces, of which 2 MiB are under way, and each piece is a sign of life. What waits is bounded by `peer_queue_bytes`, and leased
 from `memory` on the host and on the coordinator. Beyond that the call gets `503`. An order is still repeated if its host is wholly silent for 400 ms.
 
-**Test:** `test_a_burst_of_large_tallies_overflows_no_link`. Slow links have no test in the project.
+**Test:** `test_a_burst_of_large_tallies_overflows_no_link`. `SlowLink.APartialThatTakesLongerThanAHostMayBeSilentIsSentOnce`, in the simulator.
 
 **Cost:** A large reply is copied twice more. It was not measured. The wire has a new message.

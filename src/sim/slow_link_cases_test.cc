@@ -1,0 +1,70 @@
+#include "sim/test_script.h"
+
+namespace th::sim {
+namespace {
+
+using fake::Packet;
+
+class SlowLink : public Script {
+ protected:
+  // Passes the matching messages one after another, each when its last byte would have arrived, until the reply comes.
+  HttpResponse fetch_through(const Match& link, std::int64_t bytes_per_s, NodeId via, HttpRequest request) {
+    hold("link", link);
+    request.headers.emplace_back("tallyhost-deadline-ms", "20000");
+    const auto reply = std::make_shared<std::optional<Reply>>();
+    bed.send(via, std::move(request), 30s, [reply](const Reply& got) { *reply = got; });
+    while (world.run_until([&] { return reply->has_value() || !net.held().empty(); }) && !reply->has_value()) {
+      const std::int64_t bytes = std::ssize(net.held().front().bytes);
+      passed_bytes += bytes;
+      world.run_for(bytes * Duration(1s) / bytes_per_s);
+      net.release([first = true](const Packet& /*packet*/) mutable { return std::exchange(first, false); });
+    }
+    return await(reply);
+  }
+
+  // All of one account, and each with a key of its own in the service's tally.
+  void insert(std::int64_t count) {
+    std::vector<Ledger::Version> rows(count);
+    for (std::int64_t row = 0; row < count; ++row)
+      rows[row] = {.account = account_in(kPartition),
+                   .row = static_cast<Ledger::RowId>(1000 + row),
+                   .mark = 56 * (1000 + row) + 55};
+    ASSERT_TRUE(stage.insist(put_rows(rows, false)));
+  }
+
+  std::int64_t passed_bytes = 0;
+};
+
+TEST_P(SlowLink, APartialThatTakesLongerThanAHostMayBeSilentIsSentOnce) {
+  insert(60'000);
+  const NodeId host = bed.leader(kGroup);
+  const auto link = [host](const Packet& it) { return it.from == host && is_gateway(it.to) && it.lane == Lane::calls; };
+  constexpr std::int64_t kBytesPerS = 500'000;
+  EXPECT_THAT(fetch_through(link, kBytesPerS, kGateway, ask({.accounts = {{account_in(kPartition)}}})), HasStatus(200));
+  EXPECT_GT(passed_bytes * Duration(1s) / kBytesPerS, world.limits().give_up_host_after);
+  EXPECT_LT(passed_bytes, 60'000 * 20);
+}
+
+TEST_P(SlowLink, AReadOfRowsIsAwaitedForLongerEachTime) {
+  insert(1000);
+  const NodeId host = bed.leader(kGroup);
+  int answers = 0;
+  // Each takes three seconds, and the first is awaited for two.
+  hold("rows", [&](const Packet& packet) {
+    if (packet.from != host || packet.bytes.size() < 50'000) return false;
+    ++answers;
+    world.after(3s, [this, bytes = packet.bytes] { net.release([&](const Packet& it) { return it.bytes == bytes; }); });
+    return true;
+  });
+  HttpRequest request = read_key(account_in(kPartition));
+  request.headers.emplace_back("tallyhost-deadline-ms", "20000");
+  const auto reply = std::make_shared<std::optional<Reply>>();
+  bed.send(kGateway, std::move(request), 30s, [reply](const Reply& got) { *reply = got; });
+  EXPECT_THAT(await(reply), HasStatus(200));
+  EXPECT_EQ(answers, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowLink, testing::Values(1));
+
+}  // namespace
+}  // namespace th::sim
