@@ -2,7 +2,8 @@
 
 One holds a killed node's data folder, an earlier backup of it, and what the cluster answered at both moments. A
 fixture of a released format is never made again: add one for each release that changes a format. The name
-`logs/wide-write` gives a data folder whose log has one very wide write instead.
+`logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
+the programs of b4b186c, one with the keyed writes of OLD_KEYS.
 """
 
 from __future__ import annotations
@@ -21,6 +22,20 @@ FIXTURES = ROOT / "tests" / "fixtures"
 TYPES = ["int32", "int64", "float64", "bool", "string", "timestamp", "decimal(18,2)"]
 SAMPLE = [-7, 2**62, 0.25, True, "Zoë", "1999-12-31T23:59:59.000001Z", "-12.34"]
 WIDE_ROWS = 800_000
+NUMBERED = {
+    "columns": [{"name": name, "type": "int64"} for name in ("a", "_row", "_digest")],
+    "partition_by": "_digest",
+    "primary_key": ["_digest", "_row"],
+}
+WIDER = {**NUMBERED, "columns": [*NUMBERED["columns"], {"name": "z", "type": "string", "nullable": True}]}
+PLAIN = {"columns": [{"name": "a", "type": "int64"}], "partition_by": "a", "primary_key": ["a"]}
+# By their keys. The table `early` gains z only later, and `late` has gained it before.
+OLD_KEYS: dict[str, tuple[str, Any]] = {
+    "early": ("/v1/tables/early/rows?unknown_columns=ignore", [{"a": 1, "z": "x"}, {"a": 2, "z": "y"}]),
+    "late": ("/v1/tables/late/rows?unknown_columns=ignore", [{"a": 1, "z": "x"}, {"a": 2, "z": "y"}]),
+    "doubtful": ("/v1/tables/doubtful/rows", '"a","z"\n"1",""\n"2","x"\n'),
+    "plain": ("/v1/tables/plain/deletions", [{"a": 1}]),
+}
 
 Question = dict[str, Any]
 
@@ -143,6 +158,24 @@ def make_wide_write(cluster: Cluster, out: Path) -> None:
     cluster.data_dir(1).rename(out / "data")
 
 
+def post_old_key(cluster: Cluster, key: str, token: str | None = None) -> Response:
+    path, body = OLD_KEYS[key]
+    headers = {"Idempotency-Key": key, "Content-Type": "text/csv" if isinstance(body, str) else "application/json"}
+    return cluster.retrying("POST", path, body, headers=headers, token=token or cluster.token)
+
+
+def make_old_keys(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=16, cores=1)
+    for table, schema in (("early", NUMBERED), ("late", NUMBERED), ("late", WIDER), ("plain", PLAIN)):
+        cluster.create_table(table, schema)
+    cluster.create_table("doubtful", WIDER)
+    for key in OLD_KEYS:
+        post_old_key(cluster, key).ok()
+    cluster.kill(1)
+    (out / "token").write_text(cluster.token)
+    cluster.data_dir(1).rename(out / "data")
+
+
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
@@ -156,7 +189,7 @@ def main(name: str) -> None:
         out.mkdir()
         cluster = Cluster(Path(scratch) / "cluster")
         try:
-            (make_wide_write if name == "logs/wide-write" else make)(cluster, out)
+            {"logs/wide-write": make_wide_write, "logs/old-keys": make_old_keys}.get(name, make)(cluster, out)
         finally:
             cluster.close()
         (FIXTURES / name).parent.mkdir(exist_ok=True)

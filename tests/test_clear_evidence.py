@@ -86,3 +86,12 @@ def test_a_file_with_a_title_can_be_deleted_as_it_was_loaded(cluster, tmp_path):
     cluster.cli("load", table, file)
     done = cluster.cli("table", "delete", table, "--rows", file, check=False)
     assert "1 deleted" in done.stdout, done.stderr
+
+
+def test_an_option_keeps_a_value_that_is_its_columns_name(cluster, tmp_path):
+    table = create(
+        cluster, {"columns": [{"name": "word", "type": "string"}], "partition_by": "word", "primary_key": ["word"]}
+    )
+    file = write(tmp_path / "a.csv", "word\nthe\nword\n")
+    assert "--headers=keep" in refusal(cluster, table, file)
+    assert "2 inserted" in cluster.cli("load", table, file, "--headers=keep").stdout

@@ -151,7 +151,6 @@ def test_a_key_tells_apart_two_bodies_with_one_quick_hash(cluster):
     assert post(cluster, table, body(200, 100), **{"Idempotency-Key": "one"}).status == 422
 
 
-@pytest.mark.xfail(reason="only the values of the row at a fork show it", raises=AssertionError, strict=True)
 def test_a_fork_is_seen_after_its_row_was_updated(cluster):
     table = create(cluster, schema())
     post(cluster, table, TILL_A).ok()
@@ -262,7 +261,6 @@ def test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it(cluster):
     assert {(row["debit"], row["credit"]) for row in stored(cluster, table)} == {("400", None), (None, "403")}
 
 
-@pytest.mark.xfail(reason="earlier releases spelt such floats otherwise", raises=AssertionError, strict=True)
 def test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled(cluster, tmp_path):
     table = create(cluster, schema())
     post(cluster, table, "k,item\n1,1e+05\n").ok()
@@ -285,7 +283,6 @@ def test_files_that_come_at_once_may_part_late(cluster):
     assert sorted(answer.status for answer in answers) == [200, 409]
 
 
-@pytest.mark.xfail(reason="a file whose rows are all stored passes for loaded", raises=AssertionError, strict=False)
 def test_a_file_that_lost_a_race_is_refused_when_it_is_sent_again(cluster):
     for _ in range(10):
         table = create(cluster, schema())
@@ -318,7 +315,6 @@ def test_a_file_that_parts_from_another_just_after_an_erased_row_is_refused(clus
     assert post(cluster, table, start + "1,bun\n1,jam\n").ok() == {"inserted": 2, "duplicates": 3}
 
 
-@pytest.mark.xfail(reason="a write that is cut short lacks its first row", raises=AssertionError, strict=True)
 def test_a_file_that_was_cut_short_shares_no_row_with_the_next(cluster):
     table, first, second = create(cluster, schema()), "k,item\n1,coffee\n2,tea\n", "k,item\n1,coffee\n3,cake\n"
     post(cluster, table, first).ok()

@@ -1,6 +1,6 @@
 # A file whose load was cut short shares its first rows with the next that starts alike
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the API fix tester, as a gap in the fix of [files that start alike](../sources-of-rows.md)
 
@@ -8,9 +8,9 @@
 
 **Cause:** A write commits its first row's partition last, so the second file finds nothing stored and looks for no fork. The rerun looks only at rows that are not stored.
 
-**Fix:** None was tried. A rerun could check its stored rows too, but that would refuse a grown file whose fork an earlier release had stored. A claim
-by the first digest, committed before the rows, would tell the second file to look.
+**Fix:** The first row is stored first, with a [claim](../sources-of-rows.md#claims) for the whole file, so the second file is refused.
 
-**Test:** `test_a_file_that_was_cut_short_shares_no_row_with_the_next` in `tests/test_sources.py`, expected to fail. It makes the same state by a deletion.
+**Test:** `test_a_file_that_was_cut_short_shares_no_row_with_the_next` in `tests/test_sources.py`, and `test_a_load_that_stopped_between_pieces_keeps_its_start` in
+`tests/test_source_claims.py`
 
-**Cost:** None.
+**Cost:** See [the kind](files-that-start-alike-share-rows.md).

@@ -1,6 +1,6 @@
 # A file that an earlier release loaded doubles when it is read in a new way
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the loading fix tester, in the fix of [folder columns](folder-columns-are-lost.md) and [Parquet
 values](parquet-values-are-changed.md)
@@ -10,10 +10,11 @@ did the same command for Parquet with round floats in a string column, or with S
 
 **Cause:** Other values give other digests, so nothing matched.
 
-**Fix:** Under those two options the node also reads the body without them, and looks for the first digest that differs. If that is stored,
-the load is refused. The two Parquet cases are open and were not tried: the converter has changed the values before a node sees them.
+**Fix:** Under those two options, and under a header with spaces, the node also reads the body in the old way, and looks for the first digest that differs. For
+Parquet, `load` runs the converter in both ways and asks for that row. If only the old one is stored, the load is refused, and names the option that reads the file as before.
+The `upgrade` tester found the header `"id", "name"` at c1e4fcb, whose texts b4b186c had not trimmed.
 
-**Test:** `tests/test_sources.py`, `test_a_file_that_was_read_plainly_is_not_doubled_by_an_option`.
-`test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled` is expected to fail.
+**Test:** `tests/test_sources.py`, `test_a_file_that_was_read_plainly_is_not_doubled_by_an_option` and
+`test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled`; `tests/test_old_readings.py`
 
-**Cost:** A second reading up to the first row that differs. Not measured.
+**Cost:** More readings, up to the first row that differs. A Parquet file has them only with floats for a string column, or times and a `--timezone`. Not measured.

@@ -1,6 +1,6 @@
 # A write that an earlier release took is not guarded when it is repeated after a change of its table
 
-**Status:** Open
+**Status:** Fixed in part
 
 **Found by:** the API fix tester
 
@@ -9,8 +9,15 @@ delete erased the new table's row. A repeated deletion that had found nothing go
 
 **Cause:** Earlier releases kept no note of the table with a key, and no claim by the table's name. Such keys last for `result_retention`.
 
-**Fix:** Only the `409` is mended: that rule does not apply under an old key. Nothing was tried for the rest.
+**Fix:** The `409` does not apply under an old key. An insert whose partitions rest on its digests first asks every partition what it remembers of the key, and
+gives those counts if they cover its rows. If they cover only some and the table may have gained a column, it is refused. A body that this release refuses is looked up under its key too, and
+is read as before if the key is an old one; the `upgrade` tester found that `400` at c1e4fcb.
 
-**Test:** `OldKeys.ADeletionThatFoundNothingGetsItsFirstAnswer`, and `OldKeys.ARepeatAfterANewColumnGoesToThePartitionThatRemembersIt`, which is expected to fail.
+The repeat after a drop remains. Such a key is stored under a hash of its table's id, and nothing records which ids a name has had. Every keyed delete, replace and
+update would have to ask under the id of every dropped table, for ever, to guard one day after an upgrade from before 0.3.0. That was not built.
 
-**Cost:** None.
+**Test:** `tests/test_old_keys.py`, on a data folder of b4b186c, and `OldKeys.*`. `test_a_repeated_deletion_spares_the_next_table_of_its_name` is expected to fail.
+
+**Cost:** Such a repeat needs every partition. A keyed body that is refused for its text needs its key's partition, and gets `503` while that is down.
+
+**What failed:** The earlier test wanted the repeat to be read without the new column. That doubles the rows of a key that was first used after the column came.

@@ -8,11 +8,11 @@
 
 **Cause:** XXH3 of up to three bytes takes a neighbouring seed for a neighbouring input.
 
-**Fix:** Stored digests must not change, so the two still collide. But the check of sources now compares a second hash of each stored row
-that it finds. Where only that differs, the deletion or the load is refused whole, under any `on_conflict`, and told to give a `source`.
-It cannot see that once the stored row has been updated, or if the two are loaded at the same moment.
+**Fix:** Stored digests must not change, so the two still collide, and the second file is refused whole and told to give a `source`. That is seen by a second
+hash, of each stored row that is found and now also of the whole file in its [claim](../sources-of-rows.md#claims). So it holds after an update, and for loads at the same moment.
+An updated row of a file without a claim still hides it.
 
-**Test:** `tests/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`.
-`test_rows_with_short_texts_in_neighbouring_columns_get_two_digests` is expected to fail.
+**Test:** `tests/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`; `tests/test_source_claims.py`,
+`test_a_row_with_anothers_digest_is_told_from_it_after_an_update`. `test_rows_with_short_texts_in_neighbouring_columns_get_two_digests`, which wants no refusal, is expected to fail.
 
-**Cost:** The check hashes each row again, and reads all columns of the stored rows under its keys. Not measured.
+**Cost:** Every row of such a table is hashed twice when it is read. Not measured by itself.

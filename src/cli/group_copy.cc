@@ -85,6 +85,7 @@ Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
   for (TableRecord& table : held.tables) {
     TH_TRY(validate(table.schema));
     for (BlockRecord& block : table.blocks) TH_TRY(copy_live_rows(block, shapes.get(table.id, table.schema)));
+    for (BlockRecord& block : table.sources) TH_TRY(copy_live_rows(block, SourceClaims::shape(shapes)));
   }
   for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
   TH_TRY(finish_folder());

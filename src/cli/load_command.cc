@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/load/checked_file.h"
+#include "cli/load/file_sender.h"
 #include "cli/load/progress.h"
 #include "ingest/propose_schema.h"
 #include "ingest/schema_json.h"
@@ -28,7 +29,7 @@ struct LoadOptions {
 };
 
 Result<> show_file(const load::Reading& reading, const std::string& path, SchemaProposer& proposer) {
-  load::Input input = TH_TRY(load::open_input(path, nullptr, reading.file.nan_is_null()));
+  load::Input input = TH_TRY(load::open_input(path, nullptr, reading.file.parquet()));
   const ReadOptions options = TH_TRY(parse_read_options(TH_TRY(reading.file.query_for(path, input)), find_system_zone));
   Bytes start = TH_TRY(input.source->read(kPieceBytes));
   if (input.parquet && start.empty()) start = "[]";
@@ -62,32 +63,13 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-// If the uploader has failed, its error is the one to report.
-//
-// In a table that numbers its rows, a file may start like another. So its pieces go one at a time, and the nodes check
-// each, until one has only new rows.
-Result<> send_file(const LoadOptions& options, const load::CheckedFile& file, bool numbered, load::Uploader& uploader) {
-  const double share = 1 / static_cast<double>(file.pieces() * options.files.size());
-  bool checking = numbered;
-  return file.send([&](Bytes body, load::Query query) -> Result<> {
-    const auto stopped = [] { return fail(Code::failed, "stopped", "an earlier piece was not stored"); };
-    const auto old_rows = [&uploader] {
-      auto counts = uploader.totals().counts;
-      return counts["duplicates"] + counts["replaced"] + counts["skipped"] + counts["stale"];
-    };
-    if (checking && !uploader.settle()) return stopped();
-    const std::uint64_t old_rows_before = old_rows();
-    query["on_conflict"] = options.on_conflict;
-    if (checking) query["check_source"] = "true";
-    HttpRequest request{"POST",
-                        fmt::format("/v1/tables/{}/rows?{}", url_escape(options.table), as_query(query)),
-                        {{"content-type", file.format() == Format::csv ? "text/csv" : "application/json"}},
-                        std::move(body)};
-    if (!uploader.add({file.path(), file.parquet(), std::move(request), share}) || (checking && !uploader.settle()))
-      return stopped();
-    checking = checking && old_rows() > old_rows_before;
+Result<> check_old_parquet(Client& client, const std::string& table, const load::CheckedFile& file) {
+  const Result<> checked = [&]() -> Result<> {
+    const std::vector<load::Parting> partings = TH_TRY(file.part_from_old_parquet());
+    for (const load::Parting& parting : partings) TH_TRY(load::refuse_if_stored_so(client, table, parting));
     return {};
-  });
+  }();
+  return checked ? checked : load::explain(file.path(), true, checked.error());
 }
 
 // The node's advice is for one body. This keeps only what is right for the whole load.
@@ -108,7 +90,8 @@ Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedF
   const load::ProgressBar bar(uploader);
   Result<> sent;
   for (const load::CheckedFile& file : files) {
-    if (sent) sent = send_file(options, file, numbered, uploader);
+    const double share = 1 / static_cast<double>(file.pieces() * files.size());
+    if (sent) sent = load::FileSender({options.table, options.on_conflict, numbered}, file, share, uploader).send();
   }
   std::optional<load::Failure> failure = uploader.finish();
   return failure ? explain(options, *std::move(failure)) : sent;
@@ -140,8 +123,12 @@ Result<> run_load(const LoadOptions& options) {
     if (file.title_lines() > 0)
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", path, file.title_lines());
   }
+  const bool numbered = numbering_columns(schema) && !reading.partial_rows;
+  for (const load::CheckedFile& file : files) {
+    if (numbered) TH_TRY(check_old_parquet(clients[0], options.table, file));
+  }
   load::Uploader uploader(std::move(clients));
-  const Result<> sent = send_files(options, files, numbering_columns(schema) && !reading.partial_rows, uploader);
+  const Result<> sent = send_files(options, files, numbered, uploader);
   const load::Totals totals = uploader.totals();
   if (sent) {
     fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),

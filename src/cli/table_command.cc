@@ -111,7 +111,7 @@ Result<> rows(const TableOptions& options) {
 
 Result<HttpRequest> deletion_of_rows(const TableOptions& options) {
   const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
-  const Result<load::Input> input = load::open_input(options.file, &schema, options.reading.nan_is_null());
+  const Result<load::Input> input = load::open_input(options.file, &schema, options.reading.parquet());
   Bytes body = TH_TRY(read_input(options.file, input));
   const Format format = input->parquet ? Format::json : load::guess_format(options.file, body);
   const auto query = [&]() -> Result<load::Query> {

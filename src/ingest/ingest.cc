@@ -46,6 +46,7 @@ struct Ingest::Job {
   std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
   bool note_seen = false;
   bool admitted = false;
+  bool met_claim = false;  // Another write changed its file's claim after the check.
   std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
@@ -185,21 +186,29 @@ void Ingest::parse(const JobPtr& job) {
 
 void Ingest::check_source(const JobPtr& job) {
   const WriteRequest& request = job->write.request();
-  sources_.find_shared(job->catalog->tables.at(request.table).id, job->catalog->partitions, job->write.lineage(),
-                       request.kind != WriteKind::insert, job->deadline, [this, job](Result<std::uint64_t> shared) {
-                         const Result<> allowed = job->write.note_shared(shared);
-                         if (!allowed) return refuse_unless_repeated(job, allowed.error());
-                         *shared == 0 ? claim(job) : parse(job);
-                       });
+  sources_.check({.table = job->catalog->tables.at(request.table).id,
+                  .partitions = job->catalog->partitions,
+                  .lineage = &job->write.lineage(),
+                  .deleting = request.kind != WriteKind::insert,
+                  .expects_claim = job->met_claim,
+                  .deadline = job->deadline},
+                 [this, job](Result<SourceFinding> finding) {
+                   const bool leaves_rows = finding && finding->last_shared_row > 0;
+                   const Result<> allowed = job->write.note_finding(std::move(finding));
+                   if (!allowed) return refuse_unless_repeated(job, allowed.error());
+                   leaves_rows ? parse(job) : claim(job);
+                 });
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
-  const bool may_have_passed = job->table().version > 1 || error.reason == "same_start";
+  const bool may_have_passed =
+      job->table().version > 1 || error.reason == "same_start" || error.code == Code::bad_request;
   if (!job->write.request().idempotency_key || job->note_seen || !may_have_passed || error.retryable())
     return finish_if_current(job, std::unexpected(std::move(error)));
   submit(job, job->write.claims(/*only_look=*/true), [this, job, error = std::move(error)](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
     if (!first && first.error().retryable()) return finish(job, std::unexpected(first.error()));
+    if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
     if (!first || !read_as_noted(job, *first)) finish_if_current(job, std::unexpected(error));
   });
 }
@@ -222,56 +231,54 @@ void Ingest::claim(const JobPtr& job) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
     if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
     if (!first) return finish_if_current(job, std::unexpected(first.error()));
-    if (!read_as_noted(job, *first)) commit(job);
+    if (!read_as_noted(job, *first)) job->write.may_have_moved() ? recall(job) : commit(job);
+  });
+}
+
+void Ingest::recall(const JobPtr& job) {
+  submit(job, job->write.recalls(), [this, job](const auto& outcomes) {
+    const Result<std::optional<WriteOutcome>> first = job->write.recalled(outcomes);
+    if (!first) return finish_if_current(job, std::unexpected(first.error()));
+    *first ? finish(job, **first) : commit(job);
   });
 }
 
 void Ingest::commit(const JobPtr& job) {
+  if (job->write.swaps_claim()) return commit_first(job);
   promise(*job, 0);
   if (job->proposals->empty()) return finish_if_current(job, job->write.total({}));
-  if (const std::optional<PartitionId> last = job->write.opening_partition()) return commit_in_turn(job, *last);
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
-// See Lineage::opening_partition().
-void Ingest::commit_in_turn(const JobPtr& job, PartitionId last) {
-  std::vector<Proposal> others = *std::move(job->proposals);
-  const auto at = std::ranges::find(others, group_of(last), &Proposal::group) - others.begin();
-  std::vector<Proposal> opening;
-  opening.push_back(std::move(others[static_cast<std::size_t>(at)]));
-  others.erase(others.begin() + at);
-  auto open = [this, job, at, opening = std::move(opening)](std::vector<Result<Bytes>> outcomes) mutable {
-    const auto failed = std::ranges::find_if(outcomes, [](const Result<Bytes>& one) { return !decode_outcome(one); });
-    if (failed != outcomes.end()) {
-      outcomes.insert(outcomes.begin() + at, Result<Bytes>(*failed));
-      return conclude(job, outcomes);
-    }
-    submit(job, std::move(opening), [this, job, at, outcomes = std::move(outcomes)](const auto& last) mutable {
-      outcomes.insert(outcomes.begin() + at, last.front());
-      const Result<WriteOutcome> there = decode_outcome(last.front());
-      const bool second =
-          there && job->write.came_second(there->duplicates + there->replaced + there->skipped + there->stale);
-      second ? check_rival(job, std::move(outcomes)) : conclude(job, outcomes);
-    });
-  };
-  if (others.empty()) return open({});
-  submit(job, std::move(others), std::move(open));
+// A file's first row and its claim are stored together, and before any other row. So of two files that start alike and
+// come at once, the second stores nothing, and a file that is cut short keeps its start.
+void Ingest::commit_first(const JobPtr& job) {
+  const auto added = std::make_shared<Result<>>();
+  work_on(
+      job, [job, added] { *added = job->write.add_swap(job->proposals->front()); },
+      [this, job, added] {
+        if (!*added) return finish(job, std::unexpected(added->error()));
+        std::vector<Proposal> first;
+        first.push_back(std::move(job->proposals->front()));
+        job->proposals->erase(job->proposals->begin());
+        submit(job, std::move(first), [this, job](const auto& outcomes) { commit_others(job, outcomes.front()); });
+      });
 }
 
-// Another body has stored the same first row meanwhile. If the two part, this one is refused. Its rows stay, as a copy
-// of it that came at the same time may have been acknowledged for them.
-void Ingest::check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes) {
-  const TableId table = job->catalog->tables.at(job->write.request().table).id;
-  sources_.find_forks(table, job->catalog->partitions, job->write.lineage().later_places(), job->deadline,
-                      [this, job, outcomes = std::move(outcomes)](Result<std::uint64_t> shared) {
-                        if (!shared) return finish(job, std::unexpected(shared.error()));
-                        if (*shared == 0) return conclude(job, outcomes);
-                        finish(job, fail(Code::conflict, "same_start",
-                                         "its first {} rows are also those of another file that was loaded at the same "
-                                         "moment. Its other rows are stored: delete it as it is, and then load it "
-                                         "again and set source=NAME, with a name of its own",
-                                         *shared));
-                      });
+void Ingest::commit_others(const JobPtr& job, Result<Bytes> first) {
+  promise(*job, 0);
+  const Result<WriteOutcome> there = decode_outcome(first);
+  if (!there && there.error().reason == kSourceChanged) {
+    if (const std::optional<Error>& refusal = job->write.refusal()) return finish(job, std::unexpected(*refusal));
+    job->met_claim = true;
+    job->write.forget_finding();
+    return parse(job);
+  }
+  if (!there || job->proposals->empty()) return conclude(job, std::vector(job->proposals->size() + 1, first));
+  submit(job, *std::move(job->proposals), [this, job, first = std::move(first)](std::vector<Result<Bytes>> outcomes) {
+    outcomes.insert(outcomes.begin(), first);
+    conclude(job, outcomes);
+  });
 }
 
 void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {

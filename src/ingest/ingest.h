@@ -38,14 +38,15 @@ class Ingest {
   Result<> admit(std::span<const Proposal> proposals) const;
   void check_source(const JobPtr& job);
   void claim(const JobPtr& job);
+  void recall(const JobPtr& job);
   void commit(const JobPtr& job);
-  void commit_in_turn(const JobPtr& job, PartitionId last);
-  void check_rival(const JobPtr& job, std::vector<Result<Bytes>> outcomes);
+  void commit_first(const JobPtr& job);
+  void commit_others(const JobPtr& job, Result<Bytes> first);
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
   void note_tables();
-  // For a body that the table does not take. It may be the repeat of a write that an earlier version took.
+  // For a body that the table does not take. It may be the repeat of a write that an earlier version or release took.
   void refuse_unless_repeated(const JobPtr& job, Error error);
   // Reads the body again as it was read at the key's first use. False if it was read so already.
   bool read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note);

@@ -8,12 +8,12 @@
 
 namespace th {
 
-// What the check of a body's source found; see Lineage.
+// What the check of a body's source found; see Ownership.
 struct SourceVerdict {
   std::uint64_t last_shared_row = 0;
-  std::optional<std::uint64_t> stored_in_opening;
+  std::optional<std::uint64_t> unused;  // The notes of release 0.3.0 have it.
 
-  bool operator==(const SourceVerdict&) const = default;
+  bool operator==(const SourceVerdict& other) const { return last_shared_row == other.last_shared_row; }
 };
 
 // The table as a keyed write was first read by it. It is kept with the key, and a repeat is read in the same way. Its

@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
+
 namespace th {
 namespace {
+
+// An answer is at most twice as large, and so no larger than a round of places.
+constexpr std::size_t kMostSoughtBytes = 2_MiB;
 
 template <class Key>
 void add_key(abi::Values& keys, Key key, bool first) {
@@ -20,36 +25,55 @@ void sort_keys(abi::Values& keys) {
   }
 }
 
+std::unexpected<Error> same_digest(std::uint64_t row) {
+  return fail(Code::conflict, "same_start",
+              "its row {} has the digest of another file's stored row, so this file is not stored. To load it, set "
+              "source=NAME, with a name of its own",
+              row);
+}
+
 }  // namespace
 
 void Lineage::add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered) {
   const std::optional<NumberingColumns> numbering = row.numbered_after ? numbering_columns(schema) : std::nullopt;
   if (!numbering || !row.numbered_after) return;
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
-  links_.push_back({row.numbered_after->rows + 1, digest, row.numbered_after->digest});
+  links_.push_back({row.numbered_after->rows + 1, digest, row.numbered_after->digest, row.through.check});
   hashes_.push_back(hashes_of(schema, row.values));
-  const PartitionId partition = seek(schema, row.values, digest, partitions);
-  if (links_.size() == 1) opening_ = partition;
-  if (partition == opening_) opening_digests_.push_back(digest);
+  const PartitionId partition = seek(schema, row, digest, partitions);
+  if (links_.size() == 1) {
+    first_partition_ = partition;
+    first_key_ = source_key(schema, row.values);
+  }
   if (altered) add_older(schema, *numbering, row, partitions);
 }
 
-PartitionId Lineage::seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest,
-                          std::uint32_t partitions) {
+PartitionId Lineage::seek(const Schema& schema, const ReadRow& row, std::uint64_t digest, std::uint32_t partitions) {
   const Column* column = schema.find(schema.partition_by);
-  const Value key = column->name == kDigestColumn ? Value(static_cast<std::int64_t>(digest))
-                                                  : row[static_cast<std::size_t>(column - schema.columns.data())];
+  const Value key = column->name == kDigestColumn
+                        ? Value(static_cast<std::int64_t>(digest))
+                        : row.values[static_cast<std::size_t>(column - schema.columns.data())];
   const auto* text = std::get_if<std::string_view>(&key);
   const PartitionId partition =
       text != nullptr ? partition_for(*text, partitions) : partition_for(std::get<std::int64_t>(key), partitions);
-  Sought& sought = sought_[partition];
+  std::size_t& place = filling_.try_emplace(partition, sought_.size()).first->second;
+  if (place == sought_.size() || sought_[place].size_bytes >= kMostSoughtBytes) {
+    place = sought_.size();
+    sought_.push_back({partition, row.through.rows});
+  }
+  Sought& sought = sought_[place];
+  sought.first_row = std::min(sought.first_row, row.through.rows);
+  sought.last_row = std::max(sought.last_row, row.through.rows);
   if (text != nullptr) {
     add_key(sought.keys, std::string(*text), sought.digests.empty());
   } else {
     add_key(sought.keys, std::get<std::int64_t>(key), sought.digests.empty());
   }
   sought.digests.push_back(digest);
-  sought_bytes_ += sizeof digest + (text != nullptr ? sizeof(std::string) + text->size() : sizeof(std::int64_t));
+  const std::size_t size_bytes =
+      sizeof digest + (text != nullptr ? sizeof(std::string) + text->size() : sizeof(std::int64_t));
+  sought.size_bytes += size_bytes;
+  sought_bytes_ += size_bytes;
   return partition;
 }
 
@@ -69,7 +93,7 @@ void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const 
     const std::string& last = schema.columns[at - 1].name;
     older_.push_back({link, run.digest, fmt::format("without the columns after {}, as from before it had them", last),
                       "numbered_through=" + last});
-    seek(schema, row.values, run.digest, partitions);
+    seek(schema, row, run.digest, partitions);
     columns_with_values_ = at + 1;
   }
 }
@@ -84,12 +108,12 @@ bool Lineage::add_other_reading(const Schema& schema, const ReadRow& row, std::u
   older_.push_back({*link, digest,
                     "as they read under other options. To store them anew, first delete them with those options",
                     fmt::to_string(fmt::join(options, " and "))});
-  seek(schema, row.values, digest, partitions);
+  seek(schema, row, digest, partitions);
   return true;
 }
 
 void Lineage::finish() {
-  for (auto& [partition, sought] : sought_) {
+  for (Sought& sought : sought_) {
     sort_keys<std::int64_t>(sought.keys);
     sort_keys<std::string>(sought.keys);
     std::ranges::sort(sought.digests);
@@ -107,18 +131,14 @@ Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
   stored_ = std::move(rows);
   std::ranges::sort(stored_, {}, &StoredRow::digest);
   for (std::size_t at = 0; at < links_.size(); ++at) {
-    // A row that was updated differs in both hashes.
     const StoredRow* stored = find_stored(links_[at].digest);
-    if (stored == nullptr || stored->hashes.in_digest != hashes_[at].in_digest ||
-        stored->hashes.check == hashes_[at].check)
-      continue;
-    return fail(Code::conflict, "same_start",
-                "its row {} has the digest of another file's stored row, so this file is not stored. To load it, set "
-                "source=NAME, with a name of its own",
-                links_[at].row);
+    all_stored_ = all_stored_ && stored != nullptr;
+    if (stored == nullptr) continue;
+    last_stored_ = links_[at].mark();
+    // A row that was updated differs in both hashes.
+    if (stored->hashes.in_digest == hashes_[at].in_digest && stored->hashes.check != hashes_[at].check)
+      return same_digest(links_[at].row);
   }
-  stored_in_opening_ = static_cast<std::uint64_t>(
-      std::ranges::count_if(opening_digests_, [this](std::uint64_t digest) { return is_stored(digest); }));
   for (const Older& older : older_) {
     if (!is_stored(older.digest) || is_stored(older.link.digest)) continue;
     return fail(Code::conflict, "same_start",
@@ -129,12 +149,24 @@ Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
   return {};
 }
 
-std::optional<std::uint64_t> Lineage::stored_in_opening() const {
-  if (empty() || first_row() != 1 || is_stored(links_.front().digest)) return std::nullopt;
-  return stored_in_opening_;
+FileMark Lineage::end_of_file() const {
+  return marks_.empty() || marks_.front().rows <= last_row() ? links_.back().mark() : marks_.front();
 }
 
-std::vector<Link> Lineage::later_places() const { return {links_.begin() + 1, links_.end()}; }
+Result<bool> Lineage::starts_with(const FileMark& start) const {
+  if (start.rows > end_of_file().rows) return false;
+  const auto link = std::ranges::lower_bound(links_, start.rows, {}, &Link::row);
+  const auto mark = std::ranges::find(marks_, start.rows, &FileMark::rows);
+  if (link == links_.end() && mark == marks_.end())
+    return fail(Code::conflict, kMarkNeeded, "file_marks lacks row {}", start.rows);
+  const FileMark own = link != links_.end() ? link->mark() : *mark;
+  if (own.digest == start.digest && own.check != start.check) return same_digest(start.rows);
+  return own == start;
+}
+
+std::vector<Link> Lineage::places_after(std::uint64_t row) const {
+  return {std::ranges::upper_bound(links_, row, {}, &Link::row), links_.end()};
+}
 
 std::vector<Link> Lineage::places_to_check(bool deleting) const {
   std::vector<Link> places;

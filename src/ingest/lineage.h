@@ -11,6 +11,9 @@ struct Link {
   std::uint64_t row = 0;
   std::uint64_t digest = 0;
   std::uint64_t digest_before = 0;
+  std::uint64_t check = 0;
+
+  FileMark mark() const { return {row, digest, check}; }
 };
 
 struct StoredRow {
@@ -26,11 +29,18 @@ struct StoredRow {
 // grown.
 class Lineage {
  public:
-  // The rows of one partition that are looked for.
+  // Rows that are looked for in one partition, and few enough for one message and its answer.
   struct Sought {
+    PartitionId partition;
+    std::uint64_t first_row = 0;
+    std::uint64_t last_row = 0;
+    std::size_t size_bytes = 0;
     abi::Values keys;  // Sorted and distinct, after finish().
     std::vector<std::uint64_t> digests;
   };
+
+  Lineage() = default;
+  explicit Lineage(const ReadOptions& options) : marks_(options.file_marks), only_stored_(options.only_stored) {}
 
   // With `altered`, it also looks for the rows under the digests that they had before the table gained columns.
   void add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
@@ -44,20 +54,25 @@ class Lineage {
   std::size_t size_bytes() const;
   std::uint64_t first_row() const { return links_.front().row; }
   std::uint64_t last_row() const { return links_.back().row; }
-  std::map<PartitionId, Sought> take_sought() { return std::exchange(sought_, {}); }
+  std::vector<Sought> take_sought() { return std::exchange(sought_, {}); }
 
   // Takes the rows that were found. Refuses rows that are stored under other digests, or whose digests other rows have.
   Result<> note_stored(std::vector<StoredRow> rows);
   // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
   std::vector<Link> places_to_check(bool deleting) const;
+  std::vector<Link> places_after(std::uint64_t row) const;
+  bool all_stored() const { return all_stored_; }
+  FileMark last_stored() const { return last_stored_; }  // Of no rows if none is.
 
-  // Two files that come at once both find nothing stored. So each commits the partition of its first row last: the one
-  // that then finds more of its rows there than it expected comes second, and can see all of the other.
-  PartitionId opening_partition() const { return opening_; }
-  // How many it expects there. Nothing if the first row was stored already, or is not in this body.
-  std::optional<std::uint64_t> stored_in_opening() const;
-  // Those of all rows but the first.
-  std::vector<Link> later_places() const;
+  bool only_stored() const { return only_stored_; }
+  // Whether it has the first row of its file, and so has to do with the claim on that row.
+  bool opens_file() const { return !empty() && first_row() == 1 && !only_stored_; }
+  PartitionId first_partition() const { return first_partition_; }
+  SourceKey first_key() const { return first_key_; }
+  FileMark first_mark() const { return links_.front().mark(); }
+  FileMark end_of_file() const;
+  // Whether its file does. Refuses rows that differ under the same digest, and asks for a mark that it lacks.
+  Result<bool> starts_with(const FileMark& start) const;
 
  private:
   struct Older {
@@ -67,18 +82,22 @@ class Lineage {
     std::string options;  // Those that read them so.
   };
 
-  PartitionId seek(const Schema& schema, std::span<const Value> row, std::uint64_t digest, std::uint32_t partitions);
+  PartitionId seek(const Schema& schema, const ReadRow& row, std::uint64_t digest, std::uint32_t partitions);
   void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, std::uint32_t partitions);
   const StoredRow* find_stored(std::uint64_t digest) const;
   bool is_stored(std::uint64_t digest) const { return find_stored(digest) != nullptr; }
 
   std::vector<Link> links_;
   std::vector<RowHashes> hashes_;  // Beside the links.
-  std::map<PartitionId, Sought> sought_;
+  std::vector<Sought> sought_;
+  std::map<PartitionId, std::size_t> filling_;  // Places in sought_.
   std::size_t sought_bytes_ = 0;
-  PartitionId opening_;
-  std::vector<std::uint64_t> opening_digests_;
-  std::uint64_t stored_in_opening_ = 0;
+  std::vector<FileMark> marks_;
+  bool only_stored_ = false;
+  bool all_stored_ = true;
+  FileMark last_stored_;
+  PartitionId first_partition_;
+  SourceKey first_key_;
   std::vector<Older> older_;
   std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
   std::vector<StoredRow> stored_;        // Sorted by digest.

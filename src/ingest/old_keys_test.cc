@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -34,17 +33,22 @@ TEST(OldKeys, ADeletionThatFoundNothingGetsItsFirstAnswer) {
   EXPECT_TRUE(write.total({encode(Result<WriteOutcome>())}));
 }
 
-// Expected to fail: see journal/bugs/old-keys-have-no-note.md.
-TEST(OldKeys, ARepeatAfterANewColumnGoesToThePartitionThatRemembersIt) {
-  const TableInfo before = numbered_table();
-  TableInfo after = before;
-  after.version = 2;
-  after.schema.columns.push_back({ColumnId(4), "z"});
-  after.schema.columns.back().nullable = true;
-  const auto target = [](const TableInfo& table) {
-    return repeat_of(WriteKind::insert).split(table, 1200)->at(0).group;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target(before) == target(after)), "target");
+TEST(OldKeys, ARepeatAfterANewColumnAsksEveryPartitionAndStoresNoRest) {
+  TableInfo table = numbered_table();
+  table.version = 2;
+  table.schema.columns.push_back({ColumnId(4), "z"});
+  table.schema.columns.back().nullable = true;
+  Write write = repeat_of(WriteKind::insert);
+  ASSERT_TRUE(write.split(table, 1200));
+  ASSERT_TRUE(write.may_have_moved());
+  EXPECT_EQ(write.recalls().size(), 1200);
+
+  const Bytes nothing = encode(Result<Bytes>());
+  const auto stored = [](WriteOutcome outcome) { return encode(Result<WriteOutcome>(std::move(outcome))); };
+  EXPECT_EQ(write.recalled({nothing, nothing}).value(), std::nullopt);
+  EXPECT_EQ(write.recalled({nothing, stored({.inserted = 1})}).value(), WriteOutcome{.inserted = 1});
+  EXPECT_EQ(write.recalled({nothing, stored({.conflicts = 1})}).error().reason, "stored_in_part");
+  EXPECT_TRUE(write.recalled({nothing, fail(Code::unavailable, "no_leader", "down")}).error().retryable());
 }
 
 }  // namespace

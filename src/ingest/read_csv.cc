@@ -57,6 +57,15 @@ class CsvRows {
     return row_;
   }
 
+  // Whether a blank record has spaces that would be stored as text.
+  bool holds_spaces(const CsvRecords& records) {
+    const auto is_text = [](const Value& value) {
+      return std::holds_alternative<std::string_view>(value) && value != Value(std::string_view());
+    };
+    if (std::ranges::all_of(records.fields(), [](const CsvField& field) { return field.text.empty(); })) return false;
+    return read(records) && std::ranges::any_of(row_, is_text);
+  }
+
   // Files with semicolons mostly come from where the decimal mark is a comma.
   Spelling spelling() const {
     Spelling spelling = spelling_;
@@ -66,9 +75,11 @@ class CsvRows {
   }
 
  private:
+  bool trims() const { return options_.spaces == Spaces::keep ? header_.padded : options_.spaces == Spaces::trim; }
+
   Result<Value> read_field(const Column& column, const CsvField& field, const CsvRecords& records) {
     const bool is_text = column.type == ColumnType::string;
-    const bool exact = is_text && (field.quoted || !(options_.trim_spaces || header_.padded));
+    const bool exact = is_text && (field.quoted || !trims());
     const std::string_view text = exact ? field.text : trimmed(field.text);
     if (field.quoted && text.empty() && column.nullable && options_.null_text == R"("")") return Value();
     if (field.quoted && text.empty() && column.nullable && is_text && !options_.null_text && quotes_all(records)) {
@@ -153,12 +164,19 @@ Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std:
     if (column) given[*column] = 1;
   }
   for (std::size_t start = 0; TH_TRY(records.next()); start = records.offset()) {
-    if (records.blank()) continue;
+    if (records.blank()) {
+      if (options.space_rows == SpaceRows::skip || !rows.holds_spaces(records)) continue;
+      if (options.space_rows == SpaceRows::reject) {
+        return at_place(records.line(), "",
+                        ambiguous("it has only spaces, and could be a row or a blank line; set space_rows=keep, or "
+                                  "space_rows=skip, as earlier releases read it"));
+      }
+    }
     if (records.spans_lines()) TH_TRY(shapes.check_lines(text.substr(start, records.offset() - start), records.line()));
-    if (shapes.is_header(records))
+    if (!options.keep_headers && shapes.is_header(records))
       return at_place(records.line(), "",
                       bad_value("this is another header; load each part by itself, or if it is the only column's "
-                                "value, put it in quotes"));
+                                "value, put it in quotes or set headers=keep"));
     Result<std::span<const Value>> row = rows.read(records);
     // Writers that quote every field spell a blank line as "","". It is a row only in a table that can hold it.
     if (!row && records.empty() && records.fields().size() > 1) continue;

@@ -15,7 +15,7 @@
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 16> kNames{{
+constexpr std::array<ReadOptionName, 18> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
     {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
@@ -25,11 +25,13 @@ constexpr std::array<ReadOptionName, 16> kNames{{
     {"epoch", "s|ms|us|ns", "What numbers in timestamp columns count since 1970"},
     {"nanoseconds", "reject|truncate", "For times finer than a microsecond"},
     {"null", "TEXT", "Unquoted text that stands for no value, such as NA"},
-    {"spaces", "keep|trim", "Around unquoted text"},
+    {"spaces", "keep|trim|untrimmed", "Around unquoted text; keep goes by the header"},
+    {"space_rows", "reject|skip|keep", "For a line with nothing but spaces in its fields"},
     {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
     {"backslashes", "text|escape", "Whether \\n and \\\\ between tabs are escapes, as in a database's text format"},
     {"near_1970", "reject|keep", "For counts within three years of 1970, which mostly have another unit"},
     {"totals", "reject|keep", "For a row that looks like the total of those above it"},
+    {"headers", "reject|keep", "For a row that repeats the header"},
     {"source", "NAME", "In a table without a key, sets these rows apart from a file that starts alike"},
     {"numbered_through", "COLUMN", "In a table without a key, its last column when these rows were first loaded"},
 }};
@@ -59,12 +61,25 @@ std::string without_percent_escapes(std::string_view text) {
   return plain;
 }
 
+bool parse_marks(const std::string& text, std::vector<FileMark>& marks) {
+  for (const std::string& one : std::vector<std::string>(absl::StrSplit(text, ','))) {
+    const std::vector<std::string> parts = absl::StrSplit(one, ':');
+    FileMark& mark = marks.emplace_back();
+    if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &mark.rows) || !absl::SimpleAtoi(parts[1], &mark.digest) ||
+        !absl::SimpleAtoi(parts[2], &mark.check))
+      return false;
+  }
+  return true;
+}
+
 // What `load` tells a node of the file that a piece is from.
 bool set_of_piece(ReadOptions& options, const std::string& name, const std::string& value) {
   if (name == "skipped_lines") return options.piece = absl::SimpleAtoi(value, &options.skipped_lines);
   if (name == "skipped_rows") return absl::SimpleAtoi(value, &options.skipped_rows);
   if (name == "skipped_digest") return absl::SimpleAtoi(value, &options.skipped_digest);
   if (name == "check_source") return absl::SimpleAtob(value, &options.check_source);
+  if (name == "only_stored") return absl::SimpleAtob(value, &options.only_stored);
+  if (name == "file_marks") return parse_marks(value, options.file_marks);
   if (name == "sum_of_times") return absl::SimpleAtoi(value, &options.sum_of_times.emplace());
   if (name == "folders") options.folders = folder_values(value);
   return name == "folders" && !options.folders.empty() && options.folders.size() <= kMaxColumns;
@@ -103,12 +118,21 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
     return choose<bool, bool>(name == "totals" ? options.keep_totals : options.keep_near_1970, value,
                               {{"reject", false}, {"keep", true}});
   }
+  if (name == "headers") return choose<bool, bool>(options.keep_headers, value, {{"reject", false}, {"keep", true}});
   if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
   if (name == "nanoseconds")
     return choose<bool, bool>(options.truncate_nanoseconds, value, {{"reject", false}, {"truncate", true}});
-  if (name == "spaces") return choose<bool, bool>(options.trim_spaces, value, {{"keep", false}, {"trim", true}});
+  if (name == "spaces") {
+    return choose<Spaces, Spaces>(options.spaces, value,
+                                  {{"keep", Spaces::keep}, {"trim", Spaces::trim}, {"untrimmed", Spaces::untrimmed}});
+  }
+  if (name == "space_rows") {
+    return choose<SpaceRows, SpaceRows>(
+        options.space_rows, value,
+        {{"reject", SpaceRows::reject}, {"skip", SpaceRows::skip}, {"keep", SpaceRows::keep}});
+  }
   if (name == "unknown_columns")
     return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
   if (name == "null") options.null_text = value;
@@ -144,6 +168,16 @@ FolderValues folder_values(std::string_view path) {
         value == "__HIVE_DEFAULT_PARTITION__" ? std::nullopt : std::optional(value);
   }
   return values;
+}
+
+std::string spell_mark(const FileMark& mark) { return fmt::format("{}:{}:{}", mark.rows, mark.digest, mark.check); }
+
+void read_as_before(ReadOptions& options) {
+  if (!options.null_text) options.null_text = "";
+  if (options.quotes == Quotes::unknown) options.quotes = Quotes::enclose;
+  options.backslashes = Backslashes::text;
+  options.space_rows = SpaceRows::skip;
+  options.keep_near_1970 = options.keep_totals = options.keep_headers = true;
 }
 
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {

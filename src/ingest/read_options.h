@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "partition/source_claim.h"
 #include "rows/schema.h"
 
 namespace th {
@@ -18,6 +19,11 @@ enum class DateOrder : std::uint8_t { unknown, day_first, month_first, year_firs
 enum class Quotes : std::uint8_t { unknown, enclose, text };
 // What a backslash between tabs is. If unknown it is text, unless the file also has \N for no value.
 enum class Backslashes : std::uint8_t { unknown, text, escape };
+
+// What becomes of a line of CSV that has nothing but spaces, if the table could hold it as a row.
+enum class SpaceRows : std::uint8_t { reject, skip, keep };
+// Unquoted text keeps its spaces, unless the header has one after each delimiter. The others take no account of it.
+enum class Spaces : std::uint8_t { keep, trim, untrimmed };
 
 // Values for the columns that a file lacks, by name, as folders such as country=DE/ give them. Nothing is null.
 using FolderValues = std::map<std::string, std::optional<std::string>>;
@@ -35,13 +41,15 @@ struct ReadOptions {
   std::optional<int> century_start;  // The first of the hundred years that two digits can name.
   Quotes quotes = Quotes::unknown;
   std::optional<std::string> null_text;
-  bool trim_spaces = false;
+  Spaces spaces = Spaces::keep;
+  SpaceRows space_rows = SpaceRows::reject;
   bool ignore_unknown_columns = false;
   bool partial_rows = false;               // Those of an update, which may leave out any column but the primary key.
   const Result<>* sink_verdict = nullptr;  // If the sink makes this an error, the reading ends with it.
   Backslashes backslashes = Backslashes::unknown;
   bool keep_near_1970 = false;
   bool keep_totals = false;
+  bool keep_headers = false;
   FolderValues folders;
 
   // For a table that numbers its rows.
@@ -54,9 +62,22 @@ struct ReadOptions {
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::uint64_t skipped_rows = 0;   // The RowRun of those lines, for a table that numbers its rows.
   std::uint64_t skipped_digest = 0;
+  std::uint64_t skipped_check = 0;            // Only the sender needs it.
   bool check_source = false;                  // The rows before it may have been stored already, or there are none.
+  bool only_stored = false;                   // It is refused if it would add a row.
+  std::vector<FileMark> file_marks;           // Of rows in later pieces. The first is the file's end.
   std::optional<std::uint64_t> sum_of_times;  // As the sender read them, by its own rules for the zone.
 };
+
+// The reasons of two refusals that ask the sender of a file's first piece for more. The first one's detail ends with
+// the number of a row, whose mark it needs. The second asks for `only_stored`.
+inline constexpr const char* kMarkNeeded = "mark_needed";
+inline constexpr const char* kOtherFile = "other_file";
+// One element of the option file_marks, which has commas between them.
+std::string spell_mark(const FileMark& mark);
+
+// Turns off the doubts that releases before 0.3.0 did not have.
+void read_as_before(ReadOptions& options);
 
 // Whether every row must have the column.
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options);

@@ -30,6 +30,7 @@ ReadRow number_row(const Schema& schema, const ReadOptions& options, NumberingCo
   if (digest == Value())
     digest = static_cast<std::int64_t>(options.write_hash ? keyed_digest(*options.write_hash, run.rows) : run.digest);
   row.values = values;
+  row.through = run;
   return row;
 }
 
@@ -96,8 +97,9 @@ RowRun start_of_source(const ReadOptions& options) {
 
 Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
                    RowSink& sink) {
-  const RowRun before =
-      options.skipped_rows > 0 ? RowRun{options.skipped_rows, options.skipped_digest} : start_of_source(options);
+  const RowRun before = options.skipped_rows > 0
+                            ? RowRun{options.skipped_rows, options.skipped_digest, options.skipped_check}
+                            : start_of_source(options);
   const Survey survey = TH_TRY(read_body(schema, format, options, body, before, sink));
   if (options.sum_of_times && options.sum_of_times != survey.sum_of_times) {
     return fail(Code::bad_request, "zone_rules",

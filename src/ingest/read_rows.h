@@ -16,6 +16,7 @@ struct ReadRow {
   std::span<const std::uint8_t> given;  // 1 for a column that the row has, be it with a null. The others are null.
   std::uint64_t line = 0;
   std::optional<RowRun> numbered_after;  // The rows before it, if the reader has numbered it by their content.
+  RowRun through;                        // Those and itself, in a table that numbers its rows.
 };
 
 // The row and its strings last until it returns.

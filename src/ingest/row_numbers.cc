@@ -34,6 +34,13 @@ std::uint64_t hash_on(std::uint64_t hash, const Column& column, const Value& val
   return counts(value) ? hash_value(value, hash + column.id.value) : hash;
 }
 
+// The seeds of the check are far apart.
+RowHashes hash_on(RowHashes hashes, const Column& column, const Value& value) {
+  if (!counts(value)) return hashes;
+  return {hash_on(hashes.in_digest, column, value),
+          hash_value(value, hash_value(std::int64_t{column.id.value}, hashes.check))};
+}
+
 }  // namespace
 
 bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored) {
@@ -53,10 +60,7 @@ RowHashes hashes_of(const Schema& schema, std::span<const Value> row) {
   RowHashes hashes{.in_digest = 1};
   for (std::size_t at = 0; at < row.size(); ++at) {
     if (numbering && (at == numbering->row || at == numbering->digest)) continue;
-    const Column& column = schema.columns[at];
-    hashes.in_digest = hash_on(hashes.in_digest, column, row[at]);
-    // Its seeds are far apart.
-    if (counts(row[at])) hashes.check = hash_value(row[at], hash_value(std::int64_t{column.id.value}, hashes.check));
+    hashes = hash_on(hashes, schema.columns[at], row[at]);
   }
   return hashes;
 }
@@ -72,17 +76,20 @@ std::uint64_t keyed_digest(std::uint64_t write_hash, std::uint64_t row) {
 }
 
 void RowRun::append(const Schema& schema, std::span<const Value> row) {
-  std::uint64_t hash = 1;
-  for (std::size_t at = 0; at < row.size(); ++at) hash = hash_on(hash, schema.columns[at], row[at]);
-  append(RowRun{1, hash});
+  RowHashes hashes{.in_digest = 1};
+  for (std::size_t at = 0; at < row.size(); ++at) hashes = hash_on(hashes, schema.columns[at], row[at]);
+  append(RowRun{1, hashes.in_digest, hashes.check});
 }
 
 void RowRun::append(const RowRun& next) {
   std::uint64_t power = kMultiplier;
   for (std::uint64_t bits = next.rows; bits != 0; bits >>= 1U, power *= power) {
-    if ((bits & 1U) != 0) digest *= power;
+    if ((bits & 1U) == 0) continue;
+    digest *= power;
+    check *= power;
   }
   digest += next.digest;
+  check += next.check;
   rows += next.rows;
 }
 

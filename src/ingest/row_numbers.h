@@ -3,12 +3,13 @@
 #include <optional>
 #include <span>
 
+#include "partition/source_claim.h"
 #include "rows/schema.h"
 
 // A table for files without a unique key has two more int64 columns in its primary key, which the reader fills: the
 // row's number in its file, and a digest of the values of all rows up to it. So a file that is loaded again, or has
 // grown at its end, repeats its keys, and another file has other keys from its first different row on. What keeps two
-// files from sharing the rows before that is in lineage.h.
+// files from sharing the rows before that is in ownership.h.
 namespace th {
 
 inline constexpr std::string_view kRowColumn = "_row";
@@ -18,7 +19,9 @@ inline constexpr std::string_view kDigestColumn = "_digest";
 struct RowRun {
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;
+  std::uint64_t check = 0;  // The same polynomial in RowHashes::check.
 
+  FileMark mark() const { return {rows, digest, check}; }
   // Leading columns of a row give the digest that it had before the table gained the others.
   void append(const Schema& schema, std::span<const Value> row);
   // The same as appending each row of `next`, so pieces of a file can be read in any order.
@@ -26,7 +29,7 @@ struct RowRun {
 };
 
 // What a row adds to a digest, and a second hash of the same values. The first can be equal for rows that differ by
-// short texts in neighbouring columns. The second is never stored.
+// short texts in neighbouring columns. The second is stored only in a SourceClaim.
 struct RowHashes {
   std::uint64_t in_digest = 0;
   std::uint64_t check = 0;

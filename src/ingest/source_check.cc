@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/codec.h"
+#include "cluster/proposer.h"
 #include "ingest/stored_rows.h"
+#include "partition/commands.h"
 
 namespace th {
 namespace {
@@ -115,33 +118,72 @@ struct SourceCheck::Round {
 };
 
 SourceCheck::SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
-    : env_(env), reads_(env, bus, replicas, cluster, env.limits.write_deadline, find) {}
+    : env_(env), cluster_(cluster), reads_(env, bus, replicas, cluster, env.limits.write_deadline, find) {}
 
-void SourceCheck::find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting,
-                              Instant deadline, Done<std::uint64_t> done) {
-  auto next_lookup = [base = spanning(table, lineage.first_row(), lineage.last_row()),
-                      sought = lineage.take_sought()]() mutable -> std::optional<FindNumbered> {
-    if (sought.empty()) return std::nullopt;
-    auto first = sought.extract(sought.begin());
-    FindNumbered request = base;
-    request.where = first.key();
-    request.sought = std::move(first.mapped());
+void SourceCheck::check(Question question, Done<SourceFinding> done) {
+  Lineage& lineage = *question.lineage;
+  auto next_lookup = [table = question.table, left = lineage.take_sought()]() mutable -> std::optional<FindNumbered> {
+    if (left.empty()) return std::nullopt;
+    FindNumbered request = spanning(table, left.back().first_row, left.back().last_row);
+    request.where = left.back().partition;
+    request.sought = std::move(left.back());
+    left.pop_back();
     return request;
   };
-  auto scan = [this, table, partitions, deadline, done = std::move(done)](Result<std::vector<Link>> places) mutable {
-    if (!places) return done(std::unexpected(std::move(places).error()));
-    find_forks(table, partitions, *std::move(places), deadline, std::move(done));
+  // A claim is made with a file's first row, so a body that is all new seldom meets one. If it does, its swap fails.
+  auto go_on = [this, question, done = std::move(done)](Result<bool> any_stored) mutable {
+    if (!any_stored) return done(std::unexpected(std::move(any_stored).error()));
+    if (!question.lineage->opens_file() || !(*any_stored || question.expects_claim))
+      return judge(question, std::nullopt, std::move(done));
+    ask_claim(question, std::nullopt, [this, question, done = std::move(done)](Result<Claim> claim) mutable {
+      claim ? judge(question, *claim, std::move(done)) : done(std::unexpected(claim.error()));
+    });
   };
-  ask_all(std::move(next_lookup), deadline,
-          [this, &lineage, deleting, scan = std::move(scan)](Result<Numbered> found) mutable {
+  ask_all(std::move(next_lookup), question.deadline,
+          [this, &lineage, go_on = std::move(go_on)](Result<Numbered> found) mutable {
             offload(
                 env_, Pool::storage,
-                [&lineage, deleting, found = std::move(found)]() mutable -> Result<std::vector<Link>> {
+                [&lineage, found = std::move(found)]() mutable -> Result<bool> {
                   TH_TRY(lineage.note_stored(TH_TRY(std::move(found)).rows));
-                  return lineage.places_to_check(deleting);
+                  return lineage.last_stored().rows > 0;
                 },
-                std::move(scan));
+                std::move(go_on));
           });
+}
+
+void SourceCheck::judge(Question question, Claim claim, Done<SourceFinding> done) {
+  const Result<Ownership> ownership = Ownership::of(*question.lineage, claim, question.deleting);
+  if (!ownership) return done(std::unexpected(ownership.error()));
+  auto then = [this, question, ownership = *ownership, done = std::move(done)](Result<std::uint64_t> shared) mutable {
+    shared ? conclude(question, ownership, *shared, std::move(done)) : done(std::unexpected(shared.error()));
+  };
+  offload(
+      env_, Pool::storage, [ownership = *ownership] { return ownership.places_to_check(); },
+      [this, question, then = std::move(then)](std::vector<Link> places) mutable {
+        find_forks(question.table, question.partitions, std::move(places), question.deadline, std::move(then));
+      });
+}
+
+void SourceCheck::conclude(Question question, const Ownership& ownership, std::uint64_t shared,
+                           Done<SourceFinding> done) {
+  Result<SourceFinding> finding = ownership.judge(shared);
+  const Claim release = finding ? ownership.claim_to_release(*finding) : std::nullopt;
+  if (!release) return done(std::move(finding));
+  ask_claim(question, release, [finding, done = std::move(done)](Result<Claim> released) mutable {
+    done(released ? finding : std::unexpected(released.error()));
+  });
+}
+
+void SourceCheck::ask_claim(const Question& question, Claim release, Done<Claim> done) {
+  const Lineage& lineage = *question.lineage;
+  const PartitionCommand command = AskSource{question.table, lineage.first_key(), release};
+  const auto claim_in = [](const Result<Bytes>& outcome) -> Result<Claim> {
+    return TH_TRY(decode<Result<Claim>>(TH_TRY(outcome)));
+  };
+  cluster_.proposer().submit({{group_of(lineage.first_partition()), encode(command)}}, question.deadline,
+                             [claim_in, done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
+                               done(claim_in(outcomes.front()));
+                             });
 }
 
 void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ingest/leader_reads.h"
-#include "ingest/lineage.h"
+#include "ingest/ownership.h"
 
 namespace th {
 
@@ -38,21 +38,34 @@ struct FindNumbered {
   PartitionId partition() const { return where; }
 };
 
-// Finds out whether rows that were numbered by their content start like those of another stored file; see Lineage.
+// Finds out whether rows that were numbered by their content start like those of another file; see Ownership.
 // Only a body that is stored in part, or is to be deleted, costs a scan of the table. Loop thread only.
 class SourceCheck {
  public:
   SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
 
-  // Gives the number of the last row that is also another file's, or zero. The lineage lasts until then.
-  void find_shared(TableId table, std::uint32_t partitions, Lineage& lineage, bool deleting, Instant deadline,
-                   Done<std::uint64_t> done);
-  // The same, for forks at these places alone.
-  void find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,
-                  Done<std::uint64_t> done);
+  struct Question {
+    TableId table;
+    std::uint32_t partitions = 0;
+    Lineage* lineage = nullptr;  // It lasts until the answer.
+    bool deleting = false;
+    bool expects_claim = false;  // Even if no row of the body is stored.
+    Instant deadline;
+  };
+  void check(Question question, Done<SourceFinding> done);
 
  private:
   struct Round;
+  using Claim = std::optional<SourceClaim>;
+
+  // The steps after the body's own rows have been looked up.
+  void judge(Question question, Claim claim, Done<SourceFinding> done);
+  void conclude(Question question, const Ownership& ownership, std::uint64_t shared, Done<SourceFinding> done);
+
+  void ask_claim(const Question& question, Claim release, Done<Claim> done);
+  // Gives the number of the row before the last fork at these places, or zero.
+  void find_forks(TableId table, std::uint32_t partitions, std::vector<Link> places, Instant deadline,
+                  Done<std::uint64_t> done);
   // Asks several partitions at a time, and joins their answers. `next` gives nothing after the last request. A
   // partition that lists its numbers is then asked about the `places` with those.
   void ask_all(Fn<std::optional<FindNumbered>()> next, Instant deadline, Done<Numbered> done,
@@ -61,6 +74,7 @@ class SourceCheck {
   void ask_next(const std::shared_ptr<Round>& round);
 
   Env& env_;
+  Cluster& cluster_;
   LeaderReads<FindNumbered> reads_;
 };
 

@@ -8,6 +8,8 @@
 #include "base/hash.h"
 #include "ingest/bad_input.h"
 #include "ingest/cells.h"
+#include "ingest/csv_header.h"
+#include "ingest/encoding.h"
 #include "replica/shipper.h"
 #include "rows/row_batch.h"
 
@@ -79,6 +81,17 @@ std::string name_lacking(const Schema& schema, const ReadRow& row) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+void add(WriteOutcome& total, const WriteOutcome& more) {
+  total.inserted += more.inserted;
+  total.duplicates += more.duplicates;
+  total.replaced += more.replaced;
+  total.updated += more.updated;
+  total.stale += more.stale;
+  total.skipped += more.skipped;
+  total.deleted += more.deleted;
+  total.conflicts += more.conflicts;
+}
+
 }  // namespace
 
 Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone) {
@@ -130,6 +143,7 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
   partitions_ = partitions;
   targets_.clear();
   derive_id();
+  if (old_fingerprint_) read_as_before(options_);
   if (!request_.options.contains("numbered_through")) {
     const bool kept = numbered_columns_ > 0 && numbering_columns(table.schema);
     options_.numbered_through = kept ? table.schema.columns.at(numbered_columns_ - 1).name : "";
@@ -176,32 +190,38 @@ Result<> Write::read_keys(RowSink sink) const {
 }
 
 bool Write::needs_check() const {
-  return !lineage_.empty() && !found_ && !(request_.kind == WriteKind::insert && noted_);
+  return !lineage_.empty() && !found_ && !(request_.kind == WriteKind::insert && noted_ && !lineage_.opens_file());
 }
 
-Result<> Write::note_shared(Result<std::uint64_t> last_row) {
-  const bool inserts = request_.kind == WriteKind::insert;
-  if (last_row && (*last_row == 0 || !inserts)) {
-    found_ = {*last_row, inserts ? lineage_.stored_in_opening() : std::nullopt};
+Result<> Write::note_finding(Result<SourceFinding> finding) {
+  if (finding) {
+    found_ = {finding->last_shared_row};
+    swap_ = finding->swap;
     return {};
   }
-  if (!inserts) found_ = {.last_shared_row = lineage_.last_row()};  // In case it goes on as a repeat.
-  if (!last_row) return std::unexpected(std::move(last_row).error());
-  return fail(Code::conflict, "same_start",
-              "its first {} rows are those that a stored file starts with, and then it differs. If it is another file, "
-              "set source=NAME, with a name of its own; if it corrects that one, first delete that one's rows",
-              *last_row);
+  if (request_.kind != WriteKind::insert) {
+    found_ = {.last_shared_row = lineage_.last_row()};  // In case it goes on as a repeat.
+  } else if (noted_ && !finding.error().retryable()) {
+    // It is a repeat if the partition of its first row remembers it. A swap that wants nothing fails otherwise.
+    found_ = noted_;
+    swap_.emplace();
+    refusal_ = std::move(finding).error();
+    return {};
+  }
+  return std::unexpected(std::move(finding).error());
+}
+
+Result<> Write::add_swap(Proposal& first) const {
+  PartitionCommand command = TH_TRY(decode<PartitionCommand>(first.command));
+  std::get<WriteRows>(command).source = swap_;
+  first.command = encode(command);
+  return {};
 }
 
 bool Write::follow(const KeyNote& note) {
   noted_ = note.source;
-  if (note.version != table_->version) found_.reset();
+  if (note.version != table_->version) forget_finding();
   return noted_ != found_;
-}
-
-std::optional<PartitionId> Write::opening_partition() const {
-  if (lineage_.empty() || !verdict().stored_in_opening) return std::nullopt;
-  return lineage_.opening_partition();
 }
 
 std::optional<std::size_t> Write::needed_version() const {
@@ -226,7 +246,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   std::vector<std::uint8_t> given_columns;
   std::vector<Value> key_values;
-  lineage_ = {};
+  lineage_ = Lineage(options_);
   shared_rows_ = 0;
   options_.sink_verdict = &fits;  // Reading on could take until the deadline, and so hide the refusal.
   const Result<> was_read = read([&](ReadRow row) {
@@ -306,14 +326,26 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   return proposals;
 }
 
-// The same file has other digests if it was loaded without these options, as earlier releases did unasked.
+// The same file has other digests if it was loaded as earlier releases read it unasked: without these options, and
+// untrimmed under a header with spaces before its quotes.
 void Write::seek_plain_reading() {
   ReadOptions plain = options_;
   std::vector<std::string_view> advice;
   if (!std::exchange(plain.folders, {}).empty()) advice.emplace_back("folders=ignore");
   if (std::exchange(plain.backslashes, Backslashes::text) == Backslashes::escape)
     advice.emplace_back("backslashes=text");
-  if (advice.empty()) return;
+  if (!advice.empty()) seek_reading(plain, advice);
+  if (format_ != Format::csv || plain.spaces != Spaces::keep) return;
+  const Result<std::string_view> text = text_of(request_.body);
+  if (!text) return;
+  const Result<CsvHeader> header = find_header(as_in_files(table_->schema), plain, *text);
+  if (!header || !header->padded) return;
+  plain.spaces = Spaces::untrimmed;
+  advice.emplace_back("spaces=untrimmed");
+  seek_reading(plain, advice);
+}
+
+void Write::seek_reading(ReadOptions plain, std::span<const std::string_view> advice) {
   Result<> go_on;
   plain.sink_verdict = &go_on;
   RowSink compare = [&](const ReadRow& row) {
@@ -357,6 +389,34 @@ Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& 
   return std::nullopt;
 }
 
+bool Write::may_have_moved() const {
+  const Schema& schema = table_->schema;
+  return old_fingerprint_ && request_.kind == WriteKind::insert && by_content_ &&
+         schema.find(schema.partition_by)->name == kDigestColumn;
+}
+
+std::vector<Proposal> Write::recalls() const {
+  std::vector<Proposal> recalls;
+  for (PartitionId partition; partition.value < partitions_; ++partition.value)
+    recalls.push_back({group_of(partition), encode(PartitionCommand(ClaimKey{id_, table_->id}))});
+  return recalls;
+}
+
+Result<std::optional<WriteOutcome>> Write::recalled(const std::vector<Result<Bytes>>& outcomes) const {
+  const Bytes unknown = encode(Result<Bytes>());
+  WriteOutcome total;
+  for (const Result<Bytes>& outcome : outcomes) {
+    if (!outcome || *outcome != unknown) add(total, TH_TRY(decode_outcome(outcome)));
+  }
+  if (total == WriteOutcome()) return std::nullopt;
+  if (total.inserted + total.duplicates + total.replaced + total.skipped + total.stale == rows_) return total;
+  if (table_->version == 1 || !table_->schema.columns.back().nullable) return std::nullopt;
+  return fail(
+      Code::key_reused, "stored_in_part",
+      "an earlier release stored a part of this body under this key, and the table has changed. Send it under a "
+      "new key with an empty source=, and with numbered_through=COLUMN, the table's last column of that time");
+}
+
 Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   WriteOutcome total;
   std::optional<Error> first_error;
@@ -370,14 +430,7 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
       failed.push_back(targets_[at]);
       continue;
     }
-    total.inserted += outcome->inserted;
-    total.duplicates += outcome->duplicates;
-    total.replaced += outcome->replaced;
-    total.updated += outcome->updated;
-    total.stale += outcome->stale;
-    total.skipped += outcome->skipped;
-    total.deleted += outcome->deleted;
-    total.conflicts += outcome->conflicts;
+    add(total, *outcome);
     if (outcome->conflicts > 0) conflicts_[targets_[at]] = std::move(outcome->conflicting_rows);
   }
   if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema)) {

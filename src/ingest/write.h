@@ -7,7 +7,7 @@
 #include "catalog/catalog.h"
 #include "cluster/proposer.h"
 #include "ingest/key_claim.h"
-#include "ingest/lineage.h"
+#include "ingest/ownership.h"
 #include "ingest/read_rows.h"
 #include "partition/commands.h"
 
@@ -48,22 +48,30 @@ class Write {
   Lineage& lineage() { return lineage_; }
   // Whether those have yet to be checked against other files'.
   bool needs_check() const;
-  // Takes the check's result: the rows up to this number are also another file's. A deletion leaves them out from the
-  // next split() on, and an insert is refused.
-  Result<> note_shared(Result<std::uint64_t> last_row);
+  // Takes the check's result. A deletion leaves another file's rows out from the next split() on.
+  Result<> note_finding(Result<SourceFinding> finding);
   // Goes by what the key's first use found. True if that differs, so that the body must be split again.
   bool follow(const KeyNote& note);
   // Later splits number the rows as the last one did, although the table has gained columns.
   void keep_numbering() { numbered_columns_ = known_columns(); }
+  void forget_finding() {
+    found_.reset();
+    swap_.reset();
+    refusal_.reset();
+  }
   void forget_checks() {
-    found_ = noted_ = std::nullopt;
+    forget_finding();
+    noted_.reset();
     numbered_columns_ = 0;
   }
   // Names the version of the catalog in which the table was found open. See RaiseTableFloor.
   void go_by(std::uint64_t catalog_version) { catalog_version_ = catalog_version; }
-  // The partition that must commit after all others, if any. See Lineage::opening_partition().
-  std::optional<PartitionId> opening_partition() const;
-  bool came_second(std::uint64_t rows_found_there) const { return rows_found_there > verdict().stored_in_opening; }
+  // Whether the first of split()'s commands changes its file's claim, and so must commit before the others are sent.
+  bool swaps_claim() const { return swap_.has_value(); }
+  // Adds that change to the command. If the claim has changed since the check, its outcome is kSourceChanged.
+  Result<> add_swap(Proposal& first) const;
+  // The check's refusal of a write that goes on in case it is a repeat. It holds if the swap fails.
+  const std::optional<Error>& refusal() const { return refusal_; }
   // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
   // key is refused whole, whichever partitions it touches. After split(), even if that failed. With `only_look` they
   // leave the key unused.
@@ -72,6 +80,13 @@ class Write {
   Result<std::optional<KeyNote>> claimed(const std::vector<Result<Bytes>>& outcomes) const;
   // Keys that earlier releases stored have a weaker fingerprint, which the next split() then uses. True only once.
   bool try_old_fingerprint() { return !std::exchange(old_fingerprint_, true); }
+
+  // Such a key has no note, so a new column or a new reading may now send its rows to other partitions.
+  bool may_have_moved() const;
+  // Then these ask every partition what it stored under the key, and change nothing.
+  std::vector<Proposal> recalls() const;
+  // The first answer, or nothing if rows are left to store. It refuses those if the table may have gained a column.
+  Result<std::optional<WriteOutcome>> recalled(const std::vector<Result<Bytes>>& outcomes) const;
 
   // Adds up the outcomes of split()'s commands. For a deletion of numbered rows, `skipped` counts those that were left
   // to another file, and `stale` those that were not found.
@@ -91,6 +106,7 @@ class Write {
   Result<> read_keys(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
   void seek_plain_reading();
+  void seek_reading(ReadOptions plain, std::span<const std::string_view> advice);
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.
@@ -113,6 +129,8 @@ class Write {
   Lineage lineage_;
   std::optional<SourceVerdict> found_;  // By this try,
   std::optional<SourceVerdict> noted_;  // and by the first under its key.
+  std::optional<SourceSwap> swap_;
+  std::optional<Error> refusal_;
   std::uint64_t shared_rows_ = 0;
   bool by_content_ = false;  // Some row got its numbers from the rows up to it.
   std::uint64_t rows_ = 0;   // In split()'s commands.

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "partition/source_claim.h"
 #include "replica/restore_step.h"
 #include "rows/row_batch.h"
 #include "rows/schema.h"
@@ -34,6 +35,7 @@ struct WriteRows {
   // and such a write is refused. Zero in the entries of earlier releases.
   std::uint32_t known_columns = 0;
   std::uint64_t catalog_version = 0;  // In which that node saw the table open. See RaiseTableFloor.
+  std::optional<SourceSwap> source;   // Of the claim on the first of these rows. If it fails, none is stored.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -62,6 +64,13 @@ struct ClaimKey {
   WriteId write;
   TableId table;  // It must exist.
   Bytes note;     // An empty one is not kept, and so only asks for an earlier one.
+};
+
+// Its outcome is an encoded Result<std::optional<SourceClaim>>: the claim on a file's first row, as it was before.
+struct AskSource {
+  TableId table;
+  SourceKey key;
+  std::optional<SourceClaim> release;  // If this is the claim, it is erased.
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
@@ -108,6 +117,6 @@ struct HoldState {
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
 // or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
-                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState>;
+                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource>;
 
 }  // namespace th

@@ -59,12 +59,18 @@ Result<> check_floor(const Contents::UserTable& table, const Write& write) {
 // It adds nothing that a drop could erase.
 Result<> check_floor(const Contents::UserTable& /*table*/, const DeleteRows& /*erase*/) { return {}; }
 
-Result<Outcome> change(rows::Table& table, const WriteRows& write) {
+Result<Outcome> change(const Contents& contents, Contents::UserTable& user, const WriteRows& write) {
+  rows::Table& table = user.rows;
   const auto current =
       write.on_conflict == OnConflict::replace ? check_version_by(table, write.version_by) : Result<>();
   if (!current) return Outcome(std::unexpected(current.error()));
   const auto batch = open_complete(table, write.rows, [](const Column& column) { return !column.nullable; });
   if (!batch) return Outcome(std::unexpected(batch.error()));
+  if (write.source && batch->rows() > 0) {
+    std::vector<Value> scratch;
+    if (!TH_TRY(contents.sources_of(user).swap(table.shape(), batch->row(0, scratch), *write.source)))
+      return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
+  }
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
 }
 
@@ -73,7 +79,8 @@ Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes)
                        [&](const Column& column) { return contains(table.shape().schema.primary_key, column.id); });
 }
 
-Result<Outcome> change(rows::Table& table, const UpdateRows& update) {
+Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, const UpdateRows& update) {
+  rows::Table& table = user.rows;
   const auto current = check_version_by(table, update.version_by);
   if (!current) return Outcome(std::unexpected(current.error()));
   const auto batch = open_keyed(table, update.rows);
@@ -83,12 +90,14 @@ Result<Outcome> change(rows::Table& table, const UpdateRows& update) {
   return table.update(*batch, update.given, update.most_bytes);
 }
 
-Result<Outcome> change(rows::Table& table, const DeleteRows& erase) {
+Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, const DeleteRows& erase) {
+  rows::Table& table = user.rows;
   const Schema& schema = table.shape().schema;
   const auto keys = check_values(*schema.find(schema.partition_by), erase.partition_keys);
   if (!keys) return Outcome(std::unexpected(keys.error()));
   const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
+  if (user.sources) TH_TRY(user.sources->erase(table.shape(), erase.partition_keys, *batch));
   return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
 }
 
@@ -104,7 +113,7 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
     return encode(Outcome(std::unexpected(open.error())));
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
-  const Outcome outcome = TH_TRY(change(table->second.rows, write));
+  const Outcome outcome = TH_TRY(change(contents, table->second, write));
   Bytes encoded = encode(outcome);
   if (outcome || outcome.error().code == Code::too_large)
     contents.writes.remember(write.write, encoded, contents.restored.place_of(index));
@@ -119,9 +128,22 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
   return encoded;
 }
 
+Result<Bytes> ask_source(Contents& contents, const AskSource& ask) {
+  using Claim = std::optional<SourceClaim>;
+  const auto table = contents.tables.find(ask.table);
+  if (table == contents.tables.end()) return encode(unknown_table(ask.table));
+  SourceClaims* const sources = table->second.sources.get();
+  const Claim claim = sources != nullptr ? TH_TRY(sources->find(ask.key)) : Claim();
+  if (claim && claim == ask.release) TH_TRY(sources->erase(ask.key));
+  return encode(Result<Claim>(claim));
+}
+
 void drop_table(Contents& contents, TableId table) {
   contents.dropped.insert(table);
-  if (auto entry = contents.tables.extract(table)) entry.mapped().rows.retire();
+  const auto entry = contents.tables.extract(table);
+  if (!entry) return;
+  entry.mapped().rows.retire();
+  if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
 
 Outcome raise_floor(Contents& contents, const RaiseTableFloor& raise) {
@@ -135,10 +157,16 @@ Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
   const auto table = contents.tables.find(expire.table);
   if (table == contents.tables.end()) return unknown_table(expire.table);
   if (expire.version != 0 && expire.version != table->second.version) return Outcome(WriteOutcome{});
+  if (const auto& sources = table->second.sources) std::ignore = TH_TRY(sources->table().expire(expire.before));
   return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
 }
 
 }  // namespace
+
+SourceClaims& Contents::sources_of(UserTable& table) const {
+  if (!table.sources) table.sources = std::make_unique<SourceClaims>(rows::Table(home, SourceClaims::shape(*shapes)));
+  return *table.sources;
+}
 
 Outcome Contents::put_table(const PutTable& put) {
   if (!put.table || dropped.contains(put.table)) return unknown_table(put.table);
@@ -163,6 +191,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
+                        [&](const AskSource& ask) -> Applied { return ask_source(*this, ask); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },

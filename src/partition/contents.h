@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
 #include "partition/holds.h"
+#include "partition/source_claims.h"
 #include "partition/write_memory.h"
 
 namespace th {
@@ -22,17 +24,28 @@ struct Contents {
   struct UserTable {
     std::uint64_t version = 0;
     rows::Table rows;
-    std::uint64_t floor = 0;  // See RaiseTableFloor.
+    std::uint64_t floor = 0;                // See RaiseTableFloor.
+    std::unique_ptr<SourceClaims> sources;  // Null until the first, as most tables get none.
   };
 
   // Returns the encoded outcome. An error is a local fault.
   Result<Bytes> apply(const PartitionCommand& command, LogIndex index);
   Result<WriteOutcome> put_table(const PutTable& put);
 
-  // Those of users, then those of the write memory.
+  SourceClaims& sources_of(UserTable& table) const;
+
+  // Those of users, and of the claims on their rows.
+  template <class Visit>
+  void for_each_erasable_table(Visit visit) {
+    for (auto& [id, table] : tables) {
+      visit(table.rows);
+      if (table.sources) visit(table.sources->table());
+    }
+  }
+  // Those, and then those of the write memory.
   template <class Visit>
   void for_each_table(Visit visit) {
-    for (auto& [id, table] : tables) visit(table.rows);
+    for_each_erasable_table(std::ref(visit));
     visit(writes.keyed());
     visit(writes.unkeyed());
   }

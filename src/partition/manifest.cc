@@ -23,7 +23,10 @@ std::vector<CheckpointFile> files_of(const Manifest& manifest) {
   const auto add = [&](const std::vector<BlockRecord>& blocks) {
     std::ranges::transform(blocks, std::back_inserter(files), file_of);
   };
-  for (const TableRecord& table : manifest.tables) add(table.blocks);
+  for (const TableRecord& table : manifest.tables) {
+    add(table.blocks);
+    add(table.sources);
+  }
   add(manifest.keyed_writes);
   add(manifest.unkeyed_writes);
   return files;
@@ -83,8 +86,9 @@ class Saver {
 
   Result<Manifest> save_state(const FrozenContents& frozen) {
     Manifest manifest{.dropped = frozen.dropped, .write_clock_us = frozen.write_clock_us, .restored = frozen.restored};
-    for (const auto& [id, version, layout, floor] : frozen.tables) {
+    for (const auto& [id, version, layout, floor, sources] : frozen.tables) {
       manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout)), floor});
+      if (sources) manifest.tables.back().sources = TH_TRY(save_blocks(*sources));
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
     if (frozen.unkeyed_writes) manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
@@ -192,8 +196,10 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
       restored(contents.restored),
       holds(contents.holds) {
   contents.for_each_table([](rows::Table& table) { table.seal(); });
-  for (const auto& [id, table] : contents.tables)
-    tables.push_back({id, table.version, table.rows.version().layout, table.floor});
+  for (const auto& [id, table] : contents.tables) {
+    tables.push_back({id, table.version, table.rows.version().layout, table.floor,
+                      table.sources ? table.sources->table().version().layout : nullptr});
+  }
   keyed_writes = contents.writes.keyed().version().layout;
   unkeyed_writes = contents.writes.unkeyed().version().layout;
 }
@@ -219,7 +225,12 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
     if (!record.id || !validate(record.schema)) return damaged(home->folder, "a table's schema");
     rows::Table table =
         TH_TRY(load_table(home, shapes->get(record.id, record.schema), std::move(record.blocks), present));
-    contents.tables.emplace(record.id, Contents::UserTable{record.version, std::move(table), record.floor});
+    Contents::UserTable user{record.version, std::move(table), record.floor};
+    if (!record.sources.empty()) {
+      user.sources = std::make_unique<SourceClaims>(
+          TH_TRY(load_table(home, SourceClaims::shape(*shapes), std::move(record.sources), present)));
+    }
+    contents.tables.emplace(record.id, std::move(user));
   }
   return contents;
 }

@@ -21,6 +21,7 @@ struct TableRecord {
   Schema schema;
   std::vector<BlockRecord> blocks;
   std::uint64_t floor = 0;
+  std::vector<BlockRecord> sources;  // See SourceClaims.
 };
 
 struct Manifest {
@@ -40,6 +41,7 @@ struct FrozenContents {
     std::uint64_t version = 0;
     std::shared_ptr<const rows::Layout> layout;
     std::uint64_t floor = 0;
+    std::shared_ptr<const rows::Layout> sources;  // May be null.
   };
 
   // Seals the memory tables.

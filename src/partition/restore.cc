@@ -11,6 +11,7 @@ struct BlockPiece {
   Bytes bytes;
   std::optional<BlockRecord> completes;
   std::optional<std::int64_t> last_place;  // Of the remembered keys to keep.
+  bool sources = false;                    // It is of the table's SourceClaims.
 };
 
 struct Step {
@@ -29,7 +30,8 @@ class Cutter {
   Cutter(FileSystem& disk, const std::string& folder, Step first, StepSink& sink)
       : disk_(disk), folder_(folder), step_(std::move(first)), sink_(sink) {}
 
-  Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {}) {
+  Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {},
+               bool sources = false) {
     // Checked whole before any of it is sent, since a group cannot give back the start of a block.
     const std::string path = folder_ + "/" + record.file_name;
     const Bytes block = TH_TRY(read_file(disk_, path));
@@ -44,6 +46,7 @@ class Cutter {
     }
     step_.pieces.back().completes = record;
     step_.pieces.back().last_place = last_place;
+    step_.pieces.back().sources = sources;
     return {};
   }
 
@@ -71,7 +74,9 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     rows::BlockImage image{std::move(piece.completes->summary), std::exchange(partial, {})};
     const auto found = contents.tables.find(piece.table);
     if (piece.table && found == contents.tables.end()) return refusal();
-    rows::Table& table = piece.table ? found->second.rows : contents.writes.keyed();
+    rows::Table& table = !piece.table    ? contents.writes.keyed()
+                         : piece.sources ? contents.sources_of(found->second).table()
+                                         : found->second.rows;
     auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
     if (!dead || !is_described(image.bytes, image.summary)) return refusal();
     if (piece.last_place && !piece.table) {
@@ -98,6 +103,7 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
   for (const TableRecord& table : manifest.tables) {
     if (std::ranges::find(tables, table.id, &PutTable::table) == tables.end()) continue;
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
+    for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, /*sources=*/true));
   }
   // The unkeyed writes guarded only the resends of the old cluster.
   const auto last_place = began.transform([&](LogIndex index) { return manifest.restored.place_of(index); });

@@ -13,23 +13,24 @@ using Blocks = std::vector<std::weak_ptr<const rows::Block>>;
 // Sealing leaves out the dead rows of a memory table.
 Blocks blocks_with_dead_rows(Contents& contents) {
   Blocks blocks;
-  for (auto& [id, table] : contents.tables) {
-    if (table.rows.version().memory_dead) table.rows.seal();
-    for (const rows::Segment& segment : table.rows.version().layout->segments) {
+  contents.for_each_erasable_table([&blocks](rows::Table& table) {
+    if (table.version().memory_dead) table.seal();
+    for (const rows::Segment& segment : table.version().layout->segments) {
       if (segment.dead) blocks.emplace_back(segment.block);
     }
-  }
+  });
   return blocks;
 }
 
 // Nothing if the block has been merged or dropped meanwhile.
-std::optional<rows::MergePlan> plan_rewrite(const Contents& contents, const std::shared_ptr<const rows::Block>& block) {
-  for (const auto& [id, table] : contents.tables) {
-    const rows::Layout& layout = *table.rows.version().layout;
+std::optional<rows::MergePlan> plan_rewrite(Contents& contents, const std::shared_ptr<const rows::Block>& block) {
+  std::optional<rows::MergePlan> plan;
+  contents.for_each_erasable_table([&](const rows::Table& table) {
+    const rows::Layout& layout = *table.version().layout;
     const auto segment = std::ranges::find(layout.segments, block, &rows::Segment::block);
-    if (segment != layout.segments.end()) return rows::MergePlan{layout.shape, {*segment}};
-  }
-  return std::nullopt;
+    if (segment != layout.segments.end()) plan = rows::MergePlan{layout.shape, {*segment}};
+  });
+  return plan;
 }
 
 }  // namespace

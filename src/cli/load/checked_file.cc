@@ -37,9 +37,10 @@ Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& read
 }
 
 Result<> CheckedFile::survey() {
-  Input input = TH_TRY(snapshot_.open(schema_, reading_->file.nan_is_null()));
+  Input input = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
   parquet_ = input.parquet;
   packed_ = input.packed;
+  declared_ = input.declared;
   query_ = TH_TRY(reading_->file.query_for(path(), input));
   options_ = TH_TRY(parse_read_options(query_, find_system_zone));
   options_.partial_rows = reading_->partial_rows;
@@ -76,7 +77,7 @@ Result<> CheckedFile::survey() {
 }
 
 void CheckedFile::add(const Survey& survey, std::uint64_t checksum) {
-  Query& query = pieces_.emplace_back(Checked{checksum}).query;
+  Query& query = pieces_.emplace_back(Checked{checksum, {}, whole_.run}).query;
   if (numbering_columns(*schema_) && whole_.run.rows > 0)
     query = {{"skipped_rows", std::to_string(whole_.run.rows)}, {"skipped_digest", std::to_string(whole_.run.digest)}};
   // A column that the table gains during the load must not count in the later pieces' digests.
@@ -90,7 +91,7 @@ void CheckedFile::add(const Survey& survey, std::uint64_t checksum) {
 
 Result<> CheckedFile::send(Send send) const {
   const auto send_all = [&]() -> Result<> {
-    Input input = TH_TRY(snapshot_.open(schema_, reading_->file.nan_is_null()));
+    Input input = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
     std::size_t sent = 0;
     TH_TRY(cut(input, TH_TRY(read_start(input, reading_->piece_bytes)), [&](Piece piece) -> Result<> {
       if (sent == pieces_.size() || checksum(piece.body) != pieces_[sent].checksum) return changed();
@@ -103,6 +104,36 @@ Result<> CheckedFile::send(Send send) const {
   };
   const Result<> sent = send_all();
   return sent ? sent : explain(path(), parquet_, sent.error());
+}
+
+Result<FileMark> CheckedFile::mark_at(std::uint64_t rows) const {
+  std::optional<FileMark> mark;
+  auto piece = pieces_.begin();
+  const Result<> read = send([&](const Bytes& body, const Query& query) -> Result<> {
+    const RowRun before = (piece++)->before;
+    if (piece != pieces_.end() && piece->before.rows < rows) return {};
+    ReadOptions options = TH_TRY(parse_read_options(query, find_system_zone));
+    options.skipped_check = before.check;
+    RowSink find = [&](const ReadRow& row) {
+      if (row.through.rows == rows) mark = row.through.mark();
+    };
+    TH_TRY(read_rows(*schema_, format_, options, body, find));
+    return changed();  // The rest is not needed.
+  });
+  if (mark) return *mark;
+  return read ? changed() : std::unexpected(read.error());
+}
+
+Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
+  std::vector<Parting> partings;
+  if (!parquet_ || !may_read_otherwise(*schema_, declared_, options_)) return partings;
+  for (const OldReading& reading : old_readings(reading_->file.parquet())) {
+    const Input present = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
+    const Input old = TH_TRY(snapshot_.open(schema_, reading.options));
+    if (std::optional<Parting> parting = TH_TRY(find_parting(*schema_, query_, *old.source, *present.source)))
+      partings.emplace_back(*std::move(parting)).flags = reading.flags;
+  }
+  return partings;
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/load/file_options.h"
+#include "cli/load/old_parquet.h"
 #include "cli/load/snapshot.h"
 #include "ingest/cutter.h"
 #include "ingest/read_rows.h"
@@ -30,6 +31,12 @@ class CheckedFile {
   using Send = Fn<Result<>(Bytes body, Query query)>;
   Result<> send(Send send) const;
 
+  // Of the file's first rows, in a table that numbers them. For less than all, it reads the file again.
+  Result<FileMark> mark_at(std::uint64_t rows) const;
+  FileMark end() const { return whole_.run.mark(); }
+  // One for each way in which earlier releases read other values from the file, and so gave its rows other digests.
+  Result<std::vector<Parting>> part_from_old_parquet() const;
+
   const std::string& path() const { return snapshot_.path(); }
   bool parquet() const { return parquet_; }
   Format format() const { return format_; }
@@ -40,6 +47,7 @@ class CheckedFile {
   struct Checked {
     std::uint64_t checksum = 0;
     Query query;
+    RowRun before;
   };
 
   CheckedFile(const Schema& schema, const Reading& reading, Snapshot snapshot)
@@ -55,6 +63,7 @@ class CheckedFile {
   bool parquet_ = false;
   bool packed_ = false;
   Format format_ = Format::csv;
+  DeclaredTypes declared_;
   Query query_;
   ReadOptions options_;
   Survey whole_;

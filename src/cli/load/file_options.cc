@@ -13,6 +13,9 @@ void FileOptions::add_flags(CLI::App& command) {
       ->group("Reading");
   command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
       ->group("Reading");
+  command
+      .add_flag("--old-parquet", old_parquet, "Read floats as text, and Spark's times, as releases before 0.3.0 did")
+      ->group("Reading");
 }
 
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input) const {

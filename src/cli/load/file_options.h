@@ -15,10 +15,12 @@ struct FileOptions {
   Query read;
   std::string folders;  // Empty, "columns" or "ignore".
   bool live_files = false;
+  bool old_parquet = false;
 
   void add_flags(CLI::App& command);
-  bool any() const { return !read.empty() || !folders.empty() || live_files; }
+  bool any() const { return !read.empty() || !folders.empty() || live_files || old_parquet; }
   bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
+  ParquetOptions parquet() const { return {nan_is_null(), old_parquet, read.contains("null")}; }
 
   // The options for one file. It refuses a Parquet file of a table that also keeps its deleted rows in such files.
   Result<Query> query_for(const std::string& path, const Input& input) const;

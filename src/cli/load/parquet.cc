@@ -91,7 +91,7 @@ std::string target_of(const Column& column) {
 
 }  // namespace
 
-Result<Input> convert_parquet(int descriptor, const Schema* table, bool nan_is_null) {
+Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOptions parquet) {
   const Bytes description = TH_TRY(TH_TRY(Converter::start(descriptor, {}, 0))->read(kMaxRowBytes));
   const std::size_t line_end = description.find('\n');
   double rows = 0;
@@ -108,7 +108,8 @@ Result<Input> convert_parquet(int descriptor, const Schema* table, bool nan_is_n
     targets.push_back(at ? target_of(table->columns[*at]) : names ? "unread" : "unknown");
   }
   if (targets.empty()) return unreadable("it has no columns");
-  targets.emplace_back(nan_is_null ? "nan-is-null" : "nan-is-nan");
+  targets.emplace_back(parquet.old_values ? "old-values" : "new-values");
+  targets.emplace_back(parquet.nan_is_null ? "nan-is-null" : parquet.nan_is_text ? "nan-is-text" : "nan-is-nan");
   input.source = TH_TRY(Converter::start(descriptor, std::move(targets), rows));
   return input;
 }

@@ -50,7 +50,7 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   Snapshot taken;
   taken.path_ = path;
   Descriptor file = TH_TRY(open_path(path));
-  struct stat status{};
+  struct stat status {};
   if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
   if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
     taken.unfinished_ = has_writer(file);
@@ -65,10 +65,10 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   return taken;
 }
 
-Result<Input> Snapshot::open(const Schema* table, bool nan_is_null) const {
+Result<Input> Snapshot::open(const Schema* table, ParquetOptions parquet) const {
   Descriptor file = kept_ ? Descriptor(fcntl(kept_.get(), F_DUPFD_CLOEXEC, 0)) : TH_TRY(open_path(path_));
   if (!file) return system_failure("open", "it", errno);
-  return open_start(std::move(file), size_bytes_, path_, table, nan_is_null);
+  return open_start(std::move(file), size_bytes_, path_, table, parquet);
 }
 
 }  // namespace th::load

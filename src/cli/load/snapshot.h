@@ -10,7 +10,7 @@ class Snapshot {
  public:
   static Result<Snapshot> take(const std::string& path);
 
-  Result<Input> open(const Schema* table, bool nan_is_null) const;
+  Result<Input> open(const Schema* table, ParquetOptions parquet) const;
   const std::string& path() const { return path_; }
 
   // Whether its writer seems not to have finished: it has the file open, or has stopped at the end of a block.

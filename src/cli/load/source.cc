@@ -53,7 +53,8 @@ class FileSource final : public Source {
   bool only_start_ = false;
 };
 
-Result<Input> unwrap(std::unique_ptr<FileSource> file, const std::string& path, const Schema* table, bool nan_is_null) {
+Result<Input> unwrap(std::unique_ptr<FileSource> file, const std::string& path, const Schema* table,
+                     ParquetOptions parquet) {
   const std::string_view start = TH_TRY(file->peek(5));
   if (start.starts_with("\x1f\x8b")) return Input{gunzip(std::move(file)), true};
   // pzstd starts with a skippable frame.
@@ -63,7 +64,7 @@ Result<Input> unwrap(std::unique_ptr<FileSource> file, const std::string& path, 
     return fail(Code::bad_request, "encrypted", "this Parquet file is encrypted; write it again without encryption");
   if (start != "PAR1\x15") return Input{std::move(file)};
   if (!file->seekable()) return fail(Code::bad_request, "usage", "Parquet cannot be read from a pipe; name the file");
-  return convert_parquet(file->descriptor(), table, nan_is_null);
+  return convert_parquet(file->descriptor(), table, parquet);
 }
 
 }  // namespace
@@ -87,13 +88,13 @@ Result<Descriptor> open_path(const std::string& path) {
   return file;
 }
 
-Result<Input> open_input(const std::string& path, const Schema* table, bool nan_is_null) {
-  return unwrap(std::make_unique<FileSource>(TH_TRY(open_path(path))), path, table, nan_is_null);
+Result<Input> open_input(const std::string& path, const Schema* table, ParquetOptions parquet) {
+  return unwrap(std::make_unique<FileSource>(TH_TRY(open_path(path))), path, table, parquet);
 }
 
 Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
-                         bool nan_is_null) {
-  return unwrap(std::make_unique<FileSource>(std::move(file), size_bytes), path, table, nan_is_null);
+                         ParquetOptions parquet) {
+  return unwrap(std::make_unique<FileSource>(std::move(file), size_bytes), path, table, parquet);
 }
 
 Format guess_format(const std::string& path, std::string_view start) {

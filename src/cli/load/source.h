@@ -30,12 +30,19 @@ struct Input {
   DeclaredTypes declared;
 };
 
+struct ParquetOptions {
+  bool nan_is_null = false;
+  // As releases before 0.3.0 stored them: floats as text in their shortest spelling, and Spark's INT96 as local times.
+  bool old_values = false;
+  bool nan_is_text = false;  // In a string column, unless it is null.
+};
+
 // "-" is standard input. Gzip, zstd and Parquet are known by their first bytes. The table that the rows are for, if
 // there is one, decides which columns of a Parquet file are read, and how a float becomes a decimal.
-Result<Input> open_input(const std::string& path, const Schema* table, bool nan_is_null = false);
+Result<Input> open_input(const std::string& path, const Schema* table, ParquetOptions parquet = {});
 // The same for the first bytes of a regular file, wherever its descriptor stands. `path` is only its name.
 Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
-                         bool nan_is_null);
+                         ParquetOptions parquet);
 Result<Descriptor> open_path(const std::string& path);
 
 // By the file's name, or else by how its text starts.
@@ -44,6 +51,6 @@ Format guess_format(const std::string& path, std::string_view start);
 std::unique_ptr<Source> gunzip(std::unique_ptr<Source> packed);
 std::unique_ptr<Source> unzstd(std::unique_ptr<Source> packed);
 // Runs tallyhost-parquet on a descriptor that can seek.
-Result<Input> convert_parquet(int descriptor, const Schema* table, bool nan_is_null);
+Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOptions parquet);
 
 }  // namespace th::load

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "cli/settling.h"
 
 namespace th::load {
@@ -39,8 +40,15 @@ bool Uploader::add(Upload upload) {
 
 bool Uploader::settle() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return (!waiting_ && stored_ == taken_) || !failures_.empty(); });
+  changed_.wait(lock, [this] { return (!waiting_ && stored_ + forgiven_ == taken_) || !failures_.empty(); });
   return failures_.empty();
+}
+
+std::optional<Error> Uploader::forgive(std::initializer_list<std::string_view> reasons) {
+  const std::scoped_lock lock(mutex_);
+  if (failures_.size() != 1 || !contains(reasons, failures_.begin()->second.error.reason)) return std::nullopt;
+  ++forgiven_;
+  return failures_.extract(failures_.begin()).mapped().error;
 }
 
 std::optional<Failure> Uploader::finish() {
@@ -76,7 +84,7 @@ void Uploader::work(Client& client) {
     if (!counts) {
       failures_.emplace(number, Failure{upload.file, upload.parquet, counts.error()});
       changed_.notify_all();
-      return;
+      continue;
     }
     for (const auto& [name, count] : *counts) totals_.counts[name] += count;
     totals_.share += upload.share;

@@ -39,6 +39,8 @@ class Uploader {
   bool add(Upload upload);
   // Waits for all that were added, and lets more follow. False once a request has failed.
   bool settle();
+  // After settle() has given false: takes the failure back if it has one of these reasons, so that more can follow.
+  std::optional<Error> forgive(std::initializer_list<std::string_view> reasons);
   // Waits for all that were added. Of those that failed, gives the one that was added first.
   std::optional<Failure> finish();
   // Safe from any thread.
@@ -53,6 +55,7 @@ class Uploader {
   std::optional<Upload> waiting_;
   std::uint64_t taken_ = 0;
   std::uint64_t stored_ = 0;
+  std::uint64_t forgiven_ = 0;
   bool closed_ = false;
   Totals totals_;
   std::map<std::uint64_t, Failure> failures_;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cli/load/checked_file.h"
+#include "cli/load/uploader.h"
+
+namespace th::load {
+
+struct Destination {
+  std::string table;
+  std::string on_conflict;
+  bool numbered = false;  // The nodes number the rows by their content.
+};
+
+HttpRequest insert_request(const std::string& table, const Query& query, Format format, Bytes body);
+
+// Gives the pieces of one file to the uploader.
+//
+// Where rows are numbered, a file may start like another. So the first piece speaks for the whole file, and pieces go
+// one at a time for the nodes to check, until one has only new rows. See ingest/ownership.h.
+class FileSender {
+ public:
+  // `share` is each piece's, of the whole load.
+  FileSender(Destination destination, const CheckedFile& file, double share, Uploader& uploader)
+      : to_(std::move(destination)), file_(file), share_(share), uploader_(uploader), checking_(to_.numbered) {}
+
+  // If the uploader has failed, its error is the one to report.
+  Result<> send();
+
+ private:
+  Result<> send_first(const Bytes& body, Query query);
+  bool send_piece(Bytes body, Query query);
+  std::uint64_t old_rows() const;
+
+  Destination to_;
+  const CheckedFile& file_;
+  double share_;
+  Uploader& uploader_;
+  bool checking_;
+  bool only_stored_ = false;
+};
+
+}  // namespace th::load

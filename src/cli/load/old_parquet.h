@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cli/client.h"
+#include "cli/load/file_options.h"
+
+// Earlier releases read some Parquet values otherwise; see ParquetOptions. In a table that numbers its rows, such a
+// file now gets other digests, so none of its stored rows would be found from the first such value on.
+namespace th::load {
+
+// The first row to which the two readings give different digests.
+struct Parting {
+  Query query;  // It makes a node read either line at its place in the file.
+  std::string old_line;
+  std::string new_line;
+  std::string flags;  // Those that give the old reading.
+};
+
+struct OldReading {
+  ParquetOptions options;
+  std::string flags;
+};
+// Those in which an earlier release may have stored a file that is now read with these options.
+std::vector<OldReading> old_readings(ParquetOptions now);
+
+bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options);
+// Both sources have one line for each row. Gives nothing if they agree, or if the old one cannot be read that far.
+Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, Source& old, Source& present);
+// Refuses the file if the table has that row only as it was read then.
+Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting);
+
+}  // namespace th::load

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "rows/schema.h"
+
+namespace th {
+
+// The first rows of a file, in a table that numbers its rows. `check` is a second hash of what `digest` hashes.
+struct FileMark {
+  std::uint64_t rows = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t check = 0;
+
+  bool operator==(const FileMark&) const = default;
+};
+
+// Says which one file the rows from `base` to `end` belong to, whether or not they are stored. It is kept beside the
+// file's first row, and goes when that row is deleted or expires. ingest/ownership.h has the rules.
+struct SourceClaim {
+  FileMark base;  // The first row, or the last of those that were stored without a claim.
+  FileMark end;
+
+  bool operator==(const SourceClaim&) const = default;
+};
+
+struct SourceSwap {
+  std::optional<SourceClaim> expected;
+  std::optional<SourceClaim> wanted;  // Nothing fails whatever is there.
+};
+
+// The reason of the outcome of a write whose swap has failed. It stores nothing.
+inline constexpr const char* kSourceChanged = "source_changed";
+
+// Stands for a row's primary key. It is stored, so its arithmetic is fixed for ever.
+struct SourceKey {
+  std::int64_t partition_token = 0;
+  std::int64_t hash = 0;
+};
+SourceKey source_key(const Schema& schema, std::span<const Value> row);
+
+}  // namespace th

@@ -1,0 +1,90 @@
+#include "partition/source_claims.h"
+
+#include <limits>
+
+namespace th {
+namespace {
+
+// The table's columns. The last six are a SourceClaim.
+constexpr std::array kNames{"token",      "hash",     "place",      "base_rows", "base_digest",
+                            "base_check", "end_rows", "end_digest", "end_check"};
+constexpr std::uint32_t kFirstOfClaim = 3;
+using ClaimWords = std::array<std::int64_t, kNames.size() - kFirstOfClaim>;
+
+std::vector<Value> row_of(SourceKey key, std::int64_t order = 0, const SourceClaim& claim = {}) {
+  std::vector<Value> row{key.partition_token, key.hash, order};
+  for (const std::int64_t word : std::bit_cast<ClaimWords>(claim)) row.emplace_back(word);
+  return row;
+}
+
+}  // namespace
+
+SourceKey source_key(const Schema& schema, std::span<const Value> row) {
+  const auto token = [&](ColumnId column) {
+    return rows::token_of(row[static_cast<std::size_t>(schema.find(column) - schema.columns.data())]);
+  };
+  std::uint64_t hash = 0;
+  for (const ColumnId column : schema.primary_key) hash = rows::mix_key(hash, token(column));
+  return {token(schema.partition_by), static_cast<std::int64_t>(hash)};
+}
+
+std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
+  Schema schema{.partition_by = ColumnId(1), .order_by = ColumnId(3), .primary_key = {ColumnId(1), ColumnId(2)}};
+  ColumnId id;
+  for (const char* name : kNames) schema.columns.push_back({ColumnId(++id.value), name});
+  // No table of a user gets this id.
+  return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max()), schema);
+}
+
+Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
+  const auto stored =
+      TH_TRY(rows::find_rows(table_.version(), table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
+  if (!stored) return std::nullopt;
+  rows::RowReader reader(table_.version());
+  ClaimWords words{};
+  for (std::uint32_t at = 0; at < words.size(); ++at)
+    words[at] = std::get<std::int64_t>(TH_TRY(reader.cell(*stored, kFirstOfClaim + at)));
+  return std::bit_cast<SourceClaim>(words);
+}
+
+Result<bool> SourceClaims::swap(const rows::Shape& owner, std::span<const Value> row, const SourceSwap& swap) {
+  const SourceKey key = source_key(owner.schema, row);
+  const std::optional<SourceClaim> present = TH_TRY(find(key));
+  if (!swap.wanted || (present != swap.expected && present != swap.wanted)) return false;
+  const auto* order = owner.order ? std::get_if<std::int64_t>(&row[*owner.order]) : nullptr;
+  RowBatchBuilder builder(table_.shape().schema);
+  builder.append(row_of(key, order != nullptr ? *order : 0, *swap.wanted));
+  const Bytes bytes = std::move(builder).finish();
+  std::ignore = TH_TRY(table_.write(TH_TRY(table_.open_rows(bytes)), OnConflict::replace));
+  return true;
+}
+
+Result<> SourceClaims::erase(SourceKey key) {
+  RowBatchBuilder keys(table_.shape().schema);
+  keys.append(row_of(key));
+  return erase({}, std::move(keys));
+}
+
+Result<> SourceClaims::erase(const rows::Shape& owner, const abi::Values& partition_keys,
+                             const EncodedRows& primary_keys) {
+  std::vector<std::int64_t> tokens;
+  if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&partition_keys)) tokens = *numbers;
+  if (const auto* texts = std::get_if<std::vector<std::string>>(&partition_keys)) {
+    for (const std::string_view text : *texts) tokens.push_back(rows::token_of(text));
+  }
+  TH_TRY(erase(std::move(tokens), RowBatchBuilder(table_.shape().schema)));
+  return primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) {
+    RowBatchBuilder keys(table_.shape().schema);
+    for (std::uint32_t row = 0; row < slice.rows(); ++row)
+      keys.append(row_of(source_key(owner.schema, slice.row(row))));
+    return erase({}, std::move(keys));
+  });
+}
+
+Result<> SourceClaims::erase(std::vector<std::int64_t> partition_tokens, RowBatchBuilder keys) {
+  const Bytes bytes = std::move(keys).finish();
+  std::ignore = TH_TRY(table_.erase(std::move(partition_tokens), TH_TRY(table_.open_rows(bytes))));
+  return {};
+}
+
+}  // namespace th

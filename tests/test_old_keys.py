@@ -1,0 +1,50 @@
+"""Keyed writes that b4b186c took, and that are repeated after the upgrade."""
+
+import tarfile
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from format_fixtures import FIXTURES, OLD_KEYS, PLAIN, WIDER, post_old_key
+from harness import Cluster, eventually
+
+
+@pytest.fixture
+def upgraded(start_cluster: Callable[..., Cluster], tmp_path: Path) -> tuple[Cluster, str]:
+    with tarfile.open(FIXTURES / "logs" / "old-keys.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    cluster = start_cluster(nodes=1)
+    cluster.stop(1)
+    cluster.wipe(1)
+    (tmp_path / "data").rename(cluster.data_dir(1))
+    cluster.start(1)
+    token = (tmp_path / "token").read_text()
+    eventually(lambda: cluster.request("GET", "/v1/tables", token=token).status == 200)
+    return cluster, token
+
+
+def test_a_repeat_after_a_new_column_doubles_no_row(upgraded: tuple[Cluster, str]) -> None:
+    cluster, token = upgraded
+    cluster.retrying("PUT", "/v1/tables/early", WIDER, token=token).ok()
+    for key in ("early", "late"):
+        assert post_old_key(cluster, key, token).ok() == {"inserted": 2, "duplicates": 0}
+    path, rows = "/v1/tables/early/deletions", [{"a": 1, "z": "x"}, {"a": 2, "z": "y"}]
+    assert cluster.retrying("POST", f"{path}?numbered_through=_digest", rows, token=token).ok() == {"deleted": 2}
+    assert cluster.retrying("POST", path, rows, token=token).json().get("reason") == "row_missing"
+
+
+def test_a_repeat_that_is_now_read_more_strictly_gets_its_first_counts(upgraded: tuple[Cluster, str]) -> None:
+    cluster, token = upgraded
+    assert post_old_key(cluster, "doubtful", token).ok() == {"inserted": 2, "duplicates": 0}
+    headers = {"Idempotency-Key": "new", "Content-Type": "text/csv"}
+    assert cluster.retrying("POST", *OLD_KEYS["doubtful"], headers=headers, token=token).json()["reason"] == "ambiguous"
+
+
+@pytest.mark.xfail(reason="such a key is known only by its first table's id", raises=AssertionError, strict=True)
+def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[Cluster, str]) -> None:
+    cluster, token = upgraded
+    cluster.retrying("DELETE", "/v1/tables/plain", token=token).ok()
+    cluster.retrying("PUT", "/v1/tables/plain", PLAIN, token=token).ok()
+    cluster.retrying("POST", "/v1/tables/plain/rows", [{"a": 1}], token=token).ok()
+    post_old_key(cluster, "plain", token)
+    assert cluster.retrying("GET", "/v1/tables/plain/rows?key=1", token=token).ok()["rows"] == [{"a": 1}]

@@ -1,0 +1,71 @@
+"""A file that an earlier release read otherwise is not stored a second time, and nothing is dropped or made up."""
+
+import datetime
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import Cluster
+from small_tables import create, refusal, stored
+from test_source_claims import OLD_RELEASE
+from test_sources import items, post, schema, write
+
+
+def check_old_parquet(cluster: Cluster, table: str, rows: int, file: Path, *flags: str) -> None:
+    assert "--old-parquet" in refusal(cluster, table, file, *flags)
+    assert f"0 inserted, {rows} already" in cluster.cli("load", table, file, "--old-parquet", *flags).stdout
+    assert f"{rows} deleted" in cluster.cli("table", "delete", table, "--rows", file, "--old-parquet", *flags).stdout
+    assert f"{rows} inserted" in cluster.cli("load", table, file, *flags).stdout
+    assert f"0 inserted, {rows} already" in cluster.cli("load", table, file, *flags).stdout
+
+
+def test_a_late_float_that_was_stored_in_its_short_spelling_doubles_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, schema())
+    post(cluster, table, "k,item\n" + "1,0.5\n" * 2048 + "1,1e+05\n1,7\n", OLD_RELEASE).ok()
+    pq.write_table(pa.table({"k": [1] * 2050, "item": [0.5] * 2048 + [100000.0, 7]}), tmp_path / "a.parquet")
+    check_old_parquet(cluster, table, 2050, tmp_path / "a.parquet")
+
+
+def test_sparks_times_that_were_stored_as_local_ones_double_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, {**schema(), "columns": [*schema()["columns"], {"name": "at", "type": "timestamp"}]})
+    text = "k,item,at\n1,tea,2026-01-01 10:00:00\n1,tea,2026-07-01 10:00:00\n"
+    post(cluster, table, text, f"{OLD_RELEASE}&timezone=Europe/London").ok()
+    times = [datetime.datetime.fromisoformat(f"2026-{month}-01T10:00") for month in ("01", "07")]
+    rows = pa.table({"k": [1, 1], "item": ["tea", "tea"], "at": times}, metadata={"org.apache.spark.version": "3.5.0"})
+    pq.write_table(rows, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
+    check_old_parquet(cluster, table, 2, tmp_path / "a.parquet", "--timezone=Europe/London")
+
+
+def test_a_nan_is_no_text_unasked_and_its_option_doubles_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema("note")), tmp_path / "a.parquet"
+    pq.write_table(pa.table({"k": [1, 1], "item": ["tea"] * 2, "note": [float("nan"), 4711.0]}), file)
+    assert "--null=nan" in refusal(cluster, table, file)
+    cluster.cli("load", table, file, "--null", "")
+    assert {row["note"] for row in stored(cluster, table)} == {"nan", "4711"}
+    assert "an earlier release read" in refusal(cluster, table, file, "--null=nan")
+    cluster.cli("table", "delete", table, "--rows", file, "--null", "")
+    cluster.cli("load", table, file, "--null=nan")
+    assert {row["note"] for row in stored(cluster, table)} == {None, "4711"}
+
+
+def test_a_file_with_spaces_before_its_quoted_names_is_not_doubled(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", '"k", "item"\n1, tea\n1, bun\n')
+    post(cluster, table, "k,item\n1, tea\n1, bun\n", OLD_RELEASE).ok()
+    assert "--spaces=untrimmed" in refusal(cluster, table, file)
+    assert "0 inserted, 2 already" in cluster.cli("load", table, file, "--spaces=untrimmed").stdout
+    assert "2 deleted" in cluster.cli("table", "delete", table, "--rows", file, "--spaces=untrimmed").stdout
+    cluster.cli("load", table, file)
+    assert items(cluster, table) == ["bun", "tea"]
+
+
+def test_a_row_of_spaces_is_not_dropped_unasked(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [{"name": name, "type": "string"} for name in ("code", "note")]
+    table = create(cluster, {"columns": columns, "partition_by": "code", "primary_key": ["code"]})
+    assert "1 inserted" in cluster.cli("load", table, write(tmp_path / "a.csv", "code,note\n  \n,\na,1\n")).stdout
+    file = write(tmp_path / "a.csv", "code,note\n , \n")
+    assert "--space-rows=keep" in refusal(cluster, table, file)
+    assert "0 inserted" in cluster.cli("load", table, file, "--space-rows=skip").stdout
+    assert "1 inserted" in cluster.cli("load", table, file, "--space-rows=keep").stdout
+    keys = write(tmp_path / "keys.csv", "code\n \n")
+    assert cluster.cli("table", "delete", table, "--rows", keys, check=False).returncode == 1
+    assert "1 deleted" in cluster.cli("table", "delete", table, "--rows", keys, "--space-rows=keep").stdout
