@@ -63,7 +63,7 @@ void Artifacts::load(const Digest& native, NodeId source, Done<std::shared_ptr<c
 void Artifacts::open(const Digest& native, const Result<deploy::Blob>& code, bool remade) {
   if (!code) return finish_load(native, std::unexpected(code.error()));
   offload(
-      env_, Pool::request, [code = *code] { return Program::load(*code); },
+      env_, Pool::request, [code = *code] { return Program::load(*code, Tenure::deployed); },
       [this, native, remade](const auto& program) {
         if (program || remade || program.error().reason != kOtherNativeFormat) return finish_load(native, program);
         remakes_.get(native, [this, native](const Result<deploy::Blob>& again) { open(native, again, true); });

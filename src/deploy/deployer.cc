@@ -174,8 +174,10 @@ void Deployer::compile_next() {
 
 void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
   job->native = std::move(native);
+  const Tenure tenure = job->restored ? Tenure::deployed : Tenure::offered;
   offload(
-      env_, Pool::storage, [native = job->native] { return std::pair(sha256(*native), Program::load(*native)); },
+      env_, Pool::storage,
+      [native = job->native, tenure] { return std::pair(sha256(*native), Program::load(*native, tenure)); },
       [job, done = std::move(done)](const auto& loaded) mutable {
         const auto& [hash, program] = loaded;
         if (!program) return done(std::unexpected(program.error()));

@@ -1,7 +1,6 @@
 #include "sandbox/earlier_sdks.h"
 
 #include <algorithm>
-#include <span>
 
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/rank.h"
@@ -23,10 +22,8 @@ bool is_misranked(const abi::TallyView& tally) {
 
 }  // namespace
 
-bool is_of_sdk(const ThModule& module) {
-  return std::ranges::any_of(std::span(module.functions, module.function_count), [](const ThFunction& function) {
-    return std::string_view(function.name).contains("tallyhost::detail::");
-  });
+bool is_of_sdk(std::string_view initial_memory) {
+  return initial_memory.contains("this service was built with an SDK that the runtime does not match");
 }
 
 Result<> check_earliest_ranking(std::string_view partial) {

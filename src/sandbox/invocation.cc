@@ -50,6 +50,7 @@ Invocation::Invocation(const NativeCode& code, Instance& instance, const Allowan
     : code_(code),
       instance_(instance),
       budget_(allowance.budget),
+      logs_(allowance.logs),
       watch_(code.module(), instance, std::chrono::milliseconds(std::min(budget_.cpu_ms, kLongestCpuMs)),
              allowance.time_left) {
   instance.control() = {};
@@ -107,7 +108,7 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
     case TH_OFFER_ROWS:
       return TH_TRY(offer_rows(a)) ? 1 : 0;
     case TH_LOG:
-      write_guest_log(TH_TRY(guest_text(a, b)));
+      if (const std::string_view line = TH_TRY(guest_text(a, b)); logs_) write_guest_log(line);
       return 0;
     default:
       return guest_failure(a, TH_TRY(guest_text(b, c)));

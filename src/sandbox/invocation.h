@@ -44,6 +44,7 @@ class Invocation {
   const NativeCode& code_;
   Instance& instance_;
   const abi::Budget& budget_;
+  bool logs_;
   Watch watch_;
   MemoryAccount::Lease output_lease_;
   Bytes output_;

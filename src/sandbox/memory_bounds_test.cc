@@ -36,5 +36,19 @@ TEST(MemoryBoundsDeathTest, ServicesTakeAQuarterOfTheMemoryAtMost) {
   EXPECT_EXIT(load_until_refused(), testing::ExitedWithCode(0), "");
 }
 
+TEST(MemoryBoundsDeathTest, ServicesThatAreDeployedAlreadyMayTakeHalf) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto load_until_refused = [] {
+    MemoryAccount::of_process().set_bound(256_MiB, [] {});
+    std::vector<std::shared_ptr<const Program>> loaded;
+    const auto load = [](char name) {
+      return Program::load(unruly::native_code() + Bytes(10_MiB, name), Tenure::deployed);
+    };
+    for (char name = 0; name < 12; ++name) loaded.push_back(load(name).value());
+    std::_Exit(load('x').error().reason == "service_memory" ? 0 : 1);
+  };
+  EXPECT_EXIT(load_until_refused(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace th

@@ -12,6 +12,7 @@
 #include "sandbox/guest_messages.h"
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
+#include "sandbox/literals.h"
 #include "sandbox/meter.h"
 #include "tallyhost/abi/partial.h"
 
@@ -27,10 +28,15 @@ std::unexpected<Error> failed_to_start(const Error& error) {
   return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
 }
 
+std::string_view open_memory(const Instance& instance) {
+  const std::string_view all(reinterpret_cast<const char*>(instance.memory()), instance.size_bytes());
+  return all.substr(std::min<std::size_t>(instance.guard().size_bytes, all.size()));
+}
+
 // A module of an SDK that reserved no guard is known by the place of its stack.
-NullGuard guard_for(const ThModule& module, const Instance& initialized) {
+NullGuard guard_for(const Instance& initialized, bool of_sdk) {
   const bool stack_first =
-      initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes && is_of_sdk(module);
+      initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes && of_sdk;
   return stack_first && initialized.guard().size_bytes == 0 ? kSharedGuard : initialized.guard();
 }
 
@@ -43,17 +49,19 @@ class Registry {
     return found == programs_.end() ? nullptr : found->second.program.lock();
   }
 
-  Result<> add(const Digest& hash, const std::shared_ptr<const Program>& program, std::uint64_t size_bytes) {
+  Result<> add(const Digest& hash, const std::shared_ptr<const Program>& program, std::uint64_t size_bytes,
+               Tenure tenure) {
     const std::lock_guard lock(mutex_);
     std::erase_if(programs_, [](const auto& entry) { return entry.second.program.expired(); });
     std::uint64_t others_bytes = 0;
     for (const auto& [other, loaded] : programs_) others_bytes += other == hash ? 0 : loaded.size_bytes;
-    const std::uint64_t most_bytes = MemoryAccount::of_process().bound_bytes() / 4;
+    const bool deployed = tenure == Tenure::deployed;
+    const std::uint64_t most_bytes = MemoryAccount::of_process().bound_bytes() / (deployed ? 2 : 4);
     if (others_bytes + size_bytes > most_bytes) {
       return fail(Code::budget, "service_memory",
-                  "the service's code and initial memory take {} bytes, other services take {}, and all may take {}, a "
-                  "quarter of the node's memory; remove a service, or give the nodes more",
-                  size_bytes, others_bytes, most_bytes);
+                  "the service's code and initial memory take {} bytes, other services take {}, and all may take {}, "
+                  "{} of the node's memory; remove a service, or give the nodes more",
+                  size_bytes, others_bytes, most_bytes, deployed ? "half" : "a quarter");
     }
     programs_[hash] = {program, size_bytes};
     return {};
@@ -87,11 +95,13 @@ struct Program::Parts {
     const auto instance = TH_TRY(Instance::create());
     const auto run = [&](ThEntry entry) { return Invocation(*code, *instance, kLoadAllowance).run(entry); };
     if (const auto started = run(TH_INITIALIZE); !started) return failed_to_start(started.error());
-    image = instance->capture(code->module().globals_bytes, guard_for(code->module(), *instance));
+    const bool of_sdk = is_of_sdk(open_memory(*instance));
+    image = instance->capture(code->module().globals_bytes, guard_for(*instance, of_sdk));
+    literals = find_literals(open_memory(*instance));
     const auto output = run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
-    needs_rebuild = manifest.sdk_revision < abi::kSdkRevision && is_of_sdk(code->module());
+    needs_rebuild = manifest.sdk_revision < abi::kSdkRevision && of_sdk;
     stages.resize(manifest.stages.size());
     return start_heap(*TH_TRY(Instance::create()));
   }
@@ -142,6 +152,7 @@ struct Program::Parts {
   Image image;
   abi::Manifest manifest;
   bool needs_rebuild = false;
+  std::vector<std::string> literals;
   MemoryAccount::Lease resident;  // For the code and the image.
   InstancePool handlers;
   std::deque<StagePools> stages;
@@ -150,7 +161,7 @@ struct Program::Parts {
 Program::Program(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Program::~Program() = default;
 
-Result<std::shared_ptr<const Program>> Program::load(std::string_view native) {
+Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Tenure tenure) {
   static auto* const registry = new Registry;  // Never destroyed: threads may load during exit.
   const Digest hash = sha256(native);
   if (auto loaded = registry->find(hash)) return loaded;
@@ -160,7 +171,7 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native) {
   std::uint64_t size_bytes = native.size();
   for (const Image::Piece& piece : parts->image.pieces) size_bytes += piece.bytes.size();
   std::shared_ptr<const Program> program(new Program(std::move(parts)));
-  TH_TRY(registry->add(hash, program, size_bytes));
+  TH_TRY(registry->add(hash, program, size_bytes, tenure));
   TH_TRY(program->parts_->resident.adopt(size_bytes));
   return program;
 }
@@ -168,6 +179,8 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native) {
 const abi::Manifest& Program::manifest() const { return parts_->manifest; }
 
 bool Program::needs_rebuild() const { return parts_->needs_rebuild; }
+
+const std::vector<std::string>& Program::literals() const { return parts_->literals; }
 
 Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
                                       const Allowance& allowance) const {

@@ -32,6 +32,7 @@ class RowSource {
 struct Allowance {
   abi::Budget budget;  // With no zeros. cpu_ms includes the RowSource's time; it and rows restart each partition.
   Duration time_left;  // After this the invocation ends with Code::deadline, once it has had 20 ms of CPU.
+  bool logs = true;    // Otherwise the guest's log lines are dropped.
 
   // With no more CPU than this.
   Allowance cut_to(Duration cpu) const {
@@ -44,19 +45,26 @@ struct Allowance {
 // Whether an invocation that failed under a cut allowance might succeed with the whole one, or at a better time.
 bool deserves_more(const Error& error);
 
+// A service that is deployed already gets more room than a new one. It may date from a release without a cap, or the
+// node may have had more memory.
+enum class Tenure : std::uint8_t { offered, deployed };
+
 // A compiled artifact, loaded into this process. Safe from any thread; each call blocks and gets a fresh instance.
 // A cap gives Code::budget. A trap gives Code::failed with reason "function_trapped" and names the function.
 class Program {
  public:
   // `native` is what Compiler::compile() made. Reads and checks the manifest. A fault of the service gives
   // Code::bad_request. Loads of the same bytes in one process share one Program. The code and initial memory of all
-  // that are loaded may take a quarter of the process's memory, and one more gives Code::budget.
-  static Result<std::shared_ptr<const Program>> load(std::string_view native);
+  // that are loaded may take a quarter of the process's memory, or half for one that is deployed. One more gives
+  // Code::budget.
+  static Result<std::shared_ptr<const Program>> load(std::string_view native, Tenure tenure = Tenure::offered);
   ~Program();
 
   const abi::Manifest& manifest() const;
   // Whether the C++ SDK built it before a wrong answer was mended there.
   bool needs_rebuild() const;
+  // Short strings in its initial memory, which its code may compare cells with.
+  const std::vector<std::string>& literals() const;
 
   // A returned plan has a stage of the manifest and one filter list for each of its inputs. A returned response has
   // a status and content type that are safe to send.
