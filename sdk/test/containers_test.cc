@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <random>
+
 #include "fake_host.h"
 
 namespace tallyhost::test {
@@ -54,6 +57,28 @@ TYPED_TEST(Containers, KeysOutliveTheirLoop) {
   for (std::size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(*kept.at(i), keys[i]);
   EXPECT_EQ(std::ranges::max_element(sums, {}, [](const auto& each) { return each.second.value(); })->first,
             this->key(42));
+}
+
+TYPED_TEST(Containers, HoldWhatAStandardMapHoldsAfterRandomUse) {
+  std::minstd_rand random(7);
+  TypeParam sums;
+  std::map<typename TypeParam::key_type, std::int64_t> model;
+  for (int step = 0; step < 3000; ++step) {
+    const auto key = this->key(static_cast<std::int64_t>(random() % 300) - 150);
+    if (random() % 2 == 0) {
+      const auto amount = static_cast<std::int64_t>(random() % 100) - 50;
+      sums[key] += amount;
+      model[key] += amount;
+    }
+    const Sum<>* const found = sums.find(key);
+    ASSERT_EQ(found != nullptr, model.contains(key));
+    ASSERT_EQ(sums.size(), model.size());
+    if (step % 50 != 0) continue;
+    decltype(model) listed;
+    for (const auto& [each, sum] : sums) ASSERT_TRUE(listed.emplace(each, sum.narrow()).second);
+    ASSERT_EQ(listed, model);
+    ASSERT_TRUE(std::ranges::equal(sums.keys(), sums, {}, {}, &TypeParam::value_type::first));
+  }
 }
 
 TEST(Map, CopiesAreApartAndAMoveTakesTheReferences) {

@@ -18,6 +18,7 @@ SERVICE = "drawn"
 # Well within the default limit on a request's header.
 LONGEST_QUERY = 8000
 SHOWN_CHARACTERS = 700
+FINE_TIME = "9999-12-31T23:59:59.9999999Z"
 
 
 @dataclass(frozen=True)
@@ -61,9 +62,11 @@ def to_call(schema: Schema, question: Question, in_query: bool) -> Call:
         query = f"?k={question.k}&skip={question.skip}" + "".join(
             f"&{name}={query_list([column.text(cell) for cell in cells])}" for name, (column, cells) in lists.items()
         )
+        query += f"&until={FINE_TIME}" if question.fine else ""
         if len(query) < LONGEST_QUERY:
             return Call("GET", path + query, "")
     members = "".join(f',"{name}":[{",".join(map(column.json, cells))}]' for name, (column, cells) in lists.items())
+    members += f',"until":"{FINE_TIME}"' if question.fine else ""
     return Call("POST", path, f'{{"k":{question.k},"skip":{question.skip}{members}}}')
 
 

@@ -3,6 +3,8 @@
 
 #include <tallyhost/service.h>
 
+#include <map>
+
 using namespace tallyhost;
 
 template <class T>
@@ -17,12 +19,15 @@ struct Question {
   std::optional<std::vector<std::string>> strings;
   Keys<Key> keys;
   std::int64_t k, skip;
-  TH_FIELDS(conditions, integers, floats, strings, keys, k, skip)
+  std::optional<Time> until;
+  std::optional<std::int64_t> absent;  // No call gives it.
+  TH_FIELDS(conditions, integers, floats, strings, keys, k, skip, until, absent)
 };
 
 struct Tuning {
   std::int64_t k, skip;
-  TH_FIELDS(k, skip)
+  std::optional<Time> until;
+  TH_FIELDS(k, skip, until)
 };
 
 template <class Args>
@@ -66,7 +71,7 @@ template <class T, class Cell>
 T kept(const Cell& cell) {
   if constexpr (IsOptional<T>) {
     return cell ? T(kept<typename T::value_type>(*cell)) : T();
-  } else if constexpr (std::is_same_v<T, std::string>) {
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
     return T(std::string_view(cell));
   } else {
     return cell;
@@ -112,4 +117,41 @@ Json printed(const T& value) {
   } else {
     return value;
   }
+}
+
+// Other ways to list a tally or a top, as a service would use a standard container.
+
+template <class Keyed>
+Json by_search(const Keyed& keyed) {
+  std::vector<Json> entries;
+  for (const auto& key : keyed.keys()) entries.push_back(list({printed(key), printed(*keyed.find(key))}));
+  return entries;
+}
+
+template <class Keyed>
+Json by_pointers(const Keyed& keyed) {
+  std::vector<const typename Keyed::value_type*> kept;
+  std::ranges::transform(keyed, std::back_inserter(kept), [](const auto& entry) { return &entry; });
+  std::vector<Json> entries;
+  for (const auto* entry : kept) entries.push_back(list({printed(entry->first), printed(entry->second)}));
+  return entries;
+}
+
+template <class Keyed>
+Json by_map(const Keyed& keyed) {
+  Map<typename Keyed::key_type, typename Keyed::mapped_type> first;
+  for (auto entry = keyed.begin(); entry != keyed.end(); entry++) first[entry->first] = entry->second;
+  auto copy = first;
+  first.clear();
+  const auto moved = std::move(copy);
+  return printed(moved);
+}
+
+// A tally of the reducer's own, filled backwards, must put its keys in order by itself.
+template <class Own, class Keyed>
+Json by_own_copy(const Keyed& keyed) {
+  Own own;
+  const auto keys = keyed.keys();
+  for (auto key = keys.rbegin(); key != keys.rend(); ++key) own[*key] = *keyed.find(*key);
+  return printed(own);
 }

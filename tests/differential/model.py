@@ -9,11 +9,11 @@ import operator
 import struct
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Any
 
-from .schema import KEY, SERIAL, Cell, Row
+from .schema import KEY, LABEL, SERIAL, Cell, Row
 from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Stage
 
 QUANTILES = (0.0, 0.5, 0.875, 1.0)
@@ -41,6 +41,7 @@ class Question:
     keys: tuple[Cell, ...] | None = None
     k: int = 1
     skip: int = 0
+    fine: bool = False  # It has a last time that lies between two microseconds, after every row.
 
 
 def passing(rows: Iterable[Row], condition: Condition) -> list[Row]:
@@ -167,10 +168,17 @@ def answer(stages: list[Stage], table: Iterable[Row], question: Question) -> Any
     if question.keys is not None:
         selected = passing(selected, Condition(KEY, Compare.IN, question.keys))
     rows = list(selected)
+    if stage.join:
+        joined = {row[KEY] for row in rows if row[LABEL] % 2 == 0}
+        rows = [row for row in rows if row[KEY] in joined]
     if stage.skips and question.skip:
         rows = [row for row in rows if row[SERIAL] % question.skip]
     members = [member_answer(member, rows, question.k) for member in stage.members]
     if stage.then is None:
         return members
+    if stage.bound:
+        column = stage.members[0].measures[0].column
+        bound = Condition(column, Compare.IN) if members[0] is None else Condition(column, Compare.GE, (members[0],))
+        return answer(stages, table, replace(question, stage=stage.then, conditions=(*question.conditions, bound)))
     winners = tuple(key for key, _ in members[0])
     return answer(stages, table, Question(stage.then, question.conditions, winners, question.k, question.skip))

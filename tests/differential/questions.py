@@ -133,6 +133,7 @@ class StandingQuestion:
         self._new_keys_chance = random.choice([0, 0.3])
         self._ks = [random.choice([1, 1, 1, 2, 3, 5, 20, 100, 5000]) for _ in range(random.choice([1, 1, 3]))]
         self._skips = random.choice([[0], [0], [3], [2, 3]])
+        self._fine = schema.columns[AXIS].type is Type.TIME and random.random() < 0.1
         self._recent: deque[Question] = deque(maxlen=8)
 
     def next(self) -> Question:
@@ -149,7 +150,8 @@ class StandingQuestion:
             conditions.append(random.choice(choices) if choices else self._condition(first.column, first.compare))
         if self._keys is not None and random.random() < self._new_keys_chance:
             self._keys = self._key_list()
-        return Question(self._stage, tuple(conditions), self._keys, random.choice(self._ks), random.choice(self._skips))
+        k, skip = random.choice(self._ks), random.choice(self._skips)
+        return Question(self._stage, tuple(conditions), self._keys, k, skip, self._fine)
 
     def _comparison(self, at: int) -> Compare:
         nulls = 1 if self._schema.columns[at].nullable else 0.1

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
 from pathlib import Path
 
-from .schema import KEY, SERIAL, TABLE, Column, Schema, Type
-from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Mode, Stage
+from .schema import AXIS, KEY, LABEL, SERIAL, TABLE, Column, Schema, Type
+from .stages import HISTOGRAM_EDGES, Filling, Holder, Kind, Measure, Member, Mode, Reading, Stage
 
 VALUE_TYPES = {
     Type.INT32: "std::int32_t",
@@ -31,14 +32,27 @@ def measure_type(schema: Schema, measure: Measure) -> str:
         return measure.kind.value
     if measure.kind is Kind.HISTOGRAM:
         return f"Histogram<{', '.join(map(str, HISTOGRAM_EDGES))}>"
+    if measure.widened:
+        return f"{measure.kind.value}<double>"
     if measure.kind is Kind.RISES or (measure.kind is Kind.SUM and column.type is Type.INT32):
         return "Sum<>"
     return f"{measure.kind.value}<{value_type(column)}>"
 
 
-def key_type(schema: Schema, member: Member) -> str:
-    parts = [cell_type(schema.columns[at]) for at in member.keys]
+def tuple_of(parts: list[str]) -> str:
     return parts[0] if len(parts) == 1 else f"std::tuple<{', '.join(parts)}>"
+
+
+def key_columns(schema: Schema, member: Member) -> list[Column]:
+    """The columns that would have the types of the key's parts."""
+    columns = [schema.columns[at] for at in member.keys]
+    if not member.wide_key:
+        return columns
+    return [replace(c, nullable=True, type=Type.INT64 if c.type is Type.INT32 else c.type) for c in columns]
+
+
+def key_type(schema: Schema, member: Member) -> str:
+    return tuple_of([cell_type(column) for column in key_columns(schema, member)])
 
 
 def declaration(schema: Schema, member: Member, name: str) -> str:
@@ -63,17 +77,76 @@ def adding(schema: Schema, member: Member, name: str, index: str) -> str:
     """Statements that add to the member. The cell or slice of column n is `cn`, followed by `index`."""
     target = f"out.{name}"
     if member.holder is Holder.LIST:
-        cells = ", ".join(f"kept<{cell_type(schema.columns[at])}>(c{at}{index})" for at in member.keys)
+        cells = ", ".join(kept(schema, at, index) for at in member.keys)
         return f"{target}.push_back({{{cells}}});"
     key = ", ".join(f"c{at}{index}" for at in member.keys)
     if key and member.by_slices:
         return f"{target}.add({key}, c{member.measures[0].column});"
     if key:
         target += f"[{key}]" if len(member.keys) == 1 else f"[std::tuple({key})]"
-    fields = [""] if len(member.measures) == 1 else [f".v{at}" for at in range(len(member.measures))]
-    return " ".join(
-        f"{target}{field}.add(c{measure.column}{index});"
-        for field, measure in zip(fields, member.measures, strict=True)
+    if member.filling is Filling.DIRECT:
+        return feeding(member, target, [f"c{measure.column}{index}" for measure in member.measures])
+    cells = ", ".join(kept(schema, measure.column, index) for measure in member.measures)
+    if member.filling is Filling.REFERENCES:
+        return f"later_{name}.push_back({{&{target}, {{{cells}}}}});"
+    if member.filling is Filling.VIEWS:
+        views = ", ".join(f"kept<{view_type(schema.columns[at])}>(c{at}{index})" for at in member.keys)
+        return f"later_{name}.push_back({{{{{views}}}, {{{cells}}}}});"
+    owned = ", ".join(kept(schema, at, index) for at in member.keys)
+    return f"later_{name}[{key_type(schema, member)}({owned})].push_back({{{cells}}});"
+
+
+def kept(schema: Schema, at: int, index: str) -> str:
+    return f"kept<{cell_type(schema.columns[at])}>(c{at}{index})"
+
+
+def view_type(column: Column) -> str:
+    return cell_type(column).replace("std::string", "std::string_view")
+
+
+def feeding(member: Member, target: str, cells: list[str]) -> str:
+    fields = [""] if len(cells) == 1 else [f".v{at}" for at in range(len(cells))]
+    return " ".join(f"{target}{field}.add({cell});" for field, cell in zip(fields, cells, strict=True))
+
+
+def detour(schema: Schema, member: Member, name: str) -> tuple[str, str]:
+    """The statements before and after the loop, for a member whose rows wait in a container."""
+    if member.filling is Filling.DIRECT:
+        return "", ""
+    row = f"std::tuple<{', '.join(cell_type(schema.columns[measure.column]) for measure in member.measures)}>"
+    cells = [f"std::get<{at}>(row)" for at in range(len(member.measures))]
+    if member.filling is Filling.REFERENCES:
+        return (
+            f"std::vector<std::pair<decltype(out.{name})::mapped_type*, {row}>> later_{name}; ",
+            f" for (const auto& [value, row] : later_{name}) {{ {feeding(member, '(*value)', cells)} }}",
+        )
+    feed = feeding(member, f"out.{name}[key]", cells)
+    if member.filling is Filling.VIEWS:
+        key = tuple_of([view_type(schema.columns[at]) for at in member.keys])
+        return (
+            f"std::vector<std::pair<{key}, {row}>> later_{name}; ",
+            f" for (const auto& [key, row] : later_{name}) {{ {feed} }}",
+        )
+    return (
+        f"{member.filling.value}<{key_type(schema, member)}, std::vector<{row}>> later_{name}; ",
+        f" for (const auto& [key, group] : later_{name}) for (const auto& row : group) {{ {feed} }}",
+    )
+
+
+def reading(schema: Schema, member: Member, name: str) -> str:
+    if member.reading is not Reading.OWN:
+        return f"{member.reading.value}(all.{name})"
+    holder = "Tally" if member.holder is Holder.TALLY else "Top"
+    return f"by_own_copy<{holder}<{key_type(schema, member)}, decltype(all.{name})::mapped_type>>(all.{name})"
+
+
+def joining(schema: Schema, container: str) -> tuple[str, str]:
+    """The loop over the first input, and the test that skips a row of the second."""
+    key = kept(schema, KEY, "")
+    return (
+        f"using Key = {value_type(schema.columns[KEY])}; {container} even;"
+        f" for (auto [c{KEY}, label] : labels) if (label % 2 == 0) even[{key}]; ",
+        f"if (even.find({key}) == {'even.end()' if container.startswith('std::') else 'nullptr'}) continue; ",
     )
 
 
@@ -88,7 +161,9 @@ def loop(schema: Schema, stage: Stage) -> str:
     named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
     if not any(member.by_slices for member in stage.members):
         skip = f"if (args.skip != 0 && c{SERIAL} % args.skip == 0) continue; " if stage.skips else ""
-        return f"for (auto [{cells}] : rows) {{ {skip}{' '.join(adding(schema, *each, '') for each in named)} }}"
+        first, unjoined = joining(schema, stage.join) if stage.join else ("", "")
+        body = " ".join(adding(schema, *each, "") for each in named)
+        return f"{first}for (auto [{cells}] : rows) {{ {unjoined}{skip}{body} }}"
     whole = " ".join(adding(schema, member, name, "") for member, name in named if member.by_slices)
     single = " ".join(adding(schema, member, name, "[i]") for member, name in named if not member.by_slices)
     if single:
@@ -101,8 +176,15 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
     named = list(zip(stage.members, names, strict=True))
     keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
     rows = f"{'Groups' if stage.grouped else 'Rows'}<{', '.join(f't::c{at}' for at in stage.columns)}>"
+    labels = f"Rows<t::c{KEY}, t::c{LABEL}> labels, " if stage.join else ""
+    before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
     if stage.then is None:
-        outcome, result = "Response", f"json(list({{{', '.join(f'printed(all.{name})' for name in names)}}}))"
+        outcome, result = "Response", f"json(list({{{', '.join(reading(schema, *each) for each in named)}}}))"
+    elif stage.bound:
+        # The copies are made after the measure was read, which may have been a null.
+        bound = f"t::c{stage.members[0].measures[0].column} >= all.m0.value()"
+        plan = f"scan(bound, filter(Asked(args))).keys(args.keys).run<S{stage.then}>(Asked(args))"
+        outcome, result = "Plan", f"[&](const Filter& bound) {{ return {plan}; }}({bound})"
     else:
         outcome, result = "Plan", f"scan(filter(args)).keys(all.m0.keys()).run<S{stage.then}>(args)"
     lines = [
@@ -118,9 +200,9 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
             else []
         ),
         "static Plan handle(const Request&, const Args& args) { return scan(filter(args)).keys(args.keys); }",
-        "static Tuning partition_args(const Args& args) { return {args.k, args.skip}; }",
-        f"static void partition(const Tuning& args, {rows} rows, Partial& out) {{",
-        f"  {keeps}{loop(schema, stage)}",
+        "static Tuning partition_args(const Args& args) { return {args.k, args.skip, args.until}; }",
+        f"static void partition(const Tuning& args, {labels}{rows} rows, Partial& out) {{",
+        f"  {keeps}{before}{loop(schema, stage)}{after}",
         "}",
         f"static {outcome} reduce(const Args& args, const Partial& all) {{ return {result}; }}",
     ]
@@ -137,13 +219,14 @@ def service_source(schema: Schema, stages: list[Stage]) -> str:
         cases += (
             f"    if (at[i] == {at}) all = all && condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
         )
+    until = f" && t::c{AXIS} < args.until" if schema.columns[AXIS].type is Type.TIME else ""
     return f"""{Path(__file__).with_name("guest.h").read_text()}
 namespace t {{
 {columns}}}
 using Asked = Question<{value_type(schema.columns[KEY])}>;
 
 Filter filter(const Asked& args) {{
-  Filter all;
+  Filter all = t::c{SERIAL} >= args.absent{until};
   Operands operands(args);
   const auto at = args.conditions.value_or(std::vector<std::int64_t>());
   for (std::size_t i = 0; i < at.size(); i += 3) {{

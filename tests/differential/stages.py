@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum
 from random import Random
 
@@ -34,6 +34,26 @@ class Mode(Enum):
     ADDITIVE = "additive"
 
 
+class Filling(Enum):
+    """How `partition` gets a row into a keyed member. None of the ways changes the answer."""
+
+    DIRECT = "direct"
+    REFERENCES = "references"  # It keeps a reference to each row's entry, and adds through them after the loop.
+    VIEWS = "views"  # It keeps each row's key, with views of strings, and adds after the loop.
+    MAP = "Map"  # It first groups the rows in a scratch container of this type.
+    STANDARD_MAP = "std::map"
+
+
+class Reading(Enum):
+    """How `reduce` lists a keyed member. Each names a function of guest.h, and none changes the answer."""
+
+    LOOP = "printed"
+    SEARCH = "by_search"
+    POINTERS = "by_pointers"
+    MAP = "by_map"
+    OWN = "by_own_copy"
+
+
 NUMBERS = (*EXACT_NUMBERS, Type.FLOAT)
 TAKES = {
     Kind.COUNT: tuple(Type),
@@ -46,6 +66,7 @@ TAKES = {
 }
 RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 4, Kind.COUNT: 1, Kind.MIN: 3, Kind.MAX: 2, Kind.DISTINCT: 1}
 ALL_KINDS = {**RANKING_KINDS, Kind.COUNT: 2, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
+JOINS = ("Map<Key, bool>", "Tally<Key, Count>", "std::map<Key, bool>")
 HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
 
 
@@ -53,6 +74,7 @@ HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
 class Measure:
     kind: Kind
     column: int
+    widened: bool = False  # An int32 enters a measure of doubles.
 
 
 @dataclass(frozen=True)
@@ -63,6 +85,9 @@ class Member:
     keys: tuple[int, ...]
     measures: tuple[Measure, ...]
     by_slices: bool = False
+    filling: Filling = Filling.DIRECT
+    reading: Reading = Reading.LOOP
+    wide_key: bool = False  # The key's parts are optional, and its integers have 64 bits, whatever their columns.
 
 
 @dataclass(frozen=True)
@@ -71,6 +96,9 @@ class Stage:
     members: tuple[Member, ...]
     skips: bool = False  # It leaves out the rows whose serial number is a multiple of an argument.
     then: int | None = None  # Its reducer runs this earlier stage on the partition keys that won.
+    bound: bool = False  # It runs that stage on the rows from its first measure on, in place of the winners.
+    # A first input fills this container with the partition keys that have an even label, and only their rows count.
+    join: str | None = None
 
     @property
     def grouped(self) -> bool:
@@ -79,7 +107,7 @@ class Stage:
     @property
     def columns(self) -> list[int]:
         read = {at for member in self.members for at in (*member.keys, *(each.column for each in member.measures))}
-        return sorted(read | {SERIAL} if self.skips else read)
+        return sorted(read | ({SERIAL} if self.skips else set()) | ({KEY} if self.join else set()))
 
     @property
     def asks_for_room(self) -> bool:
@@ -107,7 +135,25 @@ def draw_member(random: Random, schema: Schema, holder: Holder, may_slice: bool)
         column = measures[0].column if by_slices else draw_column_of(random, schema, TAKES[kind])
         if schema.columns[column].type in TAKES[kind]:
             measures.append(Measure(kind, column))
-    return Member(holder, keys, tuple(measures), by_slices)
+    return draw_uses(random, schema, Member(holder, keys, tuple(measures), by_slices))
+
+
+def draw_uses(random: Random, schema: Schema, member: Member) -> Member:
+    """The same member, with other types at its doors and other ways in and out of it."""
+
+    def may_widen(measure: Measure) -> bool:
+        return measure.kind in (Kind.SUM, Kind.MIN, Kind.MAX) and schema.columns[measure.column].type is Type.INT32
+
+    measures = tuple(replace(each, widened=may_widen(each) and random.random() < 0.4) for each in member.measures)
+    if not member.keys:
+        return replace(member, measures=measures)
+    return replace(
+        member,
+        measures=measures,
+        filling=Filling.DIRECT if member.by_slices or random.random() < 0.3 else random.choice(list(Filling)),
+        reading=random.choice(list(Reading)),
+        wide_key=member.holder is not Holder.LOCAL_TOP and random.random() < 0.2,
+    )
 
 
 def draw_lone_sum(random: Random, schema: Schema, holder: Holder) -> Stage:
@@ -124,13 +170,20 @@ def draw_stage(random: Random, schema: Schema, earlier: list[Stage]) -> Stage:
     if mode is not Mode.ADDITIVE and schema.order_by is not None and random.random() < 0.4:
         holder = random.choice([Holder.TALLY, Holder.TOP, Holder.LOCAL_TOP])
         return Stage(mode, (Member(holder, (KEY,), (Measure(Kind.RISES, schema.order_by),)),))
-    if random.random() < 0.1:
+    if random.random() < 0.16:
         then = random.choice([at for at, stage in enumerate(earlier) if stage.then is None])
+        if random.random() < 0.5:
+            extreme = Measure(random.choice([Kind.MIN, Kind.MAX]), draw_column_of(random, schema, TAKES[Kind.MIN]))
+            return Stage(mode, (Member(Holder.ALONE, (), (extreme,)),), then=then, bound=True)
         return Stage(mode, (draw_member(random, schema, Holder.LOCAL_TOP, True),), then=then)
     skips = random.random() < 0.15
     holders = {Holder.ALONE: 4, Holder.TALLY: 3, Holder.TOP: 4, Holder.LOCAL_TOP: 2, Holder.LIST: 0.5}
     count = weighted(random, {1: 5, 2: 2, 3: 1})
-    members = tuple(draw_member(random, schema, weighted(random, holders), not skips) for _ in range(count))
+    joins = random.random() < 0.12
+    may_slice = not skips and not joins and random.random() < 0.8
+    members = tuple(draw_member(random, schema, weighted(random, holders), may_slice) for _ in range(count))
+    if joins:
+        return Stage(random.choice([Mode.PLAIN, Mode.COMBINE]), members, skips, join=random.choice(JOINS))
     return Stage(mode, members, skips)
 
 
