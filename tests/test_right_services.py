@@ -154,7 +154,7 @@ JOIN_INTO_TALLY = stage(
         for (auto [cs, ss, as] : pay.chunks()) spent.add(ss, as);
         for (auto [id, k] : shops) if (auto* a = spent.find(id)) out.n += a->narrow();""",
 )
-OPEN = {
+ONCE_WRONG = {
     "null_for_absent": (
         stage("return scan().run<Replaced>({Max<int64_t>().value(), args.where});"),
         0,
@@ -185,7 +185,7 @@ def write_service(folder: Path, stages: dict[str, str], payments: int = 2) -> Pa
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    cases = {**RIGHT, **REFUSED, **OPEN}
+    cases = {**RIGHT, **REFUSED, **ONCE_WRONG}
     return write_service(tmp_path_factory.mktemp("right"), {name: body for name, (body, _) in cases.items()})
 
 
@@ -207,33 +207,26 @@ def test_a_slip_is_refused_by_the_sdk(service: Path, name: str) -> None:
     assert REFUSED[name][1] in done.stdout + done.stderr
 
 
-APART = pytest.mark.xfail(reason="no partition has rows of both inputs", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("payments", [100, pytest.param(2, marks=APART)])
+@pytest.mark.parametrize("payments", [100, 2])
 def test_a_join_that_searches_a_tally_is_refused(tmp_path: Path, payments: int) -> None:
     assert "joins two inputs" in call(write_service(tmp_path, {"join": JOIN_INTO_TALLY}, payments), "join").stderr
 
 
-@pytest.mark.xfail(reason="a copy of an absent argument is like one of a null key", raises=AssertionError, strict=True)
 def test_a_copy_of_an_absent_argument_is_told_from_a_null_key(service: Path) -> None:
     assert call(service, "absent_like_null").stdout.strip() == "2"
 
 
-@pytest.mark.xfail(reason="it is taken for the absent argument of its name", raises=AssertionError, strict=True)
 def test_a_null_in_the_place_of_an_absent_argument_is_refused(service: Path) -> None:
     done = call(service, "null_for_absent")
     assert done.returncode != 0 or json.loads(done.stdout) == 0
 
 
-@pytest.mark.xfail(reason="the standard library cuts to 32 bits unchecked", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("name", ["strtol", "value_or"])
 def test_the_library_cuts_no_long_in_silence(service: Path, name: str) -> None:
     done = call(service, name)
-    assert done.returncode != 0 or json.loads(done.stdout) == OPEN[name][1]
+    assert done.returncode != 0 or json.loads(done.stdout) == ONCE_WRONG[name][1]
 
 
-@pytest.mark.xfail(reason="its form is that of a join through a standard container", raises=AssertionError, strict=True)
 def test_two_sums_over_unlike_tables_are_answered(tmp_path: Path) -> None:
     sums = stage(
         inputs="Rows<amount> pay, Rows<kind> shops",
@@ -243,7 +236,6 @@ def test_two_sums_over_unlike_tables_are_answered(tmp_path: Path) -> None:
     assert call(write_service(tmp_path, {"sums": sums}), "sums").stdout.strip() == "20"
 
 
-@pytest.mark.xfail(reason="a member of the base is counted as the struct's own", raises=AssertionError, strict=True)
 def test_a_list_that_names_a_member_of_the_base_misses_no_other(tmp_path: Path) -> None:
     structs = "struct A { int64_t x = 1; TH_FIELDS(x) }; struct B : A { int y = 2; bool z = true; TH_FIELDS(x, y) };"
     done = call(write_service(tmp_path, {"missed": structs + stage("return json(B{});")}), "missed")

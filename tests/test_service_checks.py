@@ -140,7 +140,6 @@ def test_a_stage_whose_inputs_cannot_meet_is_refused(pay: Cluster, tmp_path: Pat
     assert (refused.status, refused.json().get("reason")) == (400, "wrong_join")
 
 
-@pytest.mark.xfail(reason="the SDK cannot see the keys of a standard container", raises=AssertionError, strict=True)
 def test_a_wrong_join_that_reads_both_partition_columns_is_refused(pay: Cluster, tmp_path: Path) -> None:
     if put(pay, "unseen", tmp_path, standard_join("shop, account")).status == 200:
         answer = pay.call("unseen/join", {})
@@ -246,7 +245,6 @@ def test_services_of_an_earlier_release_are_compiled_again_and_named(
     assert cluster.log(1).count("compiled a service again") == compiles
 
 
-@pytest.mark.xfail(reason="only the handler's use of a time can be seen", raises=AssertionError, strict=True)
 def test_a_fine_time_is_right_in_the_reducer_too(tmp_path: Path) -> None:
     (tmp_path / "tables").symlink_to(ROOT / "examples" / "payments" / "tables")
     (tmp_path / "service.cc").write_text(

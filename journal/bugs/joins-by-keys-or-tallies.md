@@ -8,8 +8,8 @@
 
 **Cause:** A use was checked only within a loop over an input or a `Map`, and tallies were not checked.
 
-**Fix:** A `find` that misses outside the loops is taken to come from the input whose keys were last listed. A tally notes which inputs fill it, and checks a `find` from another, if every input reads its `PartitionColumn`. That check sees one partition at a time, and `[]` outside the loops is not checked.
+**Fix:** A `find` that misses outside the loops is taken to come from the input whose keys were last listed. A tally notes which inputs fill it, and checks a `find` from another, if every input reads its `PartitionColumn`. That check sees one partition at a time, and `[]` outside the loops is not checked. The [trial on made-up rows](../join-trial.md) now refuses both of those, unless the join needs values that its rows lack.
 
-**Test:** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/test_right_services.py`. The last is expected to fail where no partition has rows of both inputs.
+**Test:** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/test_right_services.py`; the case `subscript` in `tests/test_unseen_slips.py`. What is left is as in [joins through standard containers](joins-through-standard-containers.md).
 
 **Cost:** A store for each use of a tally's `[]`; not measured. A `find` of a constant that misses just after another input's keys were listed is refused too.

@@ -1,6 +1,6 @@
 # The standard library cuts numbers to a `long` in silence
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,8 @@
 
 **Cause:** A `long` has 32 bits, and the library's own casts are not checked.
 
-**Fix:** `atol` ends the call. The others are open.
+**Fix:** `atol`, `strtol` and `strtoul` end the call for a number beyond 32 bits; the linker redirects the last two. `value_or` is specialised for signed integers that are given a wider one, and checks it.
 
-**Test:** The case `cut_by_atol` in `tests/test_right_services.py`. `test_the_library_cuts_no_long_in_silence` is expected to fail.
+**Test:** The case `cut_by_atol` and `test_the_library_cuts_no_long_in_silence` in `tests/test_right_services.py`; the cases `strtoul`, `value_or` and `small_longs` in `tests/test_unseen_slips.py`.
 
-**Cost:** None.
+**Cost:** A service that tested `errno` after `strtol` now ends the call instead, and should use `strtoll` or `from_chars`. The standard does not allow the specialisations, so a new libc++ may break their compilation.

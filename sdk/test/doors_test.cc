@@ -252,9 +252,28 @@ struct HalfListed : Whole {
   TH_MORE_FIELDS(Whole, more)
 };
 struct Same : Listed {};
+struct Small {
+  std::int64_t x;
+};
+struct Nothing {};
+struct Relisted : Nothing, Small {
+  std::int32_t y;
+  bool z;
+  TH_FIELDS(x, y, z)
+};
+struct HalfRelisted : Nothing, Small {
+  std::int32_t y;
+  bool z;
+  TH_FIELDS(x, y)
+};
+struct MissesInherited : Relisted {
+  bool more;
+  TH_FIELDS(x, y, more)
+};
 template <class T>
 constexpr bool kCovered = detail::covers<T>(std::type_identity<decltype(std::declval<T&>().th_fields())>{});
 static_assert(kCovered<Whole> && kCovered<Listed> && kCovered<Same> && kCovered<NoArgs>);
+static_assert(kCovered<Relisted> && !kCovered<HalfRelisted> && !kCovered<MissesInherited>);
 static_assert(!kCovered<Short> && !kCovered<Grown> && !kCovered<HalfListed>);
 
 }  // namespace

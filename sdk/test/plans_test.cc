@@ -38,7 +38,7 @@ template <auto Decide>
 Filter next_filter() {
   const detail::StageCall call = detail::call_stage<Reducing<Decide>>({});
   const std::string merged = run_partitions(call, {{{{Cell{}}}}}, {});
-  return std::get<Plan>(detail::StageAdapter<Reducing<Decide>>::reduce(call.state, merged)).filter();
+  return std::get<Plan>(detail::StageAdapter<Reducing<Decide>>::reduce(call.all_state(), merged)).filter();
 }
 
 TEST(Plans, OnlyAnAbsentArgumentTurnsAFilterOff) {

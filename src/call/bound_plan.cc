@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/path.h"
+#include "call/join_trial.h"
 #include "call/key_check.h"
 #include "deploy/manifest_check.h"
 
@@ -156,11 +157,11 @@ abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limit
   return granted;
 }
 
-Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits) {
+Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits, const Allowance& allowance) {
   Job job{.native = scope.version->native,
           .flow = scope.flow,
           .stage = plan.stage,
-          .args = std::move(plan.args),
+          .args = plan.args,
           .budget = plan_budget(scope, plan.stage, limits),
           .wants_receipt = scope.wants_receipt,
           .plain = scope.catalog->demotes(scope.version->artifact, plan.stage)};
@@ -172,12 +173,14 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
     return fail(Code::failed, "bad_plan", "{}", alike.error().detail);
   }
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
-  BoundPlan bound{.stage = plan.stage, .job = encode(job), .state = std::move(plan.state)};
+  BoundPlan bound{.stage = plan.stage, .job = encode(job)};
   if (bound.job.size() > limits.plan_bytes) {
     return fail(Code::budget, "plan_bytes", "the plan's arguments and filters take {} bytes, and the limit is {}",
                 bound.job.size(), limits.plan_bytes);
   }
   bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
+  if (bound.targets.partitions.size() > 1) TH_TRY(try_joins(scope, plan, job.budget, allowance));
+  bound.state = std::move(plan.state);
   return bound;
 }
 

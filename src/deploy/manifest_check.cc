@@ -80,8 +80,9 @@ Result<> check_alike(const abi::Stage& stage, const Catalog& catalog) {
     return fail(
         Code::bad_request, "wrong_join",
         "the stage {} reads {}, partitioned by {}, with {}, partitioned by {}, so rows that belong together "
-        "may lie in different partitions: give each input a tally of its own, with nothing else in the Partial, "
-        "and join them in reduce(). If both columns hold the same keys, read both as PartitionColumns",
+        "may lie in different partitions: give each input a tally of its own, and join them in reduce(). If both "
+        "columns hold the same keys, read both as PartitionColumns. If it joins nothing, declare both as "
+        "PartitionColumns, and give each input a measure of its own",
         stage.name, first->table, key_of(*first).name, input->table, key.name);
   }
   return {};

@@ -97,9 +97,11 @@ abi::Values to_values(const Range& range) {
 // Conditions that a row must all pass. One made from an absent optional passes every row.
 struct [[nodiscard]] Filter {
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
+  std::vector<std::string> unsure = {};  // Comparisons that were left out for an empty optional which may be a null.
 
   friend Filter operator&&(Filter left, const Filter& right) {
     left.conditions.insert(left.conditions.end(), right.conditions.begin(), right.conditions.end());
+    left.unsure.insert(left.unsure.end(), right.unsure.begin(), right.unsure.end());
     return left;
   }
 };
@@ -131,11 +133,8 @@ struct Column {
       if constexpr (detail::Optional<Given>) {
         if (given) {
           *this = Bound(*given);
-        } else if (detail::empty_optionals.may_be_null(given)) {
-          fail(
-              "a filter got an empty optional that may be a null key or a measure of no values, and would pass every "
-              "row: test it first, and use is_null() to select nulls. If it is an absent argument, pass the member of "
-              "the Args by reference");
+        } else {
+          may_be_null_ = detail::empty_optionals.may_be_null(given);
         }
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
@@ -156,12 +155,14 @@ struct Column {
     }
     Filter filter(abi::Compare compare) const {
       if (passes_none_) return make(abi::Compare::in, {});
+      if (may_be_null_) return {{}, {std::string(Name.view()) + static_cast<char>('0' + static_cast<int>(compare))}};
       return values_.empty() ? Filter{} : make(compare, values_);
     }
 
    private:
     std::vector<Operand> values_;
     bool passes_none_ = false;
+    bool may_be_null_ = false;
   };
 
   Filter operator==(const Bound& value) const { return value.filter(abi::Compare::eq); }

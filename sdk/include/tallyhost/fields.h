@@ -53,6 +53,49 @@ constexpr std::size_t count_bases() {
   return Count;
 }
 
+template <class T>
+constexpr std::size_t count_members();
+
+// Stands for any base of `Derived` that has so many members. Never called.
+template <class Derived, std::size_t Members>
+struct BaseWith {
+  template <class Part>
+    requires(std::is_base_of_v<Part, Derived> && !std::is_same_v<Part, Derived> && count_members<Part>() == Members)
+  operator Part() const&;
+};
+
+template <class T, std::size_t Base, std::size_t Count = 0>
+constexpr std::size_t count_members_of_base() {
+  constexpr bool kFits = []<std::size_t... I>(std::index_sequence<I...>) {
+    return requires { ::new T(AnyPart<I, T>{}..., BaseWith<T, Count>{}); };
+  }(std::make_index_sequence<Base>{});
+  if constexpr (kFits || Count == sizeof(T)) {
+    return Count;
+  } else {
+    return count_members_of_base<T, Base, Count + 1>();
+  }
+}
+
+template <class T, std::size_t Count = 1>
+constexpr std::size_t count_parts() {
+  if constexpr (has_parts<T, Count + 1>()) return count_parts<T, Count + 1>();
+  return Count;
+}
+
+// Its own and those of all its bases. Only an aggregate shows them, so any other struct is taken at its word.
+template <class T>
+constexpr std::size_t count_members() {
+  if constexpr (std::is_aggregate_v<T> && !std::is_empty_v<T>) {
+    return []<std::size_t... Base>(std::index_sequence<Base...>) {
+      return ((count_parts<T>() - sizeof...(Base)) + ... + count_members_of_base<T, Base>());
+    }(std::make_index_sequence<count_bases<T>()>{});
+  } else if constexpr (Record<T>) {
+    return T::th_names().size();
+  } else {
+    return 0;
+  }
+}
+
 // The struct in which the list stands, and the base whose list it goes on from, or void.
 template <class Owner, class Base>
 std::pair<Owner*, Base*> list_of(Base* (Owner::*)());
@@ -63,18 +106,7 @@ constexpr bool covers(std::type_identity<std::tuple<Members&...>> /*members*/) {
   using Owner = std::remove_pointer_t<typename decltype(list_of(&T::th_base))::first_type>;
   using Base = std::remove_pointer_t<typename decltype(list_of(&T::th_base))::second_type>;
   using Inherited = std::conditional_t<std::is_same_v<Owner, T>, Base, Owner>;
-  constexpr std::size_t kOwn = [] {
-    if constexpr (std::is_void_v<Inherited>) {
-      return sizeof...(Members);
-    } else {
-      return sizeof...(Members) - Inherited::th_names().size();
-    }
-  }();
-  if constexpr (std::is_aggregate_v<T>) {
-    if constexpr (constexpr std::size_t kParts = count_bases<T>() + kOwn; kParts > 0) {
-      if (has_parts<T, kParts + 1>()) return false;
-    }
-  }
+  if (count_members<T>() > sizeof...(Members)) return false;
   if constexpr (!std::is_void_v<Inherited>) {
     if (!covers<Inherited>(std::type_identity<decltype(std::declval<Inherited&>().th_fields())>{})) return false;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tallyhost/column.h"
+#include "tallyhost/detail/sortable.h"
 #include "tallyhost/json.h"
 
 namespace tallyhost {
@@ -17,6 +18,18 @@ struct StageCall {
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
   std::string state;
+  Doubts doubts = {};
+  // The same, if a time between two microseconds is rounded down. Each is empty if that makes no difference.
+  std::string lower_args = {};
+  std::string lower_state = {};
+
+  std::string all_args() const { return args + lower_args; }
+  [[gnu::noinline]] std::string all_state() const {
+    std::string all;
+    put_sortable<std::vector<std::string>>(all, doubts.members);
+    put_sortable<std::size_t>(all, state.size());
+    return all.append(state).append(lower_state);
+  }
 };
 
 template <class Stage>
@@ -72,13 +85,15 @@ class [[nodiscard]] Plan {
   }
 
   bool has_stage() const { return call_.has_value(); }
+  std::optional<detail::StageCall>& call() { return call_; }
+  const std::optional<detail::StageCall>& call() const { return call_; }
   const Filter& filter() const { return filter_; }
   const std::optional<abi::Values>& selected_keys() const { return keys_; }
 
   abi::Plan finish() && {
     if (!unspent_.value) fail("keys() and run() use up a plan and return a new one: return that instead");
     if (!call_) fail("this plan names no stage: add .run<Stage>(args)");
-    abi::Plan plan{call_->stage, std::move(keys_),       {}, std::move(call_->args), std::move(call_->state),
+    abi::Plan plan{call_->stage, std::move(keys_),       {}, call_->all_args(), call_->all_state(),
                    key_type_,    std::move(key_columns_)};
     plan.filters.resize(call_->tables.size());
     for (const auto& [table, condition] : filter_.conditions) {
@@ -125,5 +140,25 @@ Plan scan(const Filters&... filters) {
 
 // What a handler or reducer returns: the answer, or rows to read first.
 using Decision = std::variant<Response, Plan>;
+
+namespace detail {
+
+// Runs a handler or reducer in some way. It only refers to its function, so each module has one copy of the code that
+// calls it.
+template <class Way>
+class Decider {
+ public:
+  template <class Function>
+  Decider(const Function& function)
+      : function_(&function),
+        call_([](const void* given, Way way) -> Decision { return (*static_cast<const Function*>(given))(way); }) {}
+  Decision operator()(Way way) const { return call_(function_, way); }
+
+ private:
+  const void* function_;
+  Decision (*call_)(const void*, Way);
+};
+
+}  // namespace detail
 
 }  // namespace tallyhost

@@ -11,7 +11,7 @@
 namespace tallyhost {
 namespace detail {
 
-// A time with finer digits, or in a leap second, lies between two microseconds. See handle_route().
+// A time with finer digits, or in a leap second, lies between two microseconds. See detail/fine_times.h.
 struct FineTimes {
   bool round_down = false;
   std::size_t count = 0;  // That have been read.

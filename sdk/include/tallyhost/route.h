@@ -53,15 +53,7 @@ template <class Route>
 
 template <class Route>
 Decision handle_route(const Request& request, std::string_view path) {
-  fine_times = {};
-  Decision decision = decide<Route>(request, path);
-  const std::size_t rounded = fine_times.count;
-  if (rounded == 0) return decision;
-  fine_times.round_down = true;
-  const bool right = survives_rounding(decision, decide<Route>(request, path), rounded);
-  fine_times = {};
-  if (right) return decision;
-  return bad_request("a time must have at most six digits after the second, and no leap second, for this route");
+  return decide_exactly([&](bool /*lower*/) { return decide<Route>(request, path); }, false, true);
 }
 
 template <class Route>

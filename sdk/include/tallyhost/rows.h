@@ -11,6 +11,7 @@
 #include "tallyhost/column.h"
 #include "tallyhost/detail/join_check.h"
 #include "tallyhost/detail/keyed_values.h"
+#include "tallyhost/detail/tape.h"
 #include "tallyhost/slice.h"
 
 namespace tallyhost {
@@ -86,7 +87,8 @@ class ChunkReader {
   // The number of rows in the next chunk, or zero at the end. The last chunk then stays in the buffer.
   std::uint32_t next() {
     if (kHasPartitionColumn && notes_keys_ && !key_->is_noted) partition_keys->note_chunk(*key_);
-    const std::uint32_t rows = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
+    inputs_apart.read(input_);
+    const std::uint32_t rows = pull();
     if (rows == 0) {
       input_loops.end(input_ + 1);
       return 0;
@@ -112,6 +114,12 @@ class ChunkReader {
     std::array<char, abi::chunk_buffer_bytes(sizeof...(Columns))> bytes;
     std::array<ColumnState, sizeof...(Columns)> columns;
   };
+
+  std::uint32_t pull() {
+    if (tape == nullptr) return host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
+    const SdkMemory own;
+    return tape->next_chunk(input_, buffer_->bytes, buffer_->columns);
+  }
 
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;

@@ -43,7 +43,7 @@ Result<abi::Response> Rehearsal::call(const abi::Request& request) {
 }
 
 Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
-  const BoundPlan bound = TH_TRY(bind_plan(scope_, std::move(plan), limits_));
+  const BoundPlan bound = TH_TRY(bind_plan(scope_, std::move(plan), limits_, allowance()));
   const Job job = TH_TRY(decode<Job>(bound.job));
   scope_.budget = job.budget;
   const abi::Stage& stage = scope_.program->manifest().stages[bound.stage];

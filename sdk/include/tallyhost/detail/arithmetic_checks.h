@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
+#include <optional>
 #include <string>
 
 #include "tallyhost/detail/exactly.h"
@@ -40,8 +41,17 @@ struct CheckedConversion {
 
 template <Number Whole>
 long checked_long(Whole whole) {
-  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround(), llrint() or atoll()", abi::Failure::overflow);
+  if (!fits<long>(whole))
+    fail("a long has 32 bits here: use llround(), llrint(), atoll() or strtoll()", abi::Failure::overflow);
   return static_cast<long>(whole);
+}
+
+template <Integer T>
+constexpr T value_or_operand(Integer auto given) {
+  if (!fits<T>(given)) {
+    fail("the operand of value_or() does not fit the optional's type; a long has 32 bits here", abi::Failure::overflow);
+  }
+  return static_cast<T>(given);
 }
 
 }  // namespace tallyhost::detail
@@ -84,6 +94,35 @@ extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::d
 extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
 extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
+// The library defines these beside strtoll(), so flags.txt has the linker send their callers here.
+extern "C" __attribute__((weak)) long __wrap_strtol(const char* text, char** end, int base) {
+  return tallyhost::detail::checked_long(strtoll(text, end, base));
+}
+// As in the library, a negative number wraps.
+extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, char** end, int base) {
+  const unsigned long long whole = strtoull(text, end, base);
+  if (whole > UINT32_MAX && -whole > UINT32_MAX) tallyhost::detail::checked_long(whole);
+  return static_cast<unsigned long>(whole);
+}
+
+// value_or() converts its operand by a cast, which no sanitizer looks at.
+#define TH_CHECK_VALUE_OR_ON(T, Given, self)                                                     \
+  template <>                                                                                    \
+  template <>                                                                                    \
+  constexpr T std::optional<T>::value_or<Given>(std::add_rvalue_reference_t<Given> other) self { \
+    return has_value() ? **this : tallyhost::detail::value_or_operand<T>(other);                 \
+  }
+#define TH_CHECK_VALUE_OR_OF(T, Given) TH_CHECK_VALUE_OR_ON(T, Given, const&) TH_CHECK_VALUE_OR_ON(T, Given, &&)
+#define TH_CHECK_VALUE_OR(T, Wider) \
+  TH_CHECK_VALUE_OR_OF(T, Wider) TH_CHECK_VALUE_OR_OF(T, Wider&) TH_CHECK_VALUE_OR_OF(T, const Wider&)
+TH_CHECK_VALUE_OR(int, long long)
+TH_CHECK_VALUE_OR(long, long long)
+TH_CHECK_VALUE_OR(int, __int128)
+TH_CHECK_VALUE_OR(long, __int128)
+TH_CHECK_VALUE_OR(long long, __int128)
+#undef TH_CHECK_VALUE_OR
+#undef TH_CHECK_VALUE_OR_OF
+#undef TH_CHECK_VALUE_OR_ON
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
 #endif

@@ -8,6 +8,7 @@
 
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/messages.h"
+#include "tallyhost/detail/heap.h"
 
 namespace tallyhost::detail {
 
@@ -49,6 +50,7 @@ class ColumnState {
  private:
   // Copies all the chunk's strings at once. A column with few values has the same in every chunk.
   [[gnu::noinline]] void copy_strings() {
+    const SdkMemory own;
     const std::uint32_t* const bounds = array_at<std::uint32_t>(chunk, layout->bounds);
     const std::string_view strings(chunk + bounds[0], bounds[layout->codes] - bounds[0]);
     original_ = strings.data();

@@ -2,6 +2,9 @@
 
 // An absent argument turns its filter off. A null key or a measure of no values must not, though it is an empty
 // std::optional too. This tells them apart while a reducer runs, and refuses where it cannot.
+//
+// A member of the Args is known by its address. A copy is not, so then the reducer runs a second time, in which each
+// null is replaced by a value, its *stand-in*. What is still empty in that run did not come from a null.
 
 #include <algorithm>
 #include <optional>
@@ -23,66 +26,124 @@ constexpr unsigned family_of() {
   return Ordered<T> ? 8 : 0;
 }
 
-// Calls visit(name, member) for each empty optional among the members of a struct, and of the structs in it.
+// Which nulls get a value in one run of a reducer.
+struct StandIns {
+  bool all = false;
+  std::optional<std::size_t> only = {};  // In the order in which they are read.
+
+  // All get one that harms no division or index. A lone one is low, so that a comparison treats it as it does a null.
+  template <class T>
+  T value() const {
+    constexpr std::int64_t kLow = -(1 << 30);
+    if constexpr (std::is_same_v<T, std::string>) {
+      return all ? "1" : "";
+    } else if constexpr (Countable<T>) {
+      return from_count<T>(all ? 1 : fits<CountOf<T>>(kLow) ? kLow : 0);
+    } else if constexpr (std::floating_point<T>) {
+      return static_cast<T>(all ? 1 : kLow);
+    } else {
+      return T{};
+    }
+  }
+};
+
+// Calls visit(name, optional) for each optional within a value. The name is that of the innermost member.
 template <class T, class Visit>
-void each_empty(const T& value, const Visit& visit, std::string_view name = {}) {
-  if constexpr (Optional<T>) {
-    if (value) return each_empty(*value, visit, name);
+void each_optional(T& value, const Visit& visit, std::string_view name = {}) {
+  using Plain = std::remove_const_t<T>;
+  if constexpr (Optional<Plain>) {
+    if (value) each_optional(*value, visit, name);
     visit(name, value);
-  } else if constexpr (Record<T>) {
-    each_field(value, [&](std::string_view inner, const auto& member) { each_empty(member, visit, inner); });
+  } else if constexpr (Record<Plain>) {
+    each_field(value, [&](std::string_view inner, auto& member) { each_optional(member, visit, inner); });
+  } else if constexpr (Tuple<Plain>) {
+    std::apply([&](auto&... parts) { (each_optional(parts, visit, name), ...); }, value);
+  } else if constexpr (Vector<Plain> && !std::is_same_v<Plain, std::vector<bool>>) {
+    for (auto& element : value) each_optional(element, visit, name);
   }
 }
 
+// The empty members of the next stage's Args that may stand for a null, by name.
+struct Doubts {
+  std::vector<std::string> members;
+  bool may_be_absent = false;  // The reducer had an absent argument that one of them could be a copy of.
+};
+
 class EmptyOptionals {
  public:
-  // The service is handed a null key or a measure of no values. An empty optional may from now on be a copy of it.
+  // What the service is handed for a null key or a measure of no values. An empty optional may from now on be a copy.
   template <class T>
-  void note_null() {
+  std::optional<T> null() {
     null_families_ |= family_of<T>();
+    if constexpr (family_of<T>() != 0) {
+      if (const std::size_t number = nulls_++; stand_ins_.all || stand_ins_.only == number) {
+        standing_in_ = true;
+        return stand_ins_.value<T>();
+      }
+    }
+    return std::nullopt;
+  }
+  std::size_t nulls() const { return nulls_; }  // That the last reducer was handed.
+  bool standing_in() const { return standing_in_; }
+
+  // Gives a key its nulls back.
+  template <class Key>
+  Key without_stand_ins(Key key) const {
+    each_optional(key, [this]<class T>(std::string_view /*name*/, std::optional<T>& part) {
+      if constexpr (family_of<T>() != 0) {
+        if (part == stand_ins_.value<T>()) part.reset();
+      }
+    });
+    return key;
   }
 
-  // `doubted` is what doubt() gave for these Args in the round before.
+  // `doubted` names the members that may stand for a null of the round before.
   template <class Args>
-  void begin_reducing(const Args& args, const std::vector<std::string>& doubted) {
+  void begin_reducing(Args& args, const std::vector<std::string>& doubted, StandIns stand_ins) {
     *this = {};
     reducing_ = true;
-    each_empty(args, [&]<class T>(std::string_view name, const std::optional<T>& member) {
-      if (std::ranges::count(doubted, name) != 0) return note_null<T>();
-      absent_.push_back({name, &member});
+    stand_ins_ = stand_ins;
+    each_optional(args, [&]<class T>(std::string_view name, std::optional<T>& member) {
+      if (member) return;
+      if (std::ranges::count(doubted, name) != 0) {
+        member = null<T>();
+      } else {
+        absent_.push_back(&member);
+        absent_families_ |= family_of<T>();
+      }
     });
   }
-  void end_reducing() { *this = {}; }
+  void end_reducing() {
+    reducing_ = false;
+    standing_in_ = false;
+    stand_ins_ = {};
+  }
 
   template <class T>
   bool may_be_null(const std::optional<T>& empty) const {
-    return saw_null<T>() && std::ranges::count(absent_, &empty, &Absent::member) == 0;
+    return reducing_ && (null_families_ & family_of<T>()) != 0 && std::ranges::count(absent_, &empty) == 0;
   }
 
-  // The members of the next stage's Args that may stand for a null. One that has the name of an absent argument is
-  // taken for that argument.
   template <class Args>
-  std::vector<std::string> doubt(const Args& next) const {
-    std::vector<std::string> names;
-    each_empty(next, [&]<class T>(std::string_view name, const std::optional<T>& /*member*/) {
-      if (saw_null<T>() && std::ranges::count(absent_, name, &Absent::name) == 0) names.emplace_back(name);
+  Doubts doubt(const Args& next) const {
+    Doubts doubts;
+    if (!reducing_) return doubts;
+    each_optional(next, [&]<class T>(std::string_view name, const std::optional<T>& member) {
+      if (member || !may_be_null(member)) return;
+      doubts.members.emplace_back(name);
+      doubts.may_be_absent = doubts.may_be_absent || (absent_families_ & family_of<T>()) != 0;
     });
-    return names;
+    return doubts;
   }
 
  private:
-  template <class T>
-  bool saw_null() const {
-    return reducing_ && (null_families_ & family_of<T>()) != 0;
-  }
-
-  struct Absent {
-    std::string_view name;
-    const void* member;
-  };
-  std::vector<Absent> absent_;
+  std::vector<const void*> absent_;  // Members of the Args.
+  unsigned absent_families_ = 0;
   unsigned null_families_ = 0;
+  std::size_t nulls_ = 0;
+  StandIns stand_ins_;
   bool reducing_ = false;
+  bool standing_in_ = false;
 };
 inline constinit EmptyOptionals empty_optionals;
 
@@ -93,8 +154,7 @@ using Measured = const std::optional<T>;
 
 template <class T>
 std::optional<T> no_value() {
-  empty_optionals.note_null<T>();
-  return std::nullopt;
+  return empty_optionals.null<T>();
 }
 
 }  // namespace tallyhost::detail

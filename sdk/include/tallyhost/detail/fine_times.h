@@ -1,10 +1,12 @@
 #pragma once
 
 // An argument such as 23:59:59.9999999 is no Time, which counts microseconds. Rounding it up keeps `ts >= t` and
-// `ts < t` exact, and no other use. So the handler runs with it rounded down too, and the two decisions show the use.
+// `ts < t` exact, and no other use. So each function that gets it runs with it rounded down too, and the two outcomes
+// show the use. The call goes on only if they agree, since then they are also the outcome of the time between them.
 
 #include "tallyhost/abi/codec.h"
 #include "tallyhost/plan.h"
+#include "tallyhost/rfc3339.h"
 
 namespace tallyhost::detail {
 
@@ -33,6 +35,31 @@ inline bool survives_rounding(const Decision& up, const Decision& down, std::siz
     ++bounds;
   }
   return bounds >= count;
+}
+
+[[gnu::noinline]] inline Response refuse_fine_time() {
+  return bad_request("a time must have at most six digits after the second, and no leap second, for this route");
+}
+
+// `decide(lower)` runs a handler or a reducer, with times rounded up or down. `has_lower` says that its arguments hold
+// such a time, and `needs_bounds` that each time which it parses must be a bound of its plan.
+[[gnu::noinline]] inline Decision decide_exactly(Decider<bool> decide, bool has_lower, bool needs_bounds) {
+  fine_times = {};
+  Decision up = decide(false);
+  const std::size_t parsed = fine_times.count;
+  if (parsed == 0 && !has_lower) return up;
+  fine_times.round_down = true;
+  const Decision down = decide(true);
+  fine_times = {};
+  if (!survives_rounding(up, down, needs_bounds ? parsed : 0)) return refuse_fine_time();
+  if (Plan* const plan = std::get_if<Plan>(&up); plan != nullptr && plan->has_stage()) {
+    StageCall& call = *plan->call();
+    const std::optional<StageCall>& lower = std::get<Plan>(down).call();
+    if (!lower || lower->stage != call.stage || lower->doubts.members != call.doubts.members) return refuse_fine_time();
+    if (lower->args != call.args) call.lower_args = lower->args;
+    if (lower->state != call.state) call.lower_state = lower->state;
+  }
+  return up;
 }
 
 }  // namespace tallyhost::detail

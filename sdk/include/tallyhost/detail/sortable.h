@@ -71,7 +71,7 @@ void get_sortable(std::string_view& in, T& value) {
   if constexpr (Optional<T>) {
     value.reset();
     if (take_byte(in) != 0) return get_sortable(in, value.emplace());
-    empty_optionals.note_null<typename T::value_type>();
+    value = empty_optionals.null<typename T::value_type>();
   } else if constexpr (Ordered<T>) {
     std::uint64_t bits = 0;
     if (in.size() < sizeof bits) fail("a key or argument is cut short");

@@ -8,8 +8,11 @@
 
 #include "tallyhost/abi/show.h"
 #include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/fine_times.h"
 #include "tallyhost/detail/show.h"
 #include "tallyhost/detail/sortable.h"
+#include "tallyhost/detail/stand_ins.h"
+#include "tallyhost/float_sum.h"
 #include "tallyhost/plan.h"
 #include "tallyhost/rows.h"
 
@@ -49,17 +52,25 @@ void write_member_tally(Writer& out, std::string_view name, Member& member) {
   }
 }
 
-// The name of the tally of MapUses, which follows the members in the partial of a stage with several inputs.
+// The names of tallies that may follow the members: that of MapUses in a stage with several inputs, and one that has a
+// key if the rounding of a time changed the partial.
 inline constexpr std::string_view kMapUses = "(uses of maps)";
+inline constexpr std::string_view kRounding = "(rounding)";
 
+// A set of integers, as a tally that merges into their union.
+template <class KeyAt>
+void write_set(Writer& out, std::string_view name, std::size_t size, KeyAt key_at) {
+  out.tally({name}, 1, size, key_at, {});
+  out.column(abi::Merge::max, size, [](std::size_t /*row*/) { return abi::Wide{1}; });
+}
+
+// The caller writes `more` tallies after these.
 template <class Partial>
-void write_partial(Partial& partial) {
-  Output output;
-  Writer out(Partial::th_names().size() + (map_uses != nullptr ? 1 : 0), output);
+Writer write_partial(Output& output, Partial& partial, const IntIndex<>* uses, std::size_t more) {
+  Writer out(Partial::th_names().size() + (uses != nullptr ? 1 : 0) + more, output);
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
-  if (map_uses == nullptr) return;
-  out.tally({kMapUses}, 1, map_uses->size(), [](std::size_t row) { return map_uses->key(row); }, {});
-  out.column(abi::Merge::max, map_uses->size(), [](std::size_t /*row*/) { return abi::Wide{1}; });
+  if (uses != nullptr) write_set(out, kMapUses, uses->size(), [uses](std::size_t row) { return uses->key(row); });
+  return out;
 }
 
 template <class Partial>
@@ -86,12 +97,17 @@ constexpr std::size_t count_tallies(std::type_identity<std::tuple<Members&...>> 
   return (0 + ... + (abi::shape::Map<Members> ? 1 : 0));
 }
 
+// Whether the members allocate nothing that counts in live_blocks.
+template <class... Members>
+constexpr bool only_plain_measures(std::type_identity<std::tuple<Members&...>> /*members*/) {
+  return ((std::is_trivially_copyable_v<Members> || std::is_same_v<Members, Sum<double>>) && ...);
+}
+
 // Turns on the checks of partition keys for as long as it lives.
 class KeyChecks {
  public:
   KeyChecks(std::size_t inputs, std::size_t local_tops) : keys_(inputs == 1 && local_tops == 1), inputs_(inputs) {
-    partition_keys = &keys_;
-    if (inputs > 1) map_uses = &map_uses_;
+    turn_on();
   }
   KeyChecks(const KeyChecks&) = delete;
   KeyChecks& operator=(const KeyChecks&) = delete;
@@ -102,11 +118,19 @@ class KeyChecks {
   }
 
   void start_partition(bool all_keyed) {
+    turn_on();
     keys_.start_partition();
     input_loops = {.several_inputs = inputs_ > 1, .all_keyed = all_keyed};
   }
 
+  const IntIndex<>* uses() const { return inputs_ > 1 ? &map_uses_ : nullptr; }
+
  private:
+  void turn_on() {
+    partition_keys = &keys_;
+    if (inputs_ > 1) map_uses = &map_uses_;
+  }
+
   PartitionKeys keys_;
   IntIndex<> map_uses_;
   std::size_t inputs_;
@@ -187,11 +211,12 @@ void end_partition(Partial& partial) {
   });
 }
 
+// False if the partial depends on how a time was rounded.
 template <class Partial>
-void read_partial(std::string_view bytes, Partial& partial) {
+bool read_partial(std::string_view bytes, Partial& partial) {
   const auto tallies = abi::PartialReader::read(bytes);
   if (!tallies) fail("the merged partial is malformed");
-  if (tallies->empty()) return;
+  if (tallies->empty()) return true;
   auto tally = tallies->begin();
   each_field(partial, [&](std::string_view name, auto& member) {
     if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
@@ -202,10 +227,42 @@ void read_partial(std::string_view bytes, Partial& partial) {
     }
     ++tally;
   });
-  if (tally == tallies->end() || tally->header.name != kMapUses) return;
-  std::vector<MapUse> uses;
-  for (std::size_t row = 0; row < tally->size(); ++row) uses.push_back(MapUse::of(tally->keys.narrow(row)));
-  check_map_uses(uses);
+  if (tally != tallies->end() && tally->header.name == kMapUses) {
+    std::vector<MapUse> uses;
+    for (std::size_t row = 0; row < tally->size(); ++row) uses.push_back(MapUse::of(tally->keys.narrow(row)));
+    check_map_uses(uses);
+    ++tally;
+  }
+  return tally == tallies->end() || tally->size() == 0;
+}
+
+using ReduceOnce = Decision(std::string_view args, const std::vector<std::string>& doubted, StandIns stand_ins,
+                            std::string_view merged);
+
+// Runs a reducer as often as it takes to trust its decision. The state is as StageCall::all_state() made it.
+[[gnu::noinline]] inline Decision reduce_exactly(ReduceOnce* once, std::string_view state, std::string_view merged) {
+  std::vector<std::string> doubted;
+  std::size_t higher_bytes = 0;
+  get_sortable(state, doubted);
+  get_sortable(state, higher_bytes);
+  const std::string_view higher = state.substr(0, higher_bytes);
+  const std::string_view lower = state.substr(higher_bytes);
+  const auto decide = [&](bool down) {
+    const std::string_view args = down && !lower.empty() ? lower : higher;
+    return decide_beside_nulls([&](StandIns stand_ins) { return once(args, doubted, stand_ins, merged); });
+  };
+  return decide_exactly(decide, !lower.empty(), false);
+}
+
+// Whether the service declares the partition columns of two of these tables, and they differ.
+inline bool declared_unlike(const std::vector<std::string_view>& tables) {
+  const ColumnEntry* first = nullptr;
+  for (const auto* each = Registered<PartitionEntry>::last; each != nullptr; each = each->previous) {
+    if (std::ranges::count(tables, each->entry.table) == 0) continue;
+    if (first == nullptr) first = &each->entry;
+    if (first->table != each->entry.table && first->name != each->entry.name) return true;
+  }
+  return false;
 }
 
 template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
@@ -228,65 +285,143 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static_assert(kReadsKeys || kLocalTops == 0,
                 "a LocalTop takes only keys from a PartitionColumn, and this stage reads none: use Top");
 
+  // Inputs meet by the partition keys that each reads, or in reduce(), with a tally for each. Any other stage could
+  // join them by another key through a container that the SDK does not see.
+  static constexpr bool kMayJoinUnseen =
+      sizeof...(Inputs) > 1 && !kAllKeyed && count_tallies(Members{}) < sizeof...(Inputs);
+
+  // Such a stage may still read tables that are partitioned differently if InputsApart can watch it.
+  static bool keeps_apart() {
+    constexpr bool kWatchable = kMayJoinUnseen && ((Inputs::kKind == InputKind::rows) && ...) &&
+                                only_plain_measures(Members{}) && Partial::th_names().size() >= sizeof...(Inputs);
+    return kWatchable && declared_unlike(tables());
+  }
+
   static abi::Stage describe() {
     constexpr bool kCombine = requires { requires Stage::combine; };
     constexpr bool kAdditive = requires { requires Stage::additive; };
     static_assert(!kAdditive || (sizeof...(Inputs) == 1 && ((Inputs::kKind == InputKind::rows) && ...)),
                   "an additive stage has one input, of Rows");
     constexpr bool kWhole = needs_whole_partitions(Members{});
-    // Inputs meet by the partition keys that each reads, or in reduce(), with a tally for each. Any other stage could
-    // join them by another key through a container that the SDK does not see.
-    constexpr bool kSafeByForm = kAllKeyed || count_tallies(Members{}) >= sizeof...(Inputs);
     abi::Stage stage{.name = std::string(type_name<Stage>()),
                      .inputs = {Inputs::Reader::describe(Inputs::kKind)...},
                      .combine = kCombine || kAdditive,
                      .additive = kAdditive && !kWhole,
                      .lists_rows = kAdditive,
                      .budget = {},
-                     .needs_alike_tables = sizeof...(Inputs) > 1 && !kSafeByForm};
+                     .needs_alike_tables = kMayJoinUnseen && !keeps_apart()};
     if constexpr (requires { Stage::budget; }) stage.budget = Stage::budget;
     return stage;
   }
 
   static std::vector<std::string_view> tables() { return {Inputs::Reader::table()...}; }
 
+  // One Partial, and what it takes to fill it.
+  class Run {
+   public:
+    // Takes its arguments from the front of `encoded`.
+    [[gnu::noinline]] Run(std::string_view& encoded, std::uint32_t depth)
+        : readers_(open_readers(std::index_sequence_for<Inputs...>{})) {
+      get_sortable(encoded, args_);
+      set_depth(partial_, depth);
+    }
+
+    Run(const Run&) = delete;
+    Run& operator=(const Run&) = delete;
+    [[gnu::noinline]] ~Run() = default;
+
+    [[gnu::noinline]] void add_partition() {
+      if (checks_) checks_->start_partition(kAllKeyed);
+      std::apply(
+          [this](auto&... reader) {
+            (reader.start_partition(), ...);
+            if (apart_) inputs_apart.start_partition();
+            if constexpr (ParametersOf<Stage>::kHasArgs) {
+              Stage::partition(std::as_const(args_), Inputs(reader)..., partial_);
+            } else {
+              Stage::partition(Inputs(reader)..., partial_);
+            }
+          },
+          readers_);
+      end_partition(partial_);
+    }
+
+    [[gnu::noinline]] Writer write(Output& output, std::size_t more) {
+      return write_partial(output, partial_, checks_ ? checks_->uses() : nullptr, more);
+    }
+
+   private:
+    template <std::size_t... I>
+    auto open_readers(std::index_sequence<I...> /*inputs*/) {
+      if constexpr (kLocalTops != 0 || sizeof...(Inputs) > 1) {
+        if (!apart_) checks_.emplace(sizeof...(Inputs), kLocalTops);
+      }
+      return std::tuple<typename Inputs::Reader...>{typename Inputs::Reader(I, Inputs::kKind == InputKind::rows)...};
+    }
+
+    const bool apart_ = keeps_apart();
+    PartitionArgs<Stage> args_{};
+    Partial partial_{};
+    std::optional<KeyChecks> checks_;
+    std::tuple<typename Inputs::Reader...> readers_;
+  };
+
   static void partition(std::string_view encoded) {
     const std::uint32_t depth = host::next_partition();
     if (depth == 0) return;
-    [[maybe_unused]] const auto args = from_sortable<PartitionArgs<Stage>>(encoded);
-    const auto partial = std::make_unique<Partial>();  // The stack is small.
-    set_depth(*partial, depth);
-    std::optional<KeyChecks> checks;
-    if constexpr (kLocalTops != 0 || sizeof...(Inputs) > 1) checks.emplace(sizeof...(Inputs), kLocalTops);
-    std::uint32_t input = 0;
-    std::tuple<typename Inputs::Reader...> readers{
-        typename Inputs::Reader(input++, Inputs::kKind == InputKind::rows)...};
+    const auto run = std::make_unique<Run>(encoded, depth);  // The stack is small.
+    if constexpr (ParametersOf<Stage>::kReadsArgs) {
+      if (!encoded.empty()) return partition_twice(*run, *std::make_unique<Run>(encoded, depth));
+    }
     do {
-      if (checks) checks->start_partition(kAllKeyed);
-      std::apply(
-          [&](auto&... reader) {
-            (reader.start_partition(), ...);
-            if constexpr (ParametersOf<Stage>::kHasArgs) {
-              Stage::partition(args, Inputs(reader)..., *partial);
-            } else {
-              Stage::partition(Inputs(reader)..., *partial);
-            }
-          },
-          readers);
-      end_partition(*partial);
+      run->add_partition();
     } while (host::next_partition() != 0);
-    write_partial(*partial);
+    Output output;
+    run->write(output, 0);
+  }
+
+  // With a time rounded up, and rounded down.
+  static void partition_twice(Run& up, Run& down) {
+    Tape chunks(sizeof...(Inputs));
+    tape = &chunks;
+    do {
+      up.add_partition();
+      chunks.rewind();
+      down.add_partition();
+      chunks.erase();
+    } while (host::next_partition() != 0);
+    tape = nullptr;
+    std::string lower;
+    std::string higher;
+    Output lower_output(lower);
+    Output higher_output(higher);
+    down.write(lower_output, 1);
+    Writer out = up.write(higher_output, 1);
+    lower_output.flush();
+    higher_output.flush();
+    write_set(out, kRounding, higher == lower ? 0 : 1, [](std::size_t /*row*/) { return std::int64_t{0}; });
+    higher_output.flush();
+    output(higher);
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
-    const auto partial = std::make_unique<Partial>();
-    read_partial(merged, *partial);
 #ifdef TH_SHOW_PARTIALS
-    if (state == abi::kShowPartial) return json(shown(*partial));
+    if (state == abi::kShowPartial) {
+      const auto partial = std::make_unique<Partial>();
+      read_partial(merged, *partial);
+      return json(shown(*partial));
+    }
 #endif
-    const auto [args, doubted] = from_sortable<std::pair<Args, std::vector<std::string>>>(state);
-    empty_optionals.begin_reducing(args, doubted);
-    Decision decision = Stage::reduce(args, std::as_const(*partial));
+    return reduce_exactly(reduce_once, state, merged);
+  }
+
+  static Decision reduce_once(std::string_view encoded, const std::vector<std::string>& doubted, StandIns stand_ins,
+                              std::string_view merged) {
+    const auto partial = std::make_unique<Partial>();
+    if (!read_partial(merged, *partial)) return refuse_fine_time();
+    auto args = from_sortable<Args>(encoded);
+    empty_optionals.begin_reducing(args, doubted, stand_ins);
+    Decision decision = Stage::reduce(std::as_const(args), std::as_const(*partial));
     empty_optionals.end_reducing();
     return decision;
   }
@@ -299,7 +434,7 @@ StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
   put_sortable<PartitionArgs<Stage>>(call.args, partition_args<Stage>(args), false);
   put_sortable<typename Stage::Args>(call.state, args);
-  put_sortable<std::vector<std::string>>(call.state, empty_optionals.doubt(args));
+  call.doubts = empty_optionals.doubt(args);
   return call;
 }
 

@@ -1,0 +1,151 @@
+#include "call/made_up_rows.h"
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+
+#include "base/check.h"
+#include "sandbox/literals.h"
+#include "tallyhost/abi/chunk.h"
+
+namespace th {
+namespace {
+
+constexpr std::int64_t kDayUs = 86'400'000'000;
+constexpr std::int64_t kDaysTo2024 = 19'723;
+// So many of the longest strings fit the least buffer that a guest may give.
+constexpr std::size_t kChunkRows = 256;
+static_assert(kChunkRows * (kMaxLiteralBytes + 8) < abi::chunk_buffer_bytes(1) - abi::chunk_buffer_bytes(0));
+
+// A *turn* gives each table one row, and the tables take turns as its *owner*.
+// - In the random turns, each cell is drawn by itself.
+// - In the plain turns, all cells hold the owner's key, which serves a join by several columns.
+// - In the rest, all cells hold one *constant*, a small number or a literal, which serves a join with a condition. Only
+//   one column of each other table holds the owner's key. Every constant meets every owner and column.
+constexpr std::uint32_t kRandomTurns = 32;
+constexpr std::uint32_t kTurnsBeforeConstants = kRandomTurns + 16;
+constexpr std::uint32_t kSmallNumbers = 32;
+constexpr std::uint32_t kMostJoinColumns = 8;
+
+// Leading zeros make them sort as their numbers do.
+std::string spelled(std::int64_t number) { return fmt::format("{:07}", number); }
+
+class ChunkWriter {
+ public:
+  ChunkWriter(std::span<std::byte> buffer, std::size_t columns)
+      : buffer_(buffer), end_(columns * sizeof(abi::ChunkColumn)) {}
+
+  void add(abi::ColumnType type, const std::vector<std::int64_t>& cells) { note(numbers(type, cells)); }
+  void add(const std::vector<std::string>& cells) { note(strings(cells)); }
+
+ private:
+  void note(const abi::ChunkColumn& layout) {
+    std::memcpy(buffer_.data() + columns_++ * sizeof layout, &layout, sizeof layout);
+  }
+
+  abi::ChunkColumn numbers(abi::ColumnType type, const std::vector<std::int64_t>& cells) {
+    switch (type) {
+      case abi::ColumnType::int32:
+        return {.values = put<std::int32_t>(cells)};
+      case abi::ColumnType::float64:
+        return {.values = put<double>(cells)};
+      case abi::ColumnType::boolean:
+        return {.values = put<bool>(cells, [](std::int64_t cell) { return cell % 3 != 0; })};
+      case abi::ColumnType::timestamp:
+        return {.values = put<std::int64_t>(cells, [](std::int64_t cell) { return (kDaysTo2024 + cell) * kDayUs; })};
+      default:
+        return {.values = put<std::int64_t>(cells)};
+    }
+  }
+
+  abi::ChunkColumn strings(const std::vector<std::string>& cells) {
+    std::vector<std::string> distinct = cells;
+    std::ranges::sort(distinct);
+    distinct.erase(std::ranges::unique(distinct).begin(), distinct.end());
+    std::string text;
+    std::vector<std::size_t> ends{0};
+    for (const std::string& cell : distinct) ends.push_back((text += cell).size());
+    const std::uint32_t start = put<char>(text);
+    const auto code = [&](const auto& cell) { return std::ranges::lower_bound(distinct, cell) - distinct.begin(); };
+    return {.values = put<std::uint16_t>(cells, code),
+            .codes = static_cast<std::uint32_t>(distinct.size()),
+            .bounds = put<std::uint32_t>(ends, [start](std::size_t end) { return start + end; })};
+  }
+
+  template <class Stored, class Convert = std::identity>
+  std::uint32_t put(const auto& values, Convert convert = {}) {
+    end_ = (end_ + abi::kChunkAlignment - 1) / abi::kChunkAlignment * abi::kChunkAlignment;
+    const auto start = static_cast<std::uint32_t>(end_);
+    TH_CHECK(end_ + values.size() * sizeof(Stored) <= buffer_.size());
+    for (const auto& value : values) {
+      const auto stored = static_cast<Stored>(convert(value));
+      std::memcpy(buffer_.data() + std::exchange(end_, end_ + sizeof stored), &stored, sizeof stored);
+    }
+    return start;
+  }
+
+  std::span<std::byte> buffer_;
+  std::size_t end_;
+  std::size_t columns_ = 0;
+};
+
+}  // namespace
+
+std::uint32_t MadeUpRows::constants() const {
+  return std::max(kSmallNumbers, static_cast<std::uint32_t>(literals.size()));
+}
+
+std::uint32_t MadeUpRows::count() const {
+  std::uint32_t widest = 1;
+  for (const auto& [table, names] : columns) widest = std::max(widest, static_cast<std::uint32_t>(names.size()));
+  return (kTurnsBeforeConstants + std::min(widest, kMostJoinColumns) * constants() * tables) * tables;
+}
+
+std::optional<std::uint32_t> MadeUpRows::constant(std::uint32_t row, std::uint32_t column) const {
+  const std::uint32_t turn = row / tables;
+  if (turn < kTurnsBeforeConstants) return std::nullopt;
+  const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables;
+  const bool is_owner = turn % tables == row % tables;
+  return is_owner || column != round / constants() ? std::optional(round % constants()) : std::nullopt;
+}
+
+std::int64_t MadeUpRows::number(std::uint32_t row, std::uint32_t column) const {
+  if (const auto small = constant(row, column)) return *small;
+  const std::uint32_t turn = row / tables;
+  if (turn >= kRandomTurns) return turn * tables + turn % tables;
+  std::minstd_rand random(row * 1009 + column);
+  random.discard(2);
+  const std::uint32_t bound = random() % 2 == 0 ? tables * kRandomTurns : 1'000'000;  // A key, or an amount.
+  return static_cast<std::int64_t>(random() % bound);
+}
+
+std::string MadeUpRows::text(std::uint32_t row, std::uint32_t column) const {
+  const std::optional<std::uint32_t> literal = constant(row, column);
+  return literal && *literal < literals.size() ? literals[*literal] : spelled(number(row, column));
+}
+
+Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
+  auto& [reads, rows] = inputs_[input];
+  const std::size_t count = std::min(rows.size(), kChunkRows);
+  if (count == 0) return 0;
+  ChunkWriter out(buffer, reads->columns.size());
+  for (const abi::ColumnUse& column : reads->columns) {
+    const std::vector<std::string>& names = all_.columns.at(reads->table);
+    const auto place = static_cast<std::uint32_t>(std::ranges::find(names, column.name) - names.begin());
+    const bool is_key = place == names.size();
+    std::vector<std::int64_t> numbers;
+    std::vector<std::string> texts;
+    for (const std::uint32_t row : std::span(rows).first(count)) {
+      if (column.type == abi::ColumnType::string) {
+        texts.push_back(is_key ? spelled(row) : all_.text(row, place));
+      } else {
+        numbers.push_back(is_key ? row : all_.number(row, place));
+      }
+    }
+    texts.empty() ? out.add(column.type, numbers) : out.add(texts);
+  }
+  rows.erase(rows.begin(), rows.begin() + static_cast<std::ptrdiff_t>(count));
+  return static_cast<std::uint32_t>(count);
+}
+
+}  // namespace th
