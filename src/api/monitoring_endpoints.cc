@@ -2,6 +2,7 @@
 
 #include "api/endpoints.h"
 #include "api/json.h"
+#include "base/contains.h"
 #include "cluster/ask_all.h"
 
 namespace th {
@@ -18,11 +19,14 @@ void update_gauges(ApiParts& parts) {
   double led = 0;
   double leaderless = 0;
   double lagging = 0;
+  const Catalog& catalog = *parts.cluster.catalog();
   const std::vector<GroupId> groups = parts.replicas.groups();
   for (const GroupId group : groups) {
     const std::optional<GroupStatus> status = parts.replicas.status(group);
     led += status && status->leading ? 1 : 0;
-    leaderless += status && status->hint.leader ? 0 : 1;
+    // A replica that has left its group follows nobody, and stays until the group is whole without it.
+    const bool has_left = group.value < catalog.placement.size() && !contains(catalog.holders(group), parts.env.self);
+    leaderless += has_left || (status && status->hint.leader) ? 0 : 1;
     lagging += status && status->leading && !status->behind.empty() ? 1 : 0;
   }
   Metrics& metrics = parts.env.metrics;
@@ -33,7 +37,7 @@ void update_gauges(ApiParts& parts) {
                : 0);
   metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));
   metrics.gauge("replicas_leading", "Replicas that lead their group.").Set(led);
-  metrics.gauge("replicas_leaderless", "Replicas that know of no leader.").Set(leaderless);
+  metrics.gauge("replicas_leaderless", "Replicas that are still in their group, and know of no leader.").Set(leaderless);
   metrics.gauge("groups_lagging", "Groups led here with a member that is silent or far behind.").Set(lagging);
 }
 
