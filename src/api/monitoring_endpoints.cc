@@ -37,7 +37,8 @@ void update_gauges(ApiParts& parts) {
                : 0);
   metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));
   metrics.gauge("replicas_leading", "Replicas that lead their group.").Set(led);
-  metrics.gauge("replicas_leaderless", "Replicas that are still in their group, and know of no leader.").Set(leaderless);
+  metrics.gauge("replicas_leaderless", "Replicas that are still in their group, and know of no leader.")
+      .Set(leaderless);
   metrics.gauge("groups_lagging", "Groups led here with a member that is silent or far behind.").Set(lagging);
 }
 

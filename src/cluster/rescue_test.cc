@@ -30,6 +30,26 @@ TEST(Rescue, IsRefusedForNodesThatOnlyOthersHear) {
   EXPECT_EQ(outcome.error().reason, "node_running");
 }
 
+// Both are silent when they are declared lost. They return out of reach of node 1, and of each other.
+TEST(Rescue, WaitsWhileOthersHearTheNodesThatWereDeclaredLost) {
+  TestBed bed;
+  bed.gateways = {4};
+  ASSERT_TRUE(bed.start(4, kPartitions));
+  for (const std::uint32_t id : {2U, 3U}) bed.world.net().isolate(NodeId(id));
+  std::optional<Result<Unheard>> declared;
+  begin_declaration(bed, 1, 2, 3, declared);
+  bed.world.run_for(2s);
+  bed.world.net().heal();
+  for (std::uint32_t id = 1; id <= 3; ++id) bed.world.net().cut(NodeId(id), NodeId(id % 3 + 1));
+  EXPECT_FALSE(bed.eventually([&] { return bed.replicas(1).leads(kCatalogGroup); }, 40s));
+  ASSERT_TRUE(declared);
+  EXPECT_FALSE(*declared);
+  bed.world.net().heal();
+  bed.world.run_for(5s);
+  ASSERT_EQ(bed.running().size(), 4);
+  EXPECT_TRUE(bed.settle());
+}
+
 TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
   TestBed bed;
   bed.gateways = {4, 5};

@@ -104,9 +104,7 @@ class Raft {
   std::vector<Member> awaited() const;
   // The lost voters that this leader has gone on without. The owner must never listen to them again.
   std::vector<Member> take_ousted() { return std::exchange(ousted_, {}); }
-  // Whether no log can hold both this entry and those that are committed here.
-  bool contradicts(Position position) const;
-  // The same for a committed entry, with the configuration in force there.
+  // Whether no log can hold both this committed entry, at which `settled` is in force, and those committed here.
   bool contradicts(Position position, const Configuration& settled) const;
 
   // ---- On a leader
@@ -167,6 +165,7 @@ class Raft {
   void append(Entry entry);
   Answer describe(std::uint64_t nonce) const;
   const Configuration& settled_configuration() const;
+  bool contradicts(Position position) const;
   bool contradicts(const Reigns& reigns, LogIndex through) const;
   void set_aside();
 

@@ -47,6 +47,10 @@ Result<> Replicas::Parts::open() {
   bus.on<Outdated>([this](NodeId, Outdated notice) {
     if (notice.to == store.self().incarnation) learn(store.self(), notice.known);
   });
+  bus.on<StillHeard>([this](NodeId, const StillHeard& notice) {
+    for (const Member member : notice.members) forfeits.hear_of(member, env.loop.now());
+    if (forfeits.take_change()) hand_out_rosters();
+  });
   bus.on_peer_reset([this](NodeId node, Lane lane) {
     if (lane == Lane::consensus) peers.on_reset(node);
   });
@@ -135,7 +139,19 @@ void Replicas::Parts::deliver(Peer& from, std::string_view items, bool for_earli
   }
 }
 
+// Whether the members that a rescue would give up have been called in vain from here too.
+bool Replicas::Parts::may_answer(NodeId asker, const raft::Question& question) {
+  const Instant now = env.loop.now();
+  forfeits.seek(question.without, now);
+  StillHeard notice{question.without};
+  std::erase_if(notice.members, [&](Member member) { return !forfeits.was_heard_lately(member, now); });
+  if (!notice.members.empty()) bus.send(asker, notice);
+  return std::ranges::all_of(question.without, [&](Member member) { return forfeits.is_silent(member); });
+}
+
 void Replicas::Parts::deliver(Peer& from, Item item) {
+  const auto* question = std::get_if<raft::Question>(&item.body);
+  if (question && !may_answer(from.member.node, *question)) return;
   Replica* replica = groups.find(item.group);
   if (!replica) replica = receive_while_absent(from, item);
   if (!replica) return;
@@ -233,6 +249,8 @@ void Replicas::Parts::carry_out_verdicts(Replica& replica) {
     });
   }
   for (raft::Outgoing& message : raft.outbox()) {
+    if (const auto* question = std::get_if<raft::Question>(&message.body))
+      forfeits.seek(question->without, env.loop.now());
     if (auto* const removed = std::get_if<raft::Removed>(&message.body)) {
       removed->whole = steward.is_whole(replica, directory.seats ? directory.seats(replica.id) : 0);
     }
@@ -258,7 +276,9 @@ void Replicas::Parts::announce_condition() {
 }
 
 void Replicas::Parts::tick() {
-  forfeits.tick(env.loop.now(), env.limits.heartbeat_interval);
+  for (const Member sought : forfeits.tick(env.loop.now(), env.limits.heartbeat_interval)) {
+    if (sought.node != env.self) peers.ask_for_echo(peers.peer(sought));
+  }
   if (forfeits.take_change()) hand_out_rosters();
   const Instant now = env.loop.now();
   // A node that was paused or starved must not blame its peers for the silence.

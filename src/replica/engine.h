@@ -51,6 +51,7 @@ struct Replicas::Parts {
   void receive(NodeId from, replica::Cargo cargo, Done<> done);
   void deliver(replica::Peer& from, std::string_view items, bool for_earlier_disk = false);
   void deliver(replica::Peer& from, replica::Item item);
+  bool may_answer(NodeId asker, const raft::Question& question);
   bool admit(Member from, replica::Generation generation);
   void learn(Member member, replica::Generation generation);
   Replica* receive_while_absent(replica::Peer& from, const replica::Item& item);

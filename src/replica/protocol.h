@@ -69,6 +69,12 @@ struct Outdated {
   Generation known;
 };
 
+// Takes the place of an answer to a rescue's question: the sender hears these members, which the asker would give up.
+struct StillHeard {
+  static constexpr MessageKind kKind{106, Lane::consensus};
+  std::vector<Member> members;
+};
+
 // Asks any healthy replica for a fresh checkpoint, whose files it then keeps open.
 struct OpenSnapshot {
   static constexpr MessageKind kKind{102, Lane::bulk};

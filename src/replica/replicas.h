@@ -121,7 +121,7 @@ class Replicas {
   void set_lost(std::vector<Member> lost);
   // A group that has no quorum without the `recorded` members goes on with the voters that are left. The catalog's
   // group can record nothing then, so it goes by `named`, if any: all that one open request declares lost. A member
-  // that has been heard lately is never given up.
+  // that any node has heard lately is never given up.
   void set_given_up(std::vector<Member> recorded, std::vector<Member> named);
   bool is_lost(Member member) const;
   // Replicas in doubt also wait for those that it names, and a move swaps voters within a zone.

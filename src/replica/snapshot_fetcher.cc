@@ -217,7 +217,7 @@ void SnapshotFetcher::ask_if_kept(const FetchPtr& fetch, const Result<>& refusal
                if (--poll->open > 0) return;
                const Replica& replica = *fetch->replica;
                const bool safe = poll->all_kept && replica.health == Health::ready && !replica.raft.leading() &&
-                                 !replica.raft.contradicts(fetch->snapshot.position);
+                                 !replica.raft.contradicts(fetch->snapshot.position, fetch->snapshot.configuration);
                safe&& could_make_room(*fetch) ? make_room(fetch, refusal) : finish(fetch, refusal);
              });
   }
@@ -280,7 +280,7 @@ void SnapshotFetcher::move_in(const FetchPtr& fetch) {
   const bool useful = replica.health == Health::damaged ? index >= replica.base.position.index
                                                         : wants_snapshot(replica) && index > replica.raft.commit();
   if (!useful || replica.raft.state().set_aside) return finish(fetch, {});
-  if (replica.raft.contradicts(fetch->snapshot.position)) {
+  if (replica.raft.contradicts(fetch->snapshot.position, fetch->snapshot.configuration)) {
     return finish(fetch, fail(Code::conflict, "forked", "that copy has another history"));
   }
   if (replica.busy || replica.applying) {
