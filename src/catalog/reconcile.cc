@@ -12,6 +12,45 @@ bool has_every_edit(const Catalog& copy, const Catalog& group) {
          std::ranges::count(copy.outcomes, group.last_edit, &ChangeOutcome::id) > 0;
 }
 
+bool has_outcome_unknown_to(const Catalog& group, const Catalog& copy) {
+  return std::ranges::any_of(group.outcomes, [&](const ChangeOutcome& one) {
+    return one.outcome && one.version > copy.forgotten &&
+           std::ranges::count(copy.outcomes, one.id, &ChangeOutcome::id) == 0;
+  });
+}
+
+std::set<Digest> tokens_of(const Catalog& catalog) {
+  std::set<Digest> hashes;
+  for (const auto& [name, principal] : catalog.principals) {
+    for (const TokenInfo& token : principal.tokens) hashes.insert(token.hash);
+  }
+  return hashes;
+}
+
+// Before catalogs had a lineage, a copy that was ahead of its rescued group skipped the group's next versions, and then
+// applied the later ones as if nothing had happened.
+bool is_split(const Catalog& copy, const Catalog& group) {
+  if (copy.version != group.version || copy.stamp().hash != group.stamp().hash) return false;
+  const auto same_disk = [](const auto& one, const auto& other) {
+    return one.second.incarnation == other.second.incarnation;
+  };
+  return has_outcome_unknown_to(group, copy) || tokens_of(copy) != tokens_of(group) ||
+         !std::ranges::equal(copy.nodes, group.nodes, same_disk);
+}
+
+// A token that the group lacks was either revoked there, or made in the versions that it missed. Nothing tells which,
+// so it goes, unless no admin would be left.
+void keep_only_tokens_of(Catalog& merged, const Catalog& group) {
+  const std::set<Digest> known = tokens_of(group);
+  auto principals = merged.principals;
+  bool has_admin = false;
+  for (auto& [name, principal] : principals) {
+    std::erase_if(principal.tokens, [&](const TokenInfo& token) { return !known.contains(token.hash); });
+    has_admin |= principal.rights.admin && !principal.tokens.empty();
+  }
+  if (has_admin) merged.principals = std::move(principals);
+}
+
 // The partitions may have gone back in time as well, so they are told again of every table that differs.
 void take_tables(Catalog& merged, const Catalog& group, const Catalog& copy) {
   merged.tables = copy.tables;
@@ -90,7 +129,8 @@ void take_drains(Catalog& merged, const Catalog& copy) {
 }  // namespace
 
 bool overshadows(const Catalog& copy, const Catalog& group) {
-  return copy.cluster == group.cluster && copy.version >= group.version && !group.includes(copy.stamp());
+  if (copy.cluster != group.cluster || copy.version < group.version) return false;
+  return !group.includes(copy.stamp()) || is_split(copy, group);
 }
 
 Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed) {
@@ -114,6 +154,9 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.ever_deployed = copy.ever_deployed;
   merged.former_keys = copy.former_keys;
   merged.principals = copy.principals;
+  // Releases without a lineage did not note their last edit either.
+  if (is_split(copy, group) || (copy.lineage.empty() && has_outcome_unknown_to(group, copy)))
+    keep_only_tokens_of(merged, group);
   merged.keyed_changes = copy.keyed_changes;
   merged.last_edit = copy.last_edit;
   merged.restoring = copy.restoring;

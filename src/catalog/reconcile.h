@@ -5,7 +5,8 @@
 namespace th {
 
 // Whether nodes that hold `copy` would ignore the versions that follow `group`, the state of the catalog's group. That
-// happens when the group has gone on from a disk that had missed some changes.
+// happens when the group has gone on from a disk that had missed some changes. A copy that an earlier release
+// has left with other contents under the group's version counts too.
 bool overshadows(const Catalog& copy, const Catalog& group);
 
 // A catalog that is later than both, and begins a lineage from `seed`. It has the nodes of both, and the

@@ -1,5 +1,6 @@
 #include "catalog/reconcile.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace th {
@@ -49,6 +50,46 @@ TEST(Reconcile, DisksStayLostUnlessTheCatalogMayHaveGoneOnFromThem) {
   EXPECT_EQ(merged.lost, (std::vector{former, dead}));
   EXPECT_EQ(merged.find(NodeId(1))->state, NodeState::active);
   EXPECT_EQ(merged.find(NodeId(4))->state, NodeState::dead);
+}
+
+// As a release without lineages left them: the group has revoked a token since its rescue, and the copy missed that.
+class Frozen : public testing::Test {
+ protected:
+  Frozen() {
+    group.version = 10;
+    group.principals["admin"] = {.rights = {.admin = true}, .tokens = {{Digest{1}}}};
+    group.principals["reader"] = {.rights = {.read = {"*"}}, .tokens = {{Digest{2}}}};
+    copy = group;
+    copy.services["missed"] = {};
+    group.principals["reader"].tokens.clear();
+    group.outcomes = {{.id = 7, .version = 10}};
+  }
+
+  Catalog group = of_four_nodes();
+  Catalog copy;
+};
+
+TEST_F(Frozen, ARevocationHoldsWhetherTheCopyIsAheadOrWasCaughtUpWith) {
+  for (const std::uint64_t version : {14, 10}) {
+    copy.version = version;
+    ASSERT_TRUE(overshadows(copy, group));
+    const Catalog merged = reconcile(group, copy, 1);
+    EXPECT_TRUE(merged.principals.at("reader").tokens.empty());
+    EXPECT_TRUE(merged.services.contains("missed"));
+    EXPECT_FALSE(overshadows(merged, merged));
+  }
+}
+
+TEST_F(Frozen, TheLastAdminKeepsItsToken) {
+  copy.principals["admin"].tokens = {{Digest{3}}};
+  EXPECT_EQ(reconcile(group, copy, 1).principals.at("admin").tokens.size(), 1);
+}
+
+// Expected to fail: see journal/bugs/upgrade-leaves-a-frozen-catalog-split.md.
+TEST_F(Frozen, RightsThatOnlyTheGroupNarrowedStayNarrow) {
+  group.principals["reader"].rights = {};
+  const bool narrow = reconcile(group, copy, 1).principals.at("reader").rights.read.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(narrow), "narrow");
 }
 
 TEST(Reconcile, NoGroupGoesBackToANodeThatWasRemovedSinceTheRescue) {
