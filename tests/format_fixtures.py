@@ -3,11 +3,12 @@
 One holds a killed node's data folder, an earlier backup of it, and what the cluster answered at both moments. A
 fixture of a released format is never made again: add one for each release that changes a format. The name
 `logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
-the programs of b4b186c, one with the keyed writes of OLD_KEYS.
+the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
 """
 
 from __future__ import annotations
 
+import itertools
 import json
 import sys
 import tarfile
@@ -15,13 +16,15 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from harness import ROOT, Cluster, Response
+from harness import ROOT, Cluster, Response, tallyhost
+from relay import relay
 from traffic import ALL_TIME, Ledger, activity_row
 
 FIXTURES = ROOT / "tests" / "fixtures"
 TYPES = ["int32", "int64", "float64", "bool", "string", "timestamp", "decimal(18,2)"]
 SAMPLE = [-7, 2**62, 0.25, True, "Zoë", "1999-12-31T23:59:59.000001Z", "-12.34"]
 WIDE_ROWS = 800_000
+SALES = 40
 NUMBERED = {
     "columns": [{"name": name, "type": "int64"} for name in ("a", "_row", "_digest")],
     "partition_by": "_digest",
@@ -164,6 +167,12 @@ def post_old_key(cluster: Cluster, key: str, token: str | None = None) -> Respon
     return cluster.retrying("POST", path, body, headers=headers, token=token or cluster.token)
 
 
+def post_sales(cluster: Cluster, token: str) -> None:
+    for sale in range(SALES):
+        headers = {"Idempotency-Key": f"sale-{sale}"}
+        cluster.retrying("POST", "/v1/tables/sales/rows", [{"a": sale}], headers=headers, token=token).ok()
+
+
 def make_old_keys(cluster: Cluster, out: Path) -> None:
     cluster.up(nodes=1, partitions=16, cores=1)
     for table, schema in (("early", NUMBERED), ("late", NUMBERED), ("late", WIDER), ("plain", PLAIN)):
@@ -171,6 +180,17 @@ def make_old_keys(cluster: Cluster, out: Path) -> None:
     cluster.create_table("doubtful", WIDER)
     for key in OLD_KEYS:
         post_old_key(cluster, key).ok()
+    cluster.create_table("sales", NUMBERED)
+    groups = itertools.count()
+
+    def write_halfway(method: str, path: str, _: bytes) -> bool:
+        if method == "POST" and "/groups/" in path and next(groups) == halfway:
+            post_sales(cluster, cluster.token)
+        return True
+
+    halfway = len(cluster.status()["result_groups"]) + 12
+    with relay(cluster, write_halfway) as url:
+        tallyhost("backup", out / "backup", "--url", url, "--token", cluster.token)
     cluster.kill(1)
     (out / "token").write_text(cluster.token)
     cluster.data_dir(1).rename(out / "data")

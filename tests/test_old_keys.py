@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from format_fixtures import FIXTURES, OLD_KEYS, PLAIN, WIDER, post_old_key
+from format_fixtures import FIXTURES, OLD_KEYS, PLAIN, SALES, WIDER, post_old_key, post_sales
 from harness import Cluster, eventually
 
 
@@ -48,3 +48,21 @@ def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[C
     cluster.retrying("POST", "/v1/tables/plain/rows", [{"a": 1}], token=token).ok()
     post_old_key(cluster, "plain", token)
     assert cluster.retrying("GET", "/v1/tables/plain/rows?key=1", token=token).ok()["rows"] == [{"a": 1}]
+
+
+@pytest.mark.xfail(reason="the backup has a write's rows and lacks its key", raises=AssertionError, strict=True)
+def test_writes_from_during_an_old_backup_can_be_sent_again(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    with tarfile.open(FIXTURES / "logs" / "old-keys.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    cluster, token = start_cluster(nodes=1, partitions=16), (tmp_path / "token").read_text()
+    cluster.cli("restore", tmp_path / "backup", "--keep-tokens")
+    post_sales(cluster, token)
+
+    def rows() -> int:
+        partitions = cluster.retrying("GET", "/v1/cluster", token=token).ok()["partitions"]
+        return sum(partition["rows"] for partition in partitions) - 6  # Those are the other tables'.
+
+    eventually(lambda: rows() >= SALES)
+    assert rows() == SALES

@@ -13,6 +13,7 @@ ColumnNames::ColumnNames(const Schema& schema) : schema_(schema) {
     if (numbering && (at == numbering->row || at == numbering->digest)) continue;
     const auto [entry, added] = loose_.emplace(loose_name(schema.columns[at].name), at);
     if (!added || entry->first.empty()) entry->second.reset();
+    has_twins_ = has_twins_ || !added;
   }
 }
 
@@ -20,6 +21,16 @@ std::optional<std::size_t> ColumnNames::find(std::string_view name) const {
   if (const Column* exact = schema_.find(name)) return static_cast<std::size_t>(exact - schema_.columns.data());
   const auto found = loose_.find(loose_name(name));
   return found == loose_.end() ? std::nullopt : found->second;
+}
+
+bool ColumnNames::fits_several(std::string_view name) const {
+  if (!has_twins_) return false;
+  const std::string loose = loose_name(name);
+  return !loose.empty() && loose_.contains(loose) && !find(name);
+}
+
+std::unexpected<Error> several_columns(std::uint64_t line, std::string_view name) {
+  return at_place(line, quoted_text(name), ambiguous("the name fits several columns; spell it as the table does"));
 }
 
 std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name) {

@@ -14,13 +14,17 @@ class ColumnNames {
   explicit ColumnNames(const Schema& schema);
   // A position in the schema.
   std::optional<std::size_t> find(std::string_view name) const;
+  // Then find() gives nothing, though the table does not lack the column.
+  bool fits_several(std::string_view name) const;
 
  private:
   const Schema& schema_;
   std::map<std::string, std::optional<std::size_t>> loose_;
+  bool has_twins_ = false;
 };
 
 // Has the reason "unknown_column".
 std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name);
+std::unexpected<Error> several_columns(std::uint64_t line, std::string_view name);
 
 }  // namespace th

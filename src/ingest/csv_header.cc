@@ -40,6 +40,8 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     } else if (column) {
       named[*column] = true;
       ++found.matches;
+    } else if (names.fits_several(field.text)) {
+      found.fault = several_columns(found.line, field.text);
     } else if (found.fault && !options.ignore_unknown_columns && !trimmed(field.text).empty()) {
       found.fault = unknown_column(found.line, field.text);
     }

@@ -11,6 +11,8 @@ Result<FolderColumns> FolderColumns::open(const Schema& schema, const ReadOption
   const ColumnNames names(schema);
   for (const auto& [name, text] : options.folders) {
     const std::optional<std::size_t> at = names.find(name);
+    if (names.fits_several(name))
+      return ambiguous("its path names {}, which fits several columns; spell it as the table does", quoted_text(name));
     if (!at && options.ignore_unknown_columns) continue;
     if (!at) {
       return fail(Code::bad_request, "unknown_column",

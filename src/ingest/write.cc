@@ -511,6 +511,12 @@ Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view 
                 "the key is one value of {}, and {} is not a number in plain digits that fits it", column.name,
                 quoted_text(text));
   }
+  if (column.type == ColumnType::decimal &&
+      (trimmed(text).find_first_not_of("-.0123456789") != std::string_view::npos ||
+       std::ranges::count(text, '.') > 1)) {
+    return fail(Code::bad_request, "bad_key", "the key is one value of {}, and {} is not a number in plain digits",
+                column.name, quoted_text(text));
+  }
   const ReadOptions options;
   const Result<Value> key = CellReader(options).read(column, text);
   if (!key)
