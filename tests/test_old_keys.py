@@ -50,7 +50,6 @@ def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[C
     assert cluster.retrying("GET", "/v1/tables/plain/rows?key=1", token=token).ok()["rows"] == [{"a": 1}]
 
 
-@pytest.mark.xfail(reason="the backup has a write's rows and lacks its key", raises=AssertionError, strict=True)
 def test_writes_from_during_an_old_backup_can_be_sent_again(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -66,3 +65,4 @@ def test_writes_from_during_an_old_backup_can_be_sent_again(
 
     eventually(lambda: rows() >= SALES)
     assert rows() == SALES
+    assert post_old_key(cluster, "early", token).ok() == {"inserted": 2, "duplicates": 0}

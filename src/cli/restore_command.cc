@@ -2,6 +2,7 @@
 #include "catalog/changes.h"
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
+#include "cli/missing_claims.h"
 #include "cli/printing.h"
 #include "os/posix_files.h"
 #include "partition/restore.h"
@@ -32,6 +33,7 @@ class Source {
   Result<> check() {
     index_ = TH_TRY(backup::read_index(disk_));
     list_tables();
+    missing_claims_ = TH_TRY(backup::find_missing_claims(disk_, index_));
     StepSink measure = [this](const Bytes& body) {
       largest_body_bytes_ = std::max(largest_body_bytes_, body.size());
       return Result<>();
@@ -62,6 +64,8 @@ class Source {
     if (kind_of(group) == GroupKind::results) return results::cut_results(disk_, folder, group, checkpoint, sink);
     const auto began = group.value < index_.began.size() ? std::optional(index_.began[group.value]) : std::nullopt;
     TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, began, sink));
+    if (const auto claims = missing_claims_.find(group); claims != missing_claims_.end())
+      TH_TRY(cut_empty_writes(claims->second, sink));
     return Term();
   }
 
@@ -86,6 +90,7 @@ class Source {
   PosixFiles disk_;
   backup::Index index_;
   std::vector<PutTable> tables_;
+  backup::MissingClaims missing_claims_;
   Term newest_term_;
   std::size_t largest_body_bytes_ = 0;
 };

@@ -20,6 +20,11 @@ TableInfo table_as_noted(TableInfo table, const KeyNote& note) {
   return table;
 }
 
+WriteId claim_of(WriteId rows) {
+  rows.id[0] ^= 1U;
+  return rows;
+}
+
 GroupId home_of(const WriteId& id, std::uint32_t partitions) {
   std::int64_t spread = 0;
   std::memcpy(&spread, id.id.data(), sizeof spread);

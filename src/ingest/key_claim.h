@@ -30,6 +30,8 @@ KeyNote note_of(const TableInfo& table, std::optional<SourceVerdict> source);
 // The table as it was when the note was made. The note must be of that table, and not of a later version.
 TableInfo table_as_noted(TableInfo table, const KeyNote& note);
 
+// The id under which a key is claimed. It differs from that of its rows, which the same partition may get.
+WriteId claim_of(WriteId rows);
 // The partition that keeps this id's claim.
 GroupId home_of(const WriteId& id, std::uint32_t partitions);
 // Without a note it only asks for the first one.

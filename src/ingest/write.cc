@@ -132,8 +132,7 @@ void Write::derive_id() {
   set_id(id_, sha256(fmt::format("{} {} {}", request_.principal, table_->id, key)));
   id_.fingerprint =
       old_fingerprint_ ? checksum(request_.body, checksum(options, std::to_underlying(request_.kind))) : fingerprint;
-  key_claim_ = id_;
-  key_claim_.id[0] ^= 1U;  // The partition may also get rows.
+  key_claim_ = claim_of(id_);
   // Partitions forget a key at different times, so only the claim may refuse its next use.
   if (!old_fingerprint_) salt(id_, fingerprint);
 }

@@ -19,6 +19,7 @@ struct Step {
   std::vector<PutTable> tables;
   std::vector<BlockPiece> pieces;
   std::optional<std::int64_t> place_offset;
+  std::vector<WriteId> empty_writes;
 };
 
 bool is_described(std::string_view block, const rows::BlockSummary& summary) {
@@ -111,13 +112,42 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
   return cutter.flush();
 }
 
+Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
+                            Fn<void(const WriteMemory::Saved&)> visit) {
+  rows::Shapes shapes;
+  const Manifest manifest = TH_TRY(read_manifest(disk, folder, checkpoint));
+  for (const BlockRecord& block : manifest.keyed_writes) {
+    const std::string path = folder + "/" + block.file_name;
+    const rows::BlockImage image{block.summary, TH_TRY(read_file(disk, path))};
+    const auto dead = check_block(block.summary, block.dead_stretches, *WriteMemory::shape(shapes));
+    if (!dead || !is_described(image.bytes, image.summary))
+      return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
+    const std::vector<WriteMemory::Saved> saved = TH_TRY(WriteMemory::read_block(image, *dead));
+    for (const WriteMemory::Saved& one : saved) visit(one);
+  }
+  return {};
+}
+
+Result<> cut_empty_writes(std::span<const WriteId> ids, StepSink& sink) {
+  constexpr std::size_t kIdsInAStep = 16384;
+  while (!ids.empty()) {
+    const auto some = ids.first(std::min(ids.size(), kIdsInAStep));
+    TH_TRY(sink(encode(Step{.empty_writes = {some.begin(), some.end()}})));
+    ids = ids.subspan(some.size());
+  }
+  return {};
+}
+
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
   return apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
     // All but the pieces is harmless to repeat, and only in the first step.
     if (body.place_offset) contents.restored.place_offset = std::clamp<std::int64_t>(*body.place_offset, 0, 1LL << 60);
     if (body.write_clock_us) contents.writes.set_clock(std::clamp<std::int64_t>(*body.write_clock_us, 0, 1LL << 60));
     for (const PutTable& table : body.tables) std::ignore = TH_TRY(contents.put_table(table));
-    return take_pieces(contents, std::move(body.pieces));
+    TH_TRY(take_pieces(contents, std::move(body.pieces)));
+    const Bytes no_rows = encode(Result<WriteOutcome>());
+    for (const WriteId& write : body.empty_writes) contents.writes.remember(write, no_rows, 0);
+    return {};
   });
 }
 

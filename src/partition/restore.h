@@ -12,6 +12,12 @@ namespace th {
 Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
                        const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink);
 
+// Gives `visit` each keyed write that the checkpoint remembers.
+Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
+                            Fn<void(const WriteMemory::Saved&)> visit);
+// Steps to follow those of cut_partition(). They add ids that the partition lacks, as writes of no rows.
+Result<> cut_empty_writes(std::span<const WriteId> ids, StepSink& sink);
+
 // Returns an encoded RestoreOutcome.
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step);
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "rows/column_codec.h"
 
 namespace th {
 namespace {
@@ -51,6 +52,28 @@ Result<> WriteMemory::mark_later(const rows::Block& block, std::int64_t place, r
     if (places.numbers[row] > place && !dead.contains(row)) dead.add(row);
   }
   return {};
+}
+
+Result<std::vector<WriteMemory::Saved>> WriteMemory::read_block(const rows::BlockImage& image,
+                                                                const rows::DeadRows& dead) {
+  const std::string_view bytes = image.bytes;
+  const auto sections = TH_TRY(rows::parse_head(bytes.substr(0, image.summary.head_bytes), image.summary));
+  if (sections.size() <= kOutcome) return fail(Code::corrupt, "bad_block", "a block of write ids lacks columns");
+  std::vector<rows::ColumnValues> columns;
+  for (std::size_t at = 0; at <= kOutcome; ++at) {
+    columns.push_back(
+        TH_TRY(rows::decode_column(bytes.substr(sections[at].offset, sections[at].size_bytes), image.summary.rows,
+                                   at == kOutcome ? ColumnType::string : ColumnType::int64)));
+  }
+  std::vector<Saved> saved;
+  for (std::uint32_t row = 0; row < image.summary.rows; ++row) {
+    if (dead && dead->contains(row)) continue;
+    const auto number = [&](Position at) { return columns[at].numbers[row]; };
+    saved.push_back({{std::bit_cast<decltype(WriteId::id)>(std::array{number(kIdHigh), number(kIdLow)}), true,
+                      static_cast<std::uint64_t>(number(kFingerprint))},
+                     Bytes(columns[kOutcome].texts[static_cast<std::size_t>(number(kOutcome))])});
+  }
+  return saved;
 }
 
 Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {

@@ -18,6 +18,12 @@ class WriteMemory {
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
   // Adds to `dead` the rows of a block of ids whose writes were made after this place.
   static Result<> mark_later(const rows::Block& block, std::int64_t place, rows::RowSet& dead);
+  struct Saved {
+    WriteId write;
+    Bytes outcome;
+  };
+  // The live rows of a block of keyed ids, which has passed its checksum. It needs no node.
+  static Result<std::vector<Saved>> read_block(const rows::BlockImage& image, const rows::DeadRows& dead);
 
   WriteMemory(rows::Table keyed, rows::Table unkeyed, std::int64_t clock_us)
       : keyed_(std::move(keyed)), unkeyed_(std::move(unkeyed)), clock_us_(clock_us) {}
