@@ -16,6 +16,8 @@ constexpr std::size_t kJobOverheadBytes = 16_KiB;
 // A share is what one write has for one partition. The loop looks after each until it is answered, and with several
 // times as many it has no time left for heartbeats, so that none is answered at all.
 constexpr std::size_t kMostOpenShares = 24'000;
+// A client retries after a second, and must then send its body again.
+constexpr Duration kReservationTime = 3s;
 constexpr Duration kRefreshPatience = 2s;
 // A node that has missed a new table fetches it well within this time.
 constexpr Duration kLongestCatchUp = 1s;
@@ -102,6 +104,9 @@ void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
 Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
   const std::size_t wanted = size_bytes + kJobOverheadBytes;
   if (wanted <= job.held_bytes) return {};
+  const Instant now = env_.loop.now();
+  const std::size_t body_bytes = job.write.request().body.size();
+  const bool gives_way = now < reserved_.until && job.held_bytes == 0 && body_bytes < reserved_.body_bytes;
   release(job);
   // Large bodies leave a quarter of the room to small ones. Neither kind can shut the other out.
   const std::uint64_t room = env_.limits.write_bodies_bytes;
@@ -109,8 +114,12 @@ Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
   const std::uint64_t of_its_kind = large ? large_held_bytes_ : held_bytes_ - large_held_bytes_;
   const bool fits =
       large ? held_bytes_ + wanted <= room / 4 * 3 : held_bytes_ + wanted <= room || of_its_kind + wanted <= room / 4;
-  if (of_its_kind > 0 && !fits)
+  if (large && gives_way && held_bytes_ + wanted + reserved_.wanted_bytes > room / 4 * 3)
+    return fail(Code::unavailable, "overloaded", "this node keeps its room for a larger write that came earlier");
+  if (of_its_kind > 0 && !fits) {
+    if (large && wanted > room / 4 && !gives_way) reserved_ = {body_bytes, wanted, now + kReservationTime};
     return fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of earlier writes", held_bytes_);
+  }
   job.held_bytes = wanted;
   job.large = large;
   held_bytes_ += wanted;
@@ -298,6 +307,7 @@ void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outco
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   job->finished = true;
+  if (outcome && job->write.request().body.size() >= reserved_.body_bytes) reserved_ = {};
   release(*job);
   promise(*job, 0);
   count(env_.metrics, outcome, env_.loop.now() - job->start);

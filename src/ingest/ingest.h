@@ -67,7 +67,14 @@ class Ingest {
   std::shared_ptr<const Catalog> noted_;
   std::uint64_t held_bytes_ = 0;
   std::size_t promised_shares_ = 0;  // Of the writes that have been admitted, and not yet been given to the proposer.
-  std::uint64_t large_held_bytes_ = 0;           // The part of held_bytes_ that large bodies have.
+  std::uint64_t large_held_bytes_ = 0;  // The part of held_bytes_ that large bodies have.
+  // Room that smaller bodies leave free for the retry of a very large one, which was refused for lack of it.
+  struct Reservation {
+    std::size_t body_bytes = 0;
+    std::size_t wanted_bytes = 0;
+    Instant until;
+  };
+  Reservation reserved_;
   std::map<std::uint64_t, Task> large_waiting_;  // In the order of their coming.
   std::uint64_t last_work_ = 0;
   unsigned large_running_ = 0;
