@@ -66,12 +66,14 @@ Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left)
   if (calm) {
     flow.line_since = now;
     flow.reviewed = false;
+    flow.latecomers = 0;
   }
   if (waiting_ >= env_.limits.running_calls || !can_wait(flow, flow.line.size() + 1, now + time_left)) {
     refuse(flow);
     return Verdict::refuse;
   }
   TH_PROBE("call_waited_at_door");
+  if (now - flow.line_since >= kShortWait / 2) ++flow.latecomers;
   flow.line.emplace(number, now + time_left);
   ++waiting_;
   return Verdict::wait;
@@ -113,13 +115,16 @@ void Admission::move_line(Flow& flow) {
   }
 }
 
-// Those that joined a line while it was young are judged when it no longer is.
+// Those that joined a line while it was young are judged when it no longer is. If it had stopped growing by then, it
+// is a burst. The queues behind the door drain as that ends, so its last calls need no time to spare for a full window.
 void Admission::review() {
   for (auto& [key, flow] : flows_) {
     if (env_.loop.now() - flow.line_since < kShortWait || std::exchange(flow.reviewed, true)) continue;
+    const bool burst = flow.window.time_to_end(flow.latecomers) < kShortWait / 2;
     while (!flow.line.empty()) {
       const auto [number, deadline] = *flow.line.rbegin();
-      if (can_wait(flow, flow.line.size(), deadline)) break;
+      const Duration least_time = flow.window.time_to_end(flow.line.size()) + flow.window.likely_time();
+      if (can_wait(flow, flow.line.size(), deadline) || (burst && least_time < deadline - env_.loop.now())) break;
       flow.line.erase(number);
       --waiting_;
       refuse(flow);

@@ -61,6 +61,7 @@ class Admission {
     std::map<Number, Instant> line;  // With their deadlines.
     Instant line_since;
     bool reviewed = true;
+    std::size_t latecomers = 0;  // They joined the line in the second half of its youth, or later.
     Instant refused_at = Instant::min();
     Instant retried_early_at = Instant::min();
   };
