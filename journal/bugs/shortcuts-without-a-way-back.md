@@ -11,8 +11,10 @@ waited 80 s behind slices that nobody wanted.
 urgent for ever.
 
 **Fix:** Only held bytes count, whole tallies take their lease when they are made, and an empty store takes any tally. After two long attempts in a row have run out of
-time, the family runs plainly for some minutes. A repeated wish lapses three seconds after its last deadline.
+time, the family runs plainly for some minutes. A repeated wish lapses three seconds after its last deadline, and a chore
+that is still wanted takes no lapsed one along in its turns, as it did in 0.3.0.
 
-**Test:** `test_an_abridged_top_counts_only_the_bytes_that_it_holds`. The differential test demands only a final answer, as before. The other two have no test in the project.
+**Test:** `test_an_abridged_top_counts_only_the_bytes_that_it_holds`. The differential test demands only a final answer, as before. The other two are `SlowOrders.AFamilyWhoseSlicesTakeTooLongGivesWayToThePlainRun` and
+`SlowOrders.SlicesThatNobodyWantsAnyMoreHoldUpNoOthers`.
 
 **Cost:** The unordered table still loses two calls at first, and one after each rest.

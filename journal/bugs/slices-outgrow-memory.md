@@ -10,6 +10,6 @@
 
 **Fix:** Families' arguments and filters are held to 16 MiB. A log copies at most 8 MiB between two trims, and notes only where the other changes fell.
 
-**Test:** `Slices.AFloodOfChangesIsNotCopied`. The bound on families has no test in the project.
+**Test:** `Slices.AFloodOfChangesIsNotCopied`. `Families.WithLongListsAreForgottenBeforeTheyFillTheMemory`.
 
 **Cost:** Slices under a flood of changes are made again and not patched. It was not measured.

@@ -87,7 +87,7 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.
     const bool over_cap = !outcome.disclosure && outcome.disclosure.error().reason == "cpu";
-    if (outcome.warmed && outcome.cold && (cut_short || over_cap)) warming_.insert(flow);
+    if (outcome.warmed && (cut_short || (over_cap && outcome.cold))) warming_.insert(flow);
     if (!cut_short) {
       CostEstimate& estimate = shard_costs_[{flow, way}];
       const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();

@@ -54,9 +54,9 @@ struct Seen {
 class Host {
  public:
   // With `cores`, tasks take simulated time.
-  explicit Host(std::uint64_t seed, unsigned cores = 0)
+  explicit Host(std::uint64_t seed, unsigned cores = 0, std::uint64_t row_cache_bytes = Limits().row_cache_bytes)
       : world_(seed),
-        env_(boot(world_, cores)),
+        env_(boot(world_, cores, row_cache_bytes)),
         skewed_(random().chance(0.7)),
         refunds_(random().one_of({0.0, 0.1, 0.9})) {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
@@ -215,6 +215,17 @@ class Host {
     setup.deadline = env_.loop.now() + time_allowed;
     runner().run(std::move(setup), std::move(done));
   }
+  // Does not wait for the outcome.
+  void order(const Job& job, Duration time_allowed, bool plain, Fn<void(OrderRun::Outcome)> done) {
+    OrderRun::Setup setup = setup_for(job, versions());
+    setup.plain = plain;
+    setup.deadline = env_.loop.now() + time_allowed;
+    runner().run(std::move(setup), std::move(done));
+  }
+  // The next scan has to read its blocks from the disk.
+  void make_cold() {
+    for (rig::Replica& replica : replicas_) TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()));
+  }
   bool prepare_for(const Versions& versions) {
     const OrderRun::Setup setup = setup_for({}, versions);
     return runner().copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
@@ -223,7 +234,8 @@ class Host {
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
  private:
-  static Env& boot(fake::World& world, unsigned cores) {
+  static Env& boot(fake::World& world, unsigned cores, std::uint64_t row_cache_bytes) {
+    world.limits().row_cache_bytes = row_cache_bytes;
     if (cores != 0) world.host(NodeId(1)).pace.cores = cores;
     return world.boot(NodeId(1));
   }

@@ -122,3 +122,17 @@ struct SeldomGraded : Window {
   }
 };
 TH_ROUTE("POST /seldom-graded", SeldomGraded);
+
+struct Endless : Window {
+  struct Partial {
+    Count rows;
+    TH_FIELDS(rows)
+  };
+
+  static void partition(std::int64_t k, Rows<sales::amount> rows, Partial& out) {
+    for ([[maybe_unused]] auto row : rows) ++out.rows;
+    for (volatile std::int64_t left = k; left > 0;) {
+    }
+  }
+};
+TH_ROUTE("POST /endless", Endless);
