@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import payments
-import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from payments import Payment
@@ -15,7 +14,6 @@ def rows_by_node(cluster: Cluster, node: int) -> int:
     return sum(each["rows"] for each in receipt["partitions"] if each["node"] == node)
 
 
-@pytest.mark.xfail(reason="two stand-ins send the same keys", raises=AssertionError, strict=False)
 def test_a_share_that_two_stand_ins_split_does_not_pass_call_bytes(start_cluster: StartCluster, tmp_path: Path) -> None:
     """The payees take 100 KB, and only node 3's accounts pay them. One reply fits the cap, and two do not."""
     cluster = payments.serve(start_cluster(), payments.build(tmp_path), [])
@@ -33,3 +31,7 @@ def test_a_share_that_two_stand_ins_split_does_not_pass_call_bytes(start_cluster
     for _ in range(10):
         reply = cluster.request("POST", "/services/payments/few-payees", {}, headers={"Tallyhost-Deadline-Ms": "5000"})
         assert reply.retryable or reply.ok() == 101
+
+    # One reply alone is now too large, as it would be in the healthy cluster.
+    payments.insert(cluster, (Payment(busy[0], n + 1, payee=f"{n:01000}") for n in range(100, 200)))
+    assert cluster.call("payments/few-payees", {}).json()["reason"] == "partial_bytes"

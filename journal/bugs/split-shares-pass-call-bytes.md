@@ -1,6 +1,6 @@
 # A call that fits `call_bytes` gets a final `422` while two nodes stand in for one
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the call fix tester. b4b186c has it too.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The earlier fix assumes that stand-ins join shares. They also split the absent node's share.
 
-**Fix:** None was tried. The refusal should be `503` if the replies fit once each preferred leader's share counts only once.
+**Fix:** While a node is away, the refusal is final only if the replies pass the cap when, of all those that may hold a part of its share, only the largest counts. Otherwise it is `503`.
 
-**Test:** `test_a_share_that_two_stand_ins_split_does_not_pass_call_bytes`, which is expected to fail.
+**Test:** `test_a_share_that_two_stand_ins_split_does_not_pass_call_bytes`.
 
-**Cost:** None.
+**Cost:** A call that really passes `call_bytes`, but in no single reply, can get `503` in place of `422` for as long as a data node is absent, dead or draining. Its detail names the cap.

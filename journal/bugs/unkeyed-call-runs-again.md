@@ -1,6 +1,6 @@
 # A call without a key ran again each time that its node sent it again
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the core tester by reading, and the `calls` and `stress` testers' scripts once large replies were mended, at b4b186c.
 
@@ -8,9 +8,11 @@
 
 **Cause:** A node sends a call again, directly or by a detour, when its coordinator is slow. Only calls with a key joined the one that was running.
 
-**Fix:** The node names each call. A repeat joins the first, or gets its stored result until the deadline. If the result group changes its leader meanwhile, the new one
-knows nothing of that name, and may store a second result. Only a key prevents that, and storing one for every call was not tried. That case was not reproduced, and has no test.
+**Fix:** The node names each call. A repeat joins the first, or gets its stored result until the deadline. A new leader of the result group runs the call again, so the name is also
+published with the result, and a second publication under it gets the first. Names are kept for ten to twenty minutes, which leaves a longer deadline than that unprotected.
 
-**Test:** `Forwarded.ACallWithoutAKeyThatIsSentAgainIsOrderedOnce`, in the simulator.
+**Test:** `Forwarded.ACallWithoutAKeyThatIsSentAgainIsOrderedOnce` and `Forwarded.ACallWithoutAKeyThatMeetsTwoCoordinatorsStoresOneResult`, in the simulator.
 
-**Cost:** A coordinator keeps an id and a timer for each such call until its deadline. It was not measured.
+**Cost:** A coordinator keeps an id and a timer for each such call until its deadline. Each replica makes two more reads and one more write for it. Neither was measured. The result store has format 4.
+
+**What failed:** 0.3.0 kept the name only in the coordinator's memory. Giving each call a key was weighed, but that would leave a tombstone for 30 days.

@@ -185,17 +185,23 @@ void Execution::on_plan_failed(Error error) {
     set_forecast(plan_, {});
     return scatter(grouping_);
   }
-  const bool as_planned = grouping_ == Scatter::Grouping::as_planned;
+  using enum Scatter::Grouping;
   if (scatter_->failed_on_host()) {
-    if (as_planned || !scatter_->has_stand_ins()) return refuse(std::move(error));
-    TH_PROBE("plan_grouped_as_planned");
-    return scatter(Scatter::Grouping::as_planned);
+    if (grouping_ == by_leader && scatter_->has_stand_ins()) {
+      TH_PROBE("plan_grouped_as_planned");
+      return scatter(as_planned);
+    }
+    if (grouping_ == in_small_shares || !scatter_->lacks_a_host()) return refuse(std::move(error));
+    TH_PROBE("plan_grouped_in_small_shares");
+    return scatter(in_small_shares);
   }
   if (scatter_->asked_again()) {
     TH_PROBE("plan_started_again_whole");
     return scatter(grouping_);
   }
-  if (!as_planned || error.reason == "keys") return refuse(std::move(error));
+  const bool may_fit = grouping_ != by_leader ||
+                       (scatter_->is_disturbed() && scatter_->least_bytes_as_planned() <= scope_.budget.call_bytes);
+  if (!may_fit || error.reason == "keys") return refuse(std::move(error));
   refuse({Code::unavailable, "no_leader", "while other nodes stand in for its leaders, " + error.detail});
 }
 
@@ -269,6 +275,7 @@ void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
     result.receipt = std::move(receipt_);
   }
   Publish publication{setup_.call.key, std::move(result)};
+  if (!setup_.call.key) publication.forwarding = setup_.call.forwarding;
   if (parts_.replicas.hint(setup_.id.group).term != setup_.floor.known_in)
     publication.catalog_version = scope_.catalog->version;
   ResultCommand command(std::move(publication));

@@ -122,6 +122,7 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
     if (starts[rank] == starts[end]) continue;
     const NodeId relay =
         host.cell != nullptr && (wide || now < host.shunned_until) ? relay_of(*host.cell, now) : NodeId{};
+    split.lacks_a_relay |= wide && host.cell != nullptr && !relay;
     if (relay && wide) end = host.cell->end;
     Share& share = split.shares.emplace_back(relay ? relay : host.id, targets_of(rank, end));
     if (!relay) continue;

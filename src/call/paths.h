@@ -29,6 +29,7 @@ class Paths {
   struct Split {
     std::vector<Share> shares;
     std::uint32_t hosts = 0;
+    bool lacks_a_relay = false;  // The hosts of a cell are asked directly, since all of them are shunned.
   };
   // A position in a plan's targets, and where that partition's leader is thought to be.
   struct Wanted {

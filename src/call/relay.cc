@@ -28,6 +28,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     ++relay_.open_orders_;
     if (!order_.legs_fit()) return reply(fail(Code::internal, "bad_order", "an order's legs do not fit its targets"));
     timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
+    relay_.errands_[{box_.coordinator(), order_.id}] = this;
     relay_.waves_.hold_replies(box_.hold());
     for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
       Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
@@ -37,29 +38,13 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     }
   }
 
- private:
-  struct Asked {
-    AskId ask;  // While it is out.
-    Report report;
-  };
-
-  void on_report(std::uint32_t tag, Report report) override {
-    report_.last_host = order_.legs[tag].host;
-    legs_[tag] = {{}, std::move(report)};
-    if (--open_legs_ == 0 || legs_[tag].report.ends_call()) conclude();
-  }
-
-  void on_lost(std::uint32_t tag) override {
-    TH_PROBE("relay.leg_lost");
-    legs_[tag].ask = {};
-    if (--open_legs_ == 0) conclude();
-  }
-
+  // With what the legs have given so far.
   void conclude() {
     const auto self = shared_from_this();
     env_.loop.cancel_timer(timer_);
+    relay_.errands_.erase({box_.coordinator(), order_.id});
     for (const Asked& leg : legs_) {
-      if (leg.ask) relay_.waves_.cancel(leg.ask);
+      if (leg.ask) relay_.waves_.withdraw(leg.ask, deadline_);
     }
     Result<> outcome;
     std::size_t bytes = 0;
@@ -85,6 +70,24 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     offload(
         env_, Pool::request, [self] { return self->merge(); },
         [self](Result<Bytes> merged) { self->reply(std::move(merged)); });
+  }
+
+ private:
+  struct Asked {
+    AskId ask;  // While it is out.
+    Report report;
+  };
+
+  void on_report(std::uint32_t tag, Report report) override {
+    report_.last_host = order_.legs[tag].host;
+    legs_[tag] = {{}, std::move(report)};
+    if (--open_legs_ == 0 || legs_[tag].report.ends_call()) conclude();
+  }
+
+  void on_lost(std::uint32_t tag) override {
+    TH_PROBE("relay.leg_lost");
+    legs_[tag].ask = {};
+    if (--open_legs_ == 0) conclude();
   }
 
   Result<Bytes> merge() {
@@ -136,6 +139,10 @@ Relay::Relay(Env& env, Waves& waves, ShardHost& host)
 void Relay::forward(Order order, ReplyBox& box) {
   orders_.Increment();
   std::make_shared<Errand>(*this, box, std::move(order))->start();
+}
+
+void Relay::withdraw(NodeId coordinator, AskId order) {
+  if (const auto found = errands_.find({coordinator, order}); found != errands_.end()) found->second->conclude();
 }
 
 void Relay::forward(const Poll& poll, ReplyBox& box) {

@@ -20,11 +20,13 @@ class Relay final : ShardHost::Forwarder {
 
   void forward(Order order, ReplyBox& box) override;
   void forward(const Poll& poll, ReplyBox& box) override;
+  void withdraw(NodeId coordinator, AskId order) override;
 
   Env& env_;
   Waves& waves_;
   KeptStore& kept_;
   std::size_t open_orders_ = 0;
+  absl::flat_hash_map<std::pair<NodeId, AskId>, Errand*> errands_;  // While their legs are out.
   prometheus::Counter& orders_;
 };
 

@@ -51,7 +51,7 @@ Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope,
 
 Scatter::~Scatter() {
   for (const Part& part : parts_) {
-    if (part.ask) waves_.cancel(part.ask);
+    if (part.ask) waves_.withdraw(part.ask, deadline_);
     if (part.report && part.report->kept) waves_.release({part.host, part.report->kept});
   }
 }
@@ -93,7 +93,8 @@ bool Scatter::lacks_a_host() const {
 
 // Replies that have parts of one share may repeat each other's keys, so only the largest of them all counts.
 std::uint64_t Scatter::least_bytes_as_planned() const {
-  const bool replanned = lacks_a_host();  // The shares of the healthy cluster may be gone from the catalog.
+  // The shares of the healthy cluster may be gone from the catalog, or any of these may have gone through one relay.
+  const bool all_disturbed = lacks_a_host() || lacked_a_relay_;
   std::uint64_t undisturbed_bytes = 0;
   std::uint64_t largest_other_bytes = 0;
   for (const Part& part : parts_) {
@@ -102,7 +103,7 @@ std::uint64_t Scatter::least_bytes_as_planned() const {
     const auto is_disturbed = [this](PartitionId partition) {
       return stood_in_for_.contains(preferred_leader(partition));
     };
-    if (replanned || std::ranges::any_of(part.partitions, is_disturbed)) {
+    if (all_disturbed || std::ranges::any_of(part.partitions, is_disturbed)) {
       largest_other_bytes = std::max(largest_other_bytes, bytes);
     } else {
       undisturbed_bytes += bytes;
@@ -124,6 +125,7 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
   sources_ = std::max(sources_, split.hosts);
+  lacked_a_relay_ |= split.lacks_a_relay;
   for (auto& [node, targets, legs] : split.shares) {
     const auto tag = static_cast<std::uint32_t>(parts_.size());
     Part& part = parts_.emplace_back(node, targets.partitions, legs);

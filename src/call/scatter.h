@@ -53,6 +53,8 @@ class Scatter final : Waves::Asker {
   bool has_stand_ins() const { return !stood_in_for_.empty(); }
   // Whether a data node is absent, dead or being drained.
   bool lacks_a_host() const;
+  // Whether any of those holds, or hosts were asked directly for want of a relay.
+  bool is_disturbed() const { return has_stand_ins() || lacks_a_host() || lacked_a_relay_; }
   // The replies so far would take at least this much in a healthy cluster.
   std::uint64_t least_bytes_as_planned() const;
   // Whether the plan failed with the error of a host or relay.
@@ -99,6 +101,7 @@ class Scatter final : Waves::Asker {
   std::uint64_t received_bytes_ = 0;
   MemoryAccount::Lease lease_;  // For those.
   bool failed_on_host_ = false;
+  bool lacked_a_relay_ = false;
   std::set<NodeId> stood_in_for_;  // Preferred leaders.
 };
 

@@ -128,6 +128,14 @@ void Waves::hurry() {
 
 void Waves::cancel(AskId id) { close_ask(id, NodeId{}); }
 
+void Waves::withdraw(AskId id, Instant deadline) {
+  const auto ask = close_ask(id, NodeId{});
+  if (!ask || !ask->host || env_.loop.now() + kWatchInterval >= deadline) return;
+  Host& host = hosts_[ask->host];
+  host.outbox.withdrawals.push_back(id);
+  list(ask->host, host);
+}
+
 void Waves::list(NodeId node, Host& host) {
   if (!std::exchange(host.listed, true)) outgoing_.push_back(node);
   if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
@@ -184,6 +192,7 @@ void Waves::send_wave() {
     host.outbox.questions.clear();
     host.outbox.releases.clear();
     host.outbox.polls.clear();
+    host.outbox.withdrawals.clear();
   }
   outgoing_.clear();
   paths_.on_wave_sent();

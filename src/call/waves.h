@@ -52,6 +52,8 @@ class Waves {
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   void cancel(AskId id);
+  // Cancels an order, and spares its host the rest of the work unless the deadline will.
+  void withdraw(AskId id, Instant deadline);
   // The next wave has a call that has lost time already, and so does not wait for the last one.
   void hurry();
   void poll(NodeId node, Poll poll);

@@ -56,6 +56,7 @@ class OrderRun::Slice final : RowSource {
     Partial partial;
     while (std::exchange(claimed_ahead_, false) || claim()) {
       if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+      if (setup_.is_withdrawn()) return fail(Code::deadline, "withdrawn", "the call has ended");
       if (setup_.warms) TH_TRY(warm());
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
@@ -237,7 +238,7 @@ std::size_t OrderRun::shards_left() const {
 // for the little time that it had left, none would finish, and neither would any retry. An order that has used less
 // than a third of its time always runs, since it may be far cheaper than the last.
 bool OrderRun::should_give_way() const {
-  if (!setup_.dear || next_shard_ != 0 || slices_ != 1) return false;
+  if (!setup_.dear || next_shard_ != 0 || slices_ != 1 || setup_.is_withdrawn()) return false;
   const Instant now = env_.loop.now();
   const Duration left = setup_.deadline - now;
   return left > 0us && left < kSlowOrderFactor * setup_.dear_cost && left < 2 * (now - queued_) &&

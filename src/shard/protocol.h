@@ -133,7 +133,8 @@ struct Wave {
   std::vector<Question> questions;
   std::vector<KeptId> releases;
   std::vector<Poll> polls;
-  std::int64_t hold_us = 0;  // How long a finished reply may wait for others.
+  std::int64_t hold_us = 0;        // How long a finished reply may wait for others.
+  std::vector<AskId> withdrawals;  // Orders whose calls have ended. Each still gets a report.
 };
 
 // A partition that passed the fence and is in the partial.

@@ -138,10 +138,15 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
   std::array<std::vector<Order>, 2> by_fence;
   for (Order& order : wave.orders) {
     if (order.legs.empty()) {
+      withdrawn_.try_emplace({from, order.id}, std::make_shared<std::atomic<bool>>());
       by_fence[order.witnessed ? 1 : 0].push_back(std::move(order));
     } else {
       forwarder_->forward(std::move(order), replies);
     }
+  }
+  for (const AskId id : wave.withdrawals) {
+    const auto found = withdrawn_.find({from, id});
+    found != withdrawn_.end() ? found->second->store(true) : forwarder_->withdraw(from, id);
   }
   for (std::vector<Order>& orders : by_fence) {
     if (!orders.empty()) fence(from, std::move(orders));
@@ -231,13 +236,15 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     if (!should_be_plain(report)) complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
     reply(coordinator, std::move(report), deadline);
   };
+  const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
   audit_.run({.order = std::move(accepted.order),
               .job = std::move(accepted.job),
               .program = std::move(program),
               .shards = std::move(shards),
               .pinned = std::move(accepted.wave),
               .deadline = deadline,
-              .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker},
+              .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
+              .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr},
              std::move(on_outcome));
 }
 
@@ -271,6 +278,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
 
 void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {
   --open_orders_;
+  withdrawn_.erase({coordinator, report.id});
   box(coordinator).add(std::move(report), deadline);
 }
 

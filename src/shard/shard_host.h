@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 
@@ -33,6 +35,7 @@ class ShardHost {
     // Owes the box one report.
     virtual void forward(Order order, ReplyBox& box) = 0;
     virtual void forward(const Poll& poll, ReplyBox& box) = 0;
+    virtual void withdraw(NodeId coordinator, AskId order) = 0;
   };
   void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   ReplyBox& box(NodeId coordinator);
@@ -79,6 +82,7 @@ class ShardHost {
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;
+  absl::flat_hash_map<std::pair<NodeId, AskId>, std::shared_ptr<std::atomic<bool>>> withdrawn_;  // Of open orders.
   prometheus::Counter& waves_;
   prometheus::Counter& invocations_;
   prometheus::Counter& rows_;

@@ -50,7 +50,7 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   Snapshot taken;
   taken.path_ = path;
   Descriptor file = TH_TRY(open_path(path));
-  struct stat status {};
+  struct stat status{};
   if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
   if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
     taken.unfinished_ = has_writer(file);

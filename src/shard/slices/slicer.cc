@@ -219,7 +219,7 @@ void Slicer::submit(std::shared_ptr<Pending> pending) {
     pending->order.check = draw / kCheckedOneIn;
   const FlowId flow = pending->order.setup.job.flow;
   scheduler_.submit(flow, {}, Scheduler::Place::back, [this, shelf = shelf_, pending = std::move(pending)]() mutable {
-    Attempt result = attempt(shelf, pending->order);
+    Attempt result = pending->order.setup.is_withdrawn() ? Plainly{} : attempt(shelf, pending->order);
     shelf->env.loop.post([this, pending = std::move(pending), result = std::move(result)]() mutable {
       conclude(std::move(pending), std::move(result));
     });

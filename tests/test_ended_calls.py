@@ -1,0 +1,62 @@
+"""Hosts drop the orders of calls that have ended."""
+
+from pathlib import Path
+
+import payments
+import pytest
+from conftest import StartCluster
+from harness import Cluster, Response, tallyhost
+from payments import Payment
+
+SERVICE = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr Column<"pay.amount", std::int64_t> amount;
+volatile std::uint64_t sink;
+struct Slow {
+  struct Args { std::int64_t spin, most; TH_FIELDS(spin, most) };
+  struct Partial { Count rows; TH_FIELDS(rows) };
+  static constexpr Budget budget{.cpu_ms = 10000};
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(const Args& args, Rows<amount> rows, Partial& out) {
+    for (auto [spent] : rows) {
+      if (spent > args.most) fail("an amount is too large");
+      ++out.rows;
+    }
+    for (std::int64_t turn = 0; turn < args.spin; ++turn) sink = sink * 3 + 1;
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.rows); }
+};
+TH_ROUTE("POST /slow", Slow);
+"""
+SECOND = 1_500_000_000  # About that long, in turns.
+
+
+@pytest.fixture(scope="module")
+def wasm(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("slow")
+    (folder / "slow.cc").write_text(SERVICE)
+    tallyhost("build", folder, "--output", folder / "slow.wasm")
+    return folder / "slow.wasm"
+
+
+def serve(start_cluster: StartCluster, wasm: Path) -> Cluster:
+    rows = (Payment(n, n, amount=1 if n else 1000) for n in range(100))
+    cluster = payments.serve(start_cluster(partitions=3), wasm, rows)
+    cluster.await_healthy()
+    return cluster
+
+
+def ask(cluster: Cluster, spin: int, most: int = 1000) -> Response:
+    body, headers = {"spin": spin, "most": most}, {"Tallyhost-Deadline-Ms": "60000"}
+    return cluster.request("POST", "/services/payments/slow", body, headers=headers, node=1)
+
+
+def test_calls_that_have_failed_leave_no_work_on_the_hosts(start_cluster: StartCluster, wasm: Path) -> None:
+    """One client, one call at a time. Each fails at once on one host, and takes a tenth of a second on the others."""
+    cluster = serve(start_cluster, wasm)
+    for _ in range(300):
+        assert ask(cluster, SECOND // 10, most=999).status in (500, 503)
+    assert ask(cluster, SECOND // 10).ok() == 100
+    # Each of the other two hosts would otherwise have run every order to its end.
+    assert sum(cluster.metric("shard_rows_total", node) for node in cluster.ids) < 300 * 50 // 2
