@@ -7,6 +7,7 @@ import pytest
 from harness import tallyhost
 from test_right_services import NULL_KEY, TWO, call, stage, write_service
 from test_service_checks import HEAD
+from test_slips import table
 
 JOINS = "joins two inputs"
 EMPTY = "empty optional"
@@ -192,3 +193,30 @@ def test_a_fine_time_is_exact_or_refused_in_every_function(tmp_path: Path) -> No
         assert ask(route, strict=True, day=30) == "10000"
         assert "at most six digits" in ask(route, strict=True)
     assert "at most six digits" in ask("closed", strict=False)
+
+
+IDS = """constexpr PartitionColumn<"users.id", std::int64_t> user;
+    constexpr PartitionColumn<"shops.id", std::int64_t> shop;
+    struct Both {
+      struct Args { bool named; TH_FIELDS(named) };
+      struct Partial { Count n; TH_FIELDS(n) };
+      static Plan handle(const Request&, const Args& args) {
+        return args.named ? scan().keys(std::vector{1}, user, shop) : scan().keys(std::vector{1});
+      }
+      static void partition(Rows<user> users, Rows<shop> shops, Partial& out) {
+        for (auto [id] : users) out.n.add(id);
+        for (auto [id] : shops) out.n.add(id);
+      }
+      static Response reduce(const Args&, const Partial& all) { return json(all.n); }
+    };
+    TH_ROUTE("POST /both", Both);"""
+
+
+def test_keys_of_two_tables_that_are_keyed_id_must_be_named(tmp_path: Path) -> None:
+    (tmp_path / "service.cc").write_text(HEAD + IDS)
+    (tmp_path / "tables").mkdir()
+    for name in ("users", "shops"):
+        (tmp_path / "tables" / f"{name}.json").write_text(json.dumps(table(["id"], id="int64")))
+        (tmp_path / "tables" / f"{name}.csv").write_text("id\n1\n2\n")
+    assert "both users.id and shops.id" in call(tmp_path, "both?named=false").stderr
+    assert call(tmp_path, "both?named=true").stdout.strip() == "2"

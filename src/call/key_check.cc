@@ -1,5 +1,7 @@
 #include "call/key_check.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "deploy/manifest_check.h"
@@ -56,6 +58,13 @@ Result<> check_unchanged(const Catalog& catalog, const Digest& artifact, const s
       table, former.name);
 }
 
+// Two tables that each call their key `id` mostly number different things. A service of an earlier SDK is not held to
+// that, since it would lose right answers.
+bool is_own_id(const abi::Manifest& manifest, const Column& key) {
+  constexpr std::uint32_t kFirstRevision = 2;
+  return manifest.sdk_revision >= kFirstRevision && absl::EqualsIgnoreCase(key.name, "id");
+}
+
 Result<> check_type(const abi::Plan& plan, const std::string& table, const Column& key) {
   const bool strings = std::holds_alternative<std::vector<std::string>>(*plan.keys);
   if (strings == (key.type == ColumnType::string) && (!plan.key_type || *plan.key_type == deploy::key_type(key))) {
@@ -88,7 +97,8 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
     if (first == nullptr) first = &input;
     // A guest that gives no type cannot name columns either, so other names alone prove nothing against it.
     const Column& other = key_of(catalog.tables.at(first->table).schema);
-    if (deploy::key_type(other) != deploy::key_type(key) || (plan.key_type && other.name != key.name)) {
+    const bool named_alike = other.name == key.name && (first->table == input.table || !is_own_id(manifest, key));
+    if (deploy::key_type(other) != deploy::key_type(key) || (plan.key_type && !named_alike)) {
       return bad_keys(
           "the plan's keys would select by both {}.{} and {}.{}. If those hold the same keys, name both columns after "
           "the list in keys(); otherwise select with in() on one of them",
