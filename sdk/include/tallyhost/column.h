@@ -99,7 +99,11 @@ struct [[nodiscard]] Filter {
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
   std::vector<std::string> unsure = {};  // Comparisons that were left out for an empty optional which may be a null.
 
-  friend Filter operator&&(Filter left, const Filter& right) {
+  [[gnu::noinline]] static Filter left_out(std::string_view column, abi::Compare compare) {
+    return {{}, {std::string(column) + static_cast<char>('0' + static_cast<int>(compare))}};
+  }
+
+  [[gnu::noinline]] friend Filter operator&&(Filter left, const Filter& right) {
     left.conditions.insert(left.conditions.end(), right.conditions.begin(), right.conditions.end());
     left.unsure.insert(left.unsure.end(), right.unsure.begin(), right.unsure.end());
     return left;
@@ -155,7 +159,7 @@ struct Column {
     }
     Filter filter(abi::Compare compare) const {
       if (passes_none_) return make(abi::Compare::in, {});
-      if (may_be_null_) return {{}, {std::string(Name.view()) + static_cast<char>('0' + static_cast<int>(compare))}};
+      if (may_be_null_) return Filter::left_out(Name.view(), compare);
       return values_.empty() ? Filter{} : make(compare, values_);
     }
 

@@ -58,18 +58,39 @@ inline constexpr std::string_view kMapUses = "(uses of maps)";
 inline constexpr std::string_view kRounding = "(rounding)";
 
 // A set of integers, as a tally that merges into their union.
-template <class KeyAt>
-void write_set(Writer& out, std::string_view name, std::size_t size, KeyAt key_at) {
-  out.tally({name}, 1, size, key_at, {});
-  out.column(abi::Merge::max, size, [](std::size_t /*row*/) { return abi::Wide{1}; });
+[[gnu::noinline]] inline void write_set(Writer& out, std::string_view name, const IntIndex<>& set) {
+  out.tally({name}, 1, set.size(), [&set](std::size_t row) { return set.key(row); }, {});
+  out.column(abi::Merge::max, set.size(), [](std::size_t /*row*/) { return abi::Wide{1}; });
 }
+
+// The partials of two runs, with a time rounded up and down.
+struct TwoPartials {
+  [[gnu::noinline]] TwoPartials() : higher_output(higher), lower_output(lower) {}
+  [[gnu::noinline]] ~TwoPartials() = default;
+
+  // Outputs the higher one, which `out` has written, and says whether they differ.
+  [[gnu::noinline]] void finish(Writer out) {
+    higher_output.flush();
+    lower_output.flush();
+    IntIndex<> differ;
+    if (higher != lower) differ.insert(0);
+    write_set(out, kRounding, differ);
+    higher_output.flush();
+    output(higher);
+  }
+
+  std::string higher;
+  std::string lower;
+  Output higher_output;
+  Output lower_output;
+};
 
 // The caller writes `more` tallies after these.
 template <class Partial>
 Writer write_partial(Output& output, Partial& partial, const IntIndex<>* uses, std::size_t more) {
   Writer out(Partial::th_names().size() + (uses != nullptr ? 1 : 0) + more, output);
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
-  if (uses != nullptr) write_set(out, kMapUses, uses->size(), [uses](std::size_t row) { return uses->key(row); });
+  if (uses != nullptr) write_set(out, kMapUses, *uses);
   return out;
 }
 
@@ -391,17 +412,9 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
       chunks.erase();
     } while (host::next_partition() != 0);
     tape = nullptr;
-    std::string lower;
-    std::string higher;
-    Output lower_output(lower);
-    Output higher_output(higher);
-    down.write(lower_output, 1);
-    Writer out = up.write(higher_output, 1);
-    lower_output.flush();
-    higher_output.flush();
-    write_set(out, kRounding, higher == lower ? 0 : 1, [](std::size_t /*row*/) { return std::int64_t{0}; });
-    higher_output.flush();
-    output(higher);
+    TwoPartials both;
+    down.write(both.lower_output, 1);
+    both.finish(up.write(both.higher_output, 1));
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {

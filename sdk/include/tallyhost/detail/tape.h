@@ -14,12 +14,13 @@ namespace tallyhost::detail {
 
 class Tape {
  public:
-  explicit Tape(std::size_t inputs) : tracks_(inputs) {}
+  [[gnu::noinline]] explicit Tape(std::size_t inputs) : tracks_(inputs) {}
+  [[gnu::noinline]] ~Tape() = default;
 
   void rewind() {
     for (Track& track : tracks_) track.played = 0;
   }
-  void erase() { std::ranges::fill(tracks_, Track()); }
+  [[gnu::noinline]] void erase() { std::ranges::fill(tracks_, Track()); }
 
   // As host::next_chunk(). `columns` point into the buffer.
   [[gnu::noinline]] std::uint32_t next_chunk(std::uint32_t input, std::span<char> buffer,
