@@ -16,3 +16,6 @@ from `memory` on the host and on the coordinator. Beyond that the call gets `503
 **Test:** `test_a_burst_of_large_tallies_overflows_no_link`. `SlowLink.APartialThatTakesLongerThanAHostMayBeSilentIsSentOnce`, in the simulator.
 
 **Cost:** A large reply is copied twice more. It was not measured. The wire has a new message.
+
+**On starved cores:** With three nodes and their clients on one core, 45 of the 60 calls got `504` at their deadline, and hosts ran 144 of the 180 orders. So nothing hangs or is ordered again.
+A door lets 64 calls of a route start on trust, and they share too little CPU to end in time. With more cores 45 were answered and 15 got `503`. Each was one run, and nothing was changed.
