@@ -52,13 +52,15 @@ class Cluster {
   Proposer& proposer();
   LoadMeter& meter();
 
-  // Whether this node has joined, is warm, and its replicas have caught up since it started. False while one of them
-  // waits for a repair, and once the node is leaving.
+  // Whether this node has joined, has loaded the services that it can, and its replicas have caught up since it
+  // started. False while one of them waits for a repair, and once the node is leaving.
   bool ready() const;
   // Whether this node has lost touch with most of the cluster. It knows within two seconds.
   bool cut_off() const;
   // Whether the live artifacts are loaded. A node avoids leading until they are. Starts as true.
   void set_warm(bool warm);
+  // Whether it is still trying to load one, and has not given up. It does not become ready meanwhile.
+  void set_loading(bool loading);
   // Whether this node has stored the artifacts that others count on it to keep. It does not become ready before.
   void set_stocked(bool stocked);
   // `take` is asked with every sweep and report. A draining node is not removed while it has what others lack.

@@ -16,6 +16,7 @@ class Reporter {
            const Contact& contact);
 
   bool ready();
+  void set_loading(bool loading) { loading_ = loading; }
   void set_stocked(bool stocked) { stocked_ = stocked; }
   // Callers that arrive while the nodes are being asked share the next round.
   void report(Fn<void(ClusterReport)> done);
@@ -52,6 +53,7 @@ class Reporter {
   std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
   Fn<void(NodeReport&)> fill_in_;
   bool asking_ = false;
+  bool loading_ = false;
   bool stocked_ = true;
   Timer disk_timer_;
   Timer progress_timer_;

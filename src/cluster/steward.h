@@ -20,8 +20,8 @@ class Steward {
   const Bulletin* bulletin() const;
 
   bool slow() const;
-  // Whether the services are loaded, and the rows that calls read before a restart.
-  bool warm() { return warm_ && !heat_keeper_.rewarm(); }
+  // Whether the rows that calls read before a restart are loaded.
+  bool warm() { return !heat_keeper_.rewarm(); }
   // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
   bool holds_its_groups() const;
   // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new

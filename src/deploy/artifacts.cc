@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kTidyInterval = 5s;
-// A service that no node can load must not keep every node from leading, and so stop writes and other services.
+// A service that cannot be loaded must not keep a node from becoming ready, and so from serving the others.
 constexpr unsigned kFailuresWhileCold = 3;
 
 std::set<Digest> live_natives(const Catalog& catalog) {
@@ -57,16 +57,31 @@ void Artifacts::load(const Digest& native, NodeId source, Done<std::shared_ptr<c
   if (entry.program) return done(entry.program);
   entry.waiters.push_back(std::move(done));
   if (entry.waiters.size() > 1) return;
-  blobs_.get(native, source, [this, native](const Result<deploy::Blob>& code) { open(native, code, false); });
+  entry.in_touch = cluster_.holds_lease() && !cluster_.cut_off();
+  blobs_.get(native, source,
+             [this, native](const Result<deploy::Blob>& code) { code ? open(native, code, false) : remake(native); });
+}
+
+void Artifacts::remake(const Digest& native) {
+  remakes_.get(native, [this, native](const Result<deploy::Blob>& code) { open(native, code, true); });
 }
 
 void Artifacts::open(const Digest& native, const Result<deploy::Blob>& code, bool remade) {
   if (!code) return finish_load(native, std::unexpected(code.error()));
+  opening_.push_back({native, *code, remade});
+  if (opening_.size() == 1) open_next();
+}
+
+// One at a time, since programs that start together may leave each other no memory, and would so at every retry.
+void Artifacts::open_next() {
   offload(
-      env_, Pool::request, [code = *code] { return Program::load(*code, Tenure::deployed); },
-      [this, native, remade](const auto& program) {
-        if (program || remade || program.error().reason != kOtherNativeFormat) return finish_load(native, program);
-        remakes_.get(native, [this, native](const Result<deploy::Blob>& again) { open(native, again, true); });
+      env_, Pool::request, [code = opening_.front().code] { return Program::load(*code, Tenure::deployed); },
+      [this](const auto& program) {
+        const Opening opened = std::move(opening_.front());
+        opening_.pop_front();
+        if (!opening_.empty()) open_next();
+        const bool outdated = !program && !opened.remade && program.error().reason == kOtherNativeFormat;
+        outdated ? remake(opened.native) : finish_load(opened.native, program);
       });
 }
 
@@ -88,7 +103,8 @@ void Artifacts::finish_load(const Digest& native, const Result<std::shared_ptr<c
     entry.failure.reset();
   } else {
     entry.failure = program.error();
-    if (++entry.failures <= kFailuresWhileCold) log::warn("cannot load a service: {}", program.error().detail);
+    if (entry.in_touch && ++entry.failures <= kFailuresWhileCold)
+      log::warn("cannot load a service: {}", program.error().detail);
     if (!retry_.pending()) retry_.start(kRetryAfter, [this] { load_live(); });
   }
   report_warmth();
@@ -112,11 +128,19 @@ std::vector<Digest> Artifacts::unloadable() const {
   return natives;
 }
 
+// Other nodes may be able to load what this one cannot, and should then lead. None can if the files are lost.
 void Artifacts::report_warmth() {
-  cluster_.set_warm(std::ranges::all_of(live_natives(*cluster_.catalog()), [this](const Digest& native) {
-    const auto found = entries_.find(native);
-    return found != entries_.end() && (found->second.program || found->second.failures >= kFailuresWhileCold);
-  }));
+  bool warm = true;
+  bool loading = false;
+  for (const Digest& native : live_natives(*cluster_.catalog())) {
+    const Entry& entry = entries_[native];
+    if (entry.program) continue;
+    const bool given_up = entry.failures >= kFailuresWhileCold;
+    warm = warm && given_up && entry.failure->reason == "no_artifact";
+    loading = loading || !given_up;
+  }
+  cluster_.set_loading(loading);
+  cluster_.set_warm(warm);
 }
 
 // Unloads what no call can still need, and frees idle instances. Both unmap memory, so they happen on a pool.

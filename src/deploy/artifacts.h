@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -38,13 +39,22 @@ class Artifacts {
     std::shared_ptr<const Program> program;
     std::vector<Done<std::shared_ptr<const Program>>> waiters;  // Some exactly while it is loading.
     Instant last_wanted;
+    bool in_touch = false;  // With the cluster, when the last load began. Otherwise its failure does not count.
     unsigned failures = 0;
     std::optional<Error> failure;           // Of the last load, unless a later one succeeded.
     std::shared_ptr<const bool> preparing;  // Set while a deploy asks, and true until it may go on.
   };
 
+  struct Opening {
+    Digest native;
+    deploy::Blob code;
+    bool remade = false;
+  };
+
   bool is_preparing(const Digest& live, const Digest& next);
+  void remake(const Digest& native);
   void open(const Digest& native, const Result<deploy::Blob>& code, bool remade);
+  void open_next();
   void finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program);
   void load_live();
   void report_warmth();
@@ -55,6 +65,7 @@ class Artifacts {
   deploy::Blobs blobs_;
   deploy::Remakes remakes_;
   std::map<Digest, Entry> entries_;
+  std::deque<Opening> opening_;
   Successor prepare_;
   Timer retry_;
   Timer next_tidy_;

@@ -28,6 +28,14 @@ const std::vector<NodeId>& keepers(const Catalog& catalog) {
   return catalog.placement.empty() ? none : catalog.placement[kCatalogGroup.value];
 }
 
+std::map<Digest, Digest> modules_of(const Catalog& catalog) {
+  std::map<Digest, Digest> modules;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) modules[version.native] = version.artifact;
+  }
+  return modules;
+}
+
 Blobs::Blobs(Env& env, Bus& bus, Cluster& cluster)
     : env_(env),
       bus_(bus),
@@ -207,11 +215,17 @@ void Blobs::report_stocked() {
   }));
 }
 
+// Native code is not missed by a node that has its module, since it can be made again.
 Stock Blobs::take_stock() const {
+  const auto can_remake = [this](const Digest& native) {
+    const std::map<Digest, Digest> modules = modules_of(*cluster_.catalog());
+    const auto module = modules.contains(native) ? shelf_.find(modules.at(native)) : shelf_.end();
+    return module != shelf_.end() && module->second == Shelved::held;
+  };
   Stock stock;
   for (const auto& [hash, state] : shelf_) {
     stock.checked = stock.checked && state != Shelved::unknown;
-    if (state == Shelved::missing) stock.missing.push_back(hash);
+    if (state == Shelved::missing && !can_remake(hash)) stock.missing.push_back(hash);
   }
   return stock;
 }

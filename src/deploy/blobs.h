@@ -14,6 +14,8 @@ using Blob = std::shared_ptr<const Bytes>;
 
 // The nodes that must hold every blob that the catalog lists: the catalog's own replicas.
 const std::vector<NodeId>& keepers(const Catalog& catalog);
+// The module of each native code that the catalog lists.
+std::map<Digest, Digest> modules_of(const Catalog& catalog);
 
 // This node's blobs. It fetches them from peers and serves them. A keeper fetches each as soon as the catalog lists it,
 // and the node is not ready before, as the operator may then take the next keeper's disk away. It keeps looking for

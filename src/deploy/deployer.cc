@@ -210,11 +210,15 @@ void Deployer::warm(const JobPtr& job) {
   const auto service = cluster_.catalog()->services.find(job->service);
   const bool replaces = service != cluster_.catalog()->services.end() && !service->second.versions.empty();
   const auto live = replaces ? std::optional(service->second.versions.back().native) : std::nullopt;
-  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, live, [this, job, asked](std::size_t warmed) {
-    log::info("deploy of {}: compiled in {} ms, then stored and warm on {} of {} nodes in {} ms", job->service,
-              (job->storing_began - job->began) / 1ms, warmed, asked, (env_.loop.now() - job->storing_began) / 1ms);
-    activate(job);
-  });
+  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, live,
+                     [this, job, asked](const Result<std::size_t>& warmed) {
+                       // A restore brings the rows back even so.
+                       if (!warmed && !job->restored) return finish(job, std::unexpected(warmed.error()));
+                       log::info("deploy of {}: compiled in {} ms, then stored and warm on {} of {} nodes in {} ms",
+                                 job->service, (job->storing_began - job->began) / 1ms, warmed.value_or(0), asked,
+                                 (env_.loop.now() - job->storing_began) / 1ms);
+                       activate(job);
+                     });
 }
 
 void Deployer::activate(const JobPtr& job) {

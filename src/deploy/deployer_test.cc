@@ -95,6 +95,15 @@ class DeployTest : public testing::Test {
         [&](auto done) { node(entry).deployer.roll_back({"s", {}, "bob", {"*"}}, number, done); });
   }
 
+  // Makes the module "one" live with native code of an earlier release. The keepers get these files.
+  Digest inherit(const std::vector<Bytes>& files) {
+    for (const Bytes& blob : files)
+      node(keepers[0]).artifacts.blobs().add(sha256(blob), std::make_shared<const Bytes>(blob));
+    const Digest native = sha256(in_format_1(native_of("one")));
+    EXPECT_TRUE(change(ActivateService{"s", {.artifact = sha256("one"), .native = native, .tables = {"t"}}}));
+    return native;
+  }
+
   bool loaded(NodeId id, std::string_view wasm) { return node(id).artifacts.find(sha256(native_of(wasm))) != nullptr; }
   bool stored(NodeId id, std::string_view blob) {
     const auto content = read_file(world.host(id).disk().files(), path_of(blob));
@@ -130,6 +139,48 @@ TEST_F(DeployTest, CodeOfAnotherReleaseIsMadeAgainByWhicheverNodeCan) {
   ASSERT_TRUE(change(ActivateService{"s", {.artifact = sha256("one"), .native = sha256(earlier), .tables = {"t"}}}));
   world.run_for(10s);
   for (const NodeId id : world.nodes()) EXPECT_NE(node(id).artifacts.find(sha256(earlier)), nullptr) << id.value;
+}
+
+TEST_F(DeployTest, NativeCodeThatIsLostIsMadeAgainAndNotMissed) {
+  form(5);
+  const Digest native = inherit({"one"});
+  world.run_for(10s);
+  for (const NodeId id : world.nodes()) EXPECT_NE(node(id).artifacts.find(native), nullptr) << id.value;
+  const auto report = world.await<ClusterReport>([&](auto done) { node(entry).cluster->report(done); });
+  for (const NodeReport& each : report.nodes) EXPECT_THAT(each.stock.missing, testing::IsEmpty());
+}
+
+TEST_F(DeployTest, WhatAnEarlierReleasesCompilerMakesIsNotKept) {
+  form(4);
+  world.set_compiler([](std::string_view wasm) -> Result<Bytes> { return in_format_1(native_of(wasm)); });
+  const Digest native = inherit({"one", in_format_1(native_of("one"))});
+  world.run_for(10s);
+  EXPECT_THAT(node(entry).artifacts.failure(native).value().detail, HasSubstr("tallyhost-compile"));
+  world.set_compiler([](std::string_view wasm) -> Result<Bytes> { return native_of(wasm); });
+  world.run_for(10s);
+  for (const NodeId id : world.nodes()) EXPECT_NE(node(id).artifacts.find(native), nullptr) << id.value;
+}
+
+TEST_F(DeployTest, ANodeThatStartsBeforeItsPeersIsNotReadyUntilItHasLoaded) {
+  form(5);
+  const Digest native = inherit({"one", in_format_1(native_of("one"))});
+  world.run_for(10s);
+  for (const NodeId id : world.nodes()) world.host(id).crash();
+  for (const std::string& path : world.host(entry).disk().paths("remade/"))
+    ASSERT_TRUE(world.host(entry).disk().files().remove(path));
+  ASSERT_TRUE(world.host(entry).disk().files().remove(path_of("one")));
+  boot(entry);
+  world.run_for(3min);
+  drop_messages(deploy::Fetch::kKind.number, world.nodes());
+  for (const NodeId id : world.nodes()) {
+    if (id != entry) boot(id);
+  }
+  world.run_for(8s);
+  EXPECT_FALSE(node(entry).cluster->ready());
+  EXPECT_THAT(node(entry).artifacts.unloadable(), testing::IsEmpty());
+  world.net().intercept(nullptr);
+  ASSERT_TRUE(world.run_until([&] { return node(entry).cluster->ready(); }));
+  EXPECT_NE(node(entry).artifacts.find(native), nullptr);
 }
 
 TEST_F(DeployTest, EveryNodeIsWarmBeforeItsCatalogNamesTheVersion) {

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "sandbox/native_abi.h"
+#include "sandbox/program.h"
 
 namespace th::deploy {
 namespace {
@@ -15,13 +16,11 @@ std::string path_of(const Digest& listed) { return fmt::format("{}/{}", kFolder,
 
 Blob share(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
 
-// The module of each native code that the catalog lists.
-std::map<Digest, Digest> modules_of(const Catalog& catalog) {
-  std::map<Digest, Digest> modules;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) modules[version.native] = version.artifact;
-  }
-  return modules;
+Result<Bytes> of_this_release(Result<Bytes> native) {
+  if (!native) return native;
+  const auto program = Program::load(*native, Tenure::deployed);
+  if (program || program.error().reason != kOtherNativeFormat) return native;
+  return fail(Code::unavailable, "compile_failed", "this node's tallyhost-compile is of another release");
 }
 
 }  // namespace
@@ -39,7 +38,8 @@ Remakes::Remakes(Env& env, Bus& bus, Cluster& cluster, Blobs& blobs)
 
 void Remakes::get(const Digest& listed, Done<Blob> done) {
   make(listed, [this, listed, done = std::move(done)](const Result<Blob>& native) mutable {
-    if (native) return done(native);
+    // No peer can compile a module that none has.
+    if (native || native.error().reason == "no_artifact") return done(native);
     std::vector<NodeId> peers;
     for (const auto& [node, info] : cluster_.catalog()->nodes) {
       if (node != env_.self && (info.state == NodeState::active || info.state == NodeState::draining)) {
@@ -63,7 +63,8 @@ void Remakes::make_next() {
   making_ = true;
   const Digest listed = waiters_.begin()->first;
   offload(
-      env_, Pool::request, [this, listed] { return read_sealed(env_.disk, path_of(listed), kSealFormat); },
+      env_, Pool::request,
+      [this, listed] { return of_this_release(read_sealed(env_.disk, path_of(listed), kSealFormat)); },
       [this, listed](Result<Bytes> kept) { kept ? finish(listed, share(*std::move(kept))) : compile(listed); });
 }
 
@@ -74,7 +75,7 @@ void Remakes::compile(const Digest& listed) {
   }
   const auto compiled = [this, listed](Result<Bytes> native) {
     if (native) {
-      log::info("compiled a service again, since another release made its native code {}", to_hex(listed));
+      log::info("compiled a service again, since its native code {} is lost or of another release", to_hex(listed));
       return store(listed, share(*std::move(native)), std::bind_front(&Remakes::finish, this, listed));
     }
     if (native.error().reason == "bad_module") refused_.emplace(listed, native.error());
@@ -82,7 +83,8 @@ void Remakes::compile(const Digest& listed) {
   };
   blobs_.get(modules.at(listed), NodeId(), [this, listed, compiled](const Result<Blob>& wasm) {
     if (!wasm) return finish(listed, wasm);
-    offload(env_, Pool::storage, [this, wasm = *wasm] { return env_.compiler.compile(*wasm); }, compiled);
+    offload(
+        env_, Pool::storage, [this, wasm = *wasm] { return of_this_release(env_.compiler.compile(*wasm)); }, compiled);
   });
 }
 
@@ -96,7 +98,7 @@ void Remakes::finish(const Digest& listed, const Result<Blob>& native) {
 void Remakes::ask(const Digest& listed, std::vector<NodeId> peers, Error cause, Done<Blob> done) {
   if (peers.empty()) {
     return done(fail(Code::unavailable, "not_compiled",
-                     "another release compiled the service, and no node could compile it again ({}); deploy it again",
+                     "the service's native code is lost or of another release, and no node could compile it again ({})",
                      cause.detail));
   }
   std::swap(peers[env_.loop.random() % peers.size()], peers.back());

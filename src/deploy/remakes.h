@@ -6,9 +6,9 @@
 
 namespace th::deploy {
 
-// Native code that another release compiled never runs. This makes it again from its .wasm, and keeps the outcome in
-// the folder remade/ under the name of the listed code, so the catalog and all that refers to a version stay as they
-// are. A node that cannot compile, as without the toolchain, asks its peers. Loop thread only.
+// Native code that another release compiled never runs. This makes it, or code that is lost, again from its .wasm, and
+// keeps the outcome in the folder remade/ under the name of the listed code, so the catalog and all that refers to a
+// version stay as they are. A node that cannot compile, as without the toolchain, asks its peers. Loop thread only.
 class Remakes {
  public:
   Remakes(Env& env, Bus& bus, Cluster& cluster, Blobs& blobs);

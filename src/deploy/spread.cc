@@ -1,6 +1,7 @@
 #include "deploy/spread.h"
 
 #include "base/limits.h"
+#include "base/memory_account.h"
 
 namespace th::deploy {
 namespace {
@@ -21,7 +22,7 @@ Duration patience_for_slices(const Limits& limits) {
 class Warming : public std::enable_shared_from_this<Warming> {
  public:
   Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-          Fn<void(std::size_t)> done)
+          Done<std::size_t> done)
       : env_(env),
         bus_(bus),
         unasked_(std::move(nodes)),
@@ -54,13 +55,17 @@ class Warming : public std::enable_shared_from_this<Warming> {
 
   void on_reply(NodeId node, const Result<Warm::Reply>& reply) {
     if (reply) warm_.push_back(node);
+    if (!reply && (reply.error().code == Code::budget || reply.error().reason == kNoMemory))
+      refusal_ =
+          fail(reply.error().code, reply.error().reason, "node {} cannot load it: {}", node, reply.error().detail)
+              .error();
     ask(reply ? kFanOut : 1, reply ? node : env_.self);
     await_preparation(node, reply);
   }
 
   void await_preparation(NodeId node, const Result<Warm::Reply>& reply) {
     if (!reply || !reply->preparing || env_.loop.now() >= patient_until_) {
-      if (--unanswered_ == 0) done_(warm_.size());
+      if (--unanswered_ == 0) done_(refusal_ ? std::unexpected(*refusal_) : Result<std::size_t>(warm_.size()));
       return;
     }
     env_.loop.start_timer(kAskAgainAfter, [self = shared_from_this(), node] {
@@ -74,10 +79,11 @@ class Warming : public std::enable_shared_from_this<Warming> {
   std::vector<NodeId> unasked_;
   std::vector<NodeId> warm_;
   std::size_t unanswered_ = 0;
+  std::optional<Error> refusal_;
   Digest native_;
   std::optional<Digest> replaces_;
   Instant patient_until_;
-  Fn<void(std::size_t)> done_;
+  Done<std::size_t> done_;
 };
 
 }  // namespace
@@ -106,7 +112,7 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
 }
 
 void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-                Fn<void(std::size_t)> done) {
+                Done<std::size_t> done) {
   std::make_shared<Warming>(env, bus, std::move(nodes), native, replaces, std::move(done))->start();
 }
 

@@ -11,8 +11,8 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
 // Has each node load the program, which this node can serve, and reports how many did. A node that is warm becomes
 // the source for a few more, so that no node's link carries all the copies. It waits for a silent node
 // for Limits::warm_timeout, and for one that prepares to replace another program for Limits::slicing_patience, or
-// as much of that as a deploy has time for.
+// as much of that as a deploy has time for. Fails if a node has no room for it.
 void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-                Fn<void(std::size_t)> done);
+                Done<std::size_t> done);
 
 }  // namespace th::deploy

@@ -1,0 +1,59 @@
+"""A service that one node of three has no room to load."""
+
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness import TALLYHOST, eventually, tallyhost
+
+SOURCE = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr Column<"numbers.value", std::int64_t> value;
+static volatile char marker[] = "rate=0";
+static const std::vector<char> rates(28 << 20, static_cast<char>(marker[5] - '0'));
+struct Total {
+  using Args = NoArgs;
+  struct Partial { Sum<> total; TH_FIELDS(total) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(Rows<value> rows, Partial& out) { for (auto [v] : rows) out.total.add(v * rates[v]); }
+  static Response reduce(const Args&, const Partial& all) { return json(all.total); }
+};
+TH_ROUTE("POST /total", Total);
+"""
+SCHEMA = {"columns": [{"name": "value", "type": "int64"}], "partition_by": "value", "primary_key": ["value"]}
+RATES = range(1, 11)  # More than the small node has room for.
+
+
+@contextmanager
+def with_less_memory(cluster, node):
+    command = Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[:-1]
+    command[0], command[command.index("--memory") + 1] = TALLYHOST, "512MiB"
+    cluster.stop(node)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        try:
+            eventually(lambda: cluster.request("GET", "/readyz", node=node).status == 200, "the small node")
+            yield
+        finally:
+            process.kill()
+
+
+def test_a_node_that_cannot_load_a_service_refuses_its_deploy_and_leaves_its_calls_to_others(start_cluster, tmp_path):
+    (tmp_path / "app.cc").write_text(SOURCE)
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+
+    def build(rate):
+        return (tmp_path / "app.wasm").read_bytes().replace(b"rate=0", b"rate=%c" % (ord("0") + rate))
+
+    cluster = start_cluster(memory_mib=2048)
+    cluster.create_table("numbers", SCHEMA)
+    cluster.insert("numbers", ({"value": n} for n in range(100)))
+    for rate in RATES:
+        cluster.retrying("PUT", f"/v1/services/app{rate}", build(rate), node=1).ok()
+    with with_less_memory(cluster, 3):
+        refusal = cluster.request("PUT", "/v1/services/more", build(11), node=1)
+        assert refusal.status != 200
+        assert "node 3 cannot load it" in refusal.json()["detail"]
+        assert all(group["leader"] != 3 for group in cluster.status()["partitions"])
+        for rate in RATES:
+            assert cluster.retrying("POST", f"/services/app{rate}/total", {}, node=1).ok() == rate * 4950
