@@ -102,6 +102,7 @@ class Story:
         replacement = [{"key": name, "n": 1, "c0": 1}]
         self.note(path="/v1/tables/kinds/rows?on_conflict=replace", body=replacement, key=name, token=token["token"])
         self.update(name)
+        self.number(name)
         for number in range(8):
             self.note(path="/services/risk/summary", body=ALL_TIME, key=f"{name}-{number}", token=token["token"])
         self.answers()  # Uses the keys for the first time.
@@ -116,6 +117,13 @@ class Story:
         self.note(path=path, body=[{"key": name, "n": n, "version": 5 + n, "c4": None} for n in range(4)], key=name)
         self.note(path=path, body=[{"key": name, "n": 0, "version": 4, "c0": 9}])
         self.note(path=f"/v1/tables/versions/rows?key={name}")
+
+    def number(self, name: str) -> None:
+        """A table without a key, whose bodies claim their first rows."""
+        rows = [{"a": len(name)}, {"a": 1}, {"a": 1}]
+        self.cluster.create_table("numbered", NUMBERED)
+        self.cluster.insert("numbered", rows)
+        self.note(path="/v1/tables/numbered/rows", body=rows)
 
     def answers(self) -> str:
         return json.dumps([[question, ask(self.cluster, question)] for question in self.questions], indent=1)
