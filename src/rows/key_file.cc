@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
+#include "base/limits.h"
 #include "rows/key_shelf.h"
 
 namespace th::rows {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr std::string_view kSuffix = ".keys.derived";  // The replica spares names that end in kDerivedSuffix.
 constexpr std::size_t kWriteBytes = 1_MiB;
+// The pages that one search holds cannot be evicted, and several searches run at once.
+constexpr std::uint64_t kShareOfTheCache = 8;
+constexpr std::uint64_t kLeastFoundBytes = 4_MiB;
 
 // Ends the file.
 struct Tail {
@@ -105,7 +109,10 @@ std::size_t KeyFile::directory_bytes() const {
   return head_.pages.size() * (sizeof(PageEntry) + sizeof first_tokens_[0] + sizeof cached_[0]);
 }
 
-Result<> KeyFile::find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const {
+Result<bool> KeyFile::find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const {
+  const std::uint64_t most_bytes = std::max(home_->env.limits.row_cache_bytes / kShareOfTheCache, kLeastFoundBytes);
+  std::uint64_t held_bytes = 0;
+  std::optional<std::size_t> last_page;
   std::shared_ptr<File> file;
   for (const std::int64_t token : tokens) {
     // A token that does not start a page lies wholly in one. Those of a busy token follow each other by row.
@@ -117,10 +124,17 @@ Result<> KeyFile::find(std::span<const std::int64_t> tokens, Run rows, std::vect
     for (; begin < end; ++begin) {
       auto page = TH_TRY(page_at(begin, file));
       const Run places = page->places_of(token);
-      if (places.size() > 0) found.push_back({std::move(page), places});
+      if (places.size() == 0) continue;
+      // Tokens ascend, so those of one page follow each other. They share it even if the cache has not kept it.
+      if (std::exchange(last_page, begin) == begin) {
+        page = found.back().page;
+      } else if ((held_bytes += page->size_bytes()) > most_bytes) {
+        return false;
+      }
+      found.push_back({std::move(page), places});
     }
   }
-  return {};
+  return true;
 }
 
 Result<std::shared_ptr<const KeyPage>> KeyFile::page_at(std::size_t index, std::shared_ptr<File>& file) const {

@@ -62,8 +62,9 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   std::uint32_t rows() const { return rows_; }
 
   // Adds the places of the tokens, in each page that may hold one of these rows of theirs. After an error the file is
-  // of no use, and its blocks are unharmed.
-  Result<> find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const;
+  // of no use, and its blocks are unharmed. It gives up, and returns false, if those pages are too large to hold at
+  // once. The caller then reads the blocks, one at a time.
+  Result<bool> find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const;
 
   // Drops a page from memory unless it was used since the last call. Returns whether it is gone.
   bool evict_if_unused(std::uint32_t page) const;

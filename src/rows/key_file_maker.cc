@@ -19,6 +19,13 @@ constexpr std::uint32_t kMostPagesInABlock = 256;
 // A row's move, and its value in the column in hand.
 constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);
 
+// A block stores a text once, and a key file once in each page that has it. So texts that repeat, but seldom within a
+// page, would make a file hundreds of times its blocks. A column of texts is left out if the file would pass the sum of
+// these.
+constexpr std::uint64_t kBytesOfAnyFile = 1_MiB;
+constexpr std::uint64_t kMostTimesBlocks = 2;
+constexpr std::uint64_t kMostBytesForARow = 16;
+
 // Where the rows of one block go. They are listed in the order of their places, so that a column is read at random
 // only within one block, which fits in the CPU's cache, and is written in one ascending sweep.
 struct Moves {
@@ -45,7 +52,9 @@ class Maker {
 
   Result<> place_rows();
   void begin_pages(std::vector<KeyFile::PageEntry>& entries);
-  Result<> add_column(std::uint32_t position);
+  // Returns false, and adds nothing, if the column would take more than `most_bytes`.
+  Result<bool> add_column(std::uint32_t position, std::uint64_t most_bytes);
+  std::uint64_t size_bytes() const;
   std::span<const Bytes> pages() const { return pages_; }
 
  private:
@@ -130,7 +139,11 @@ void Maker::begin_pages(std::vector<KeyFile::PageEntry>& entries) {
   }
 }
 
-Result<> Maker::add_column(std::uint32_t position) {
+std::uint64_t Maker::size_bytes() const {
+  return std::transform_reduce(pages_.begin(), pages_.end(), std::uint64_t{0}, std::plus(), std::ranges::size);
+}
+
+Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes) {
   const ColumnType type = shape_.type(position);
   Numbering<std::string_view> texts;
   std::vector<std::shared_ptr<const void>> text_owners;
@@ -149,9 +162,19 @@ Result<> Maker::add_column(std::uint32_t position) {
     nulls_.resize(numbers_.size());
     moves_[at].apply(nulls_, [&](std::uint32_t row) { return column.nulls[row]; });
   }
-  for (std::size_t page = 0; page < pages_.size(); ++page)
+  std::vector<std::size_t> sizes_before;
+  std::uint64_t added_bytes = 0;
+  for (std::size_t page = 0; page < pages_.size() && added_bytes <= most_bytes; ++page) {
+    sizes_before.push_back(pages_[page].size());
     add_to_key_page(slice(page_places_[page], texts.keys()), type, pages_[page]);
-  return {};
+    added_bytes += pages_[page].size() - sizes_before.back();
+  }
+  if (added_bytes <= most_bytes) return true;
+  for (std::size_t page = 0; page < sizes_before.size(); ++page) {
+    pages_[page].resize(sizes_before[page]);
+    pages_[page].shrink_to_fit();
+  }
+  return false;
 }
 
 ColumnValues Maker::slice(Run places, std::span<const std::string_view> texts) const {
@@ -180,20 +203,29 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
   for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));
 
   // The pages are guessed at their columns' share of the blocks, with the row numbers as one more column.
-  std::uint64_t work_bytes = 0;
+  std::uint64_t scratch_bytes = 0;
+  std::uint64_t guessed_bytes = 0;
+  std::uint64_t most_bytes = kBytesOfAnyFile;
   for (const auto& block : blocks) {
     const BlockSummary& summary = block->summary();
-    work_bytes += summary.rows * kScratchBytesForARow +
-                  (summary.size_bytes + summary.text_bytes) * (head.positions.size() + 1) / shape->columns();
+    scratch_bytes += summary.rows * kScratchBytesForARow;
+    guessed_bytes += (summary.size_bytes + summary.text_bytes) * (head.positions.size() + 1) / shape->columns();
+    most_bytes += kMostTimesBlocks * summary.size_bytes + summary.rows * kMostBytesForARow;
   }
   MemoryAccount::Lease lease;
-  TH_TRY(lease.grow_to(work_bytes));
+  TH_TRY(lease.grow_to(scratch_bytes + guessed_bytes));
 
   Maker maker(*shape, blocks, std::min(home->env.limits.block_rows, kMaxBlockRows));
   TH_TRY(maker.place_rows());
   maker.begin_pages(head.pages);
-  for (const std::uint32_t position : head.positions) {
-    if (stored_in_key_page(*shape, position)) TH_TRY(maker.add_column(position));
+  for (const std::uint32_t position : std::exchange(head.positions, {})) {
+    if (stored_in_key_page(*shape, position)) {
+      const bool bounded = shape->type(position) == ColumnType::string && position != shape->partition;
+      const std::uint64_t room_bytes = most_bytes - std::min(most_bytes, maker.size_bytes());
+      if (!TH_TRY(maker.add_column(position, bounded ? room_bytes : UINT64_MAX))) continue;
+      TH_TRY(lease.grow_to(scratch_bytes + maker.size_bytes()));
+    }
+    head.positions.push_back(position);
   }
   std::string name = KeyFile::new_name(*home);
   if (const Result<> written = KeyFile::write(*home, name, head, maker.pages()); !written) {

@@ -175,7 +175,8 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   queued_ = false;
   if (retired_) return Step::nothing_to_do;
   const auto layout = layout_;
-  const KeyDemand demand = demand_.value_or(KeyDemand());
+  KeyDemand demand = demand_.value_or(KeyDemand());
+  std::erase_if(demand.positions, [&](std::uint32_t position) { return contains(unfit_, position); });
   const bool purge_due = std::exchange(purge_due_, false);
   lock.unlock();
 
@@ -200,6 +201,7 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   if (plan->urgent || rested) {
     auto made = make(*layout, *plan, demand);
     if (made) {
+      std::ranges::set_difference(demand.positions, (*made)->positions(), std::back_inserter(unfit_));
       swap_files(plan->replaced, *std::move(made));
       return Step::made_a_file;
     }

@@ -67,8 +67,9 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   bool queued_ = false;
   bool retired_ = false;
 
-  std::mutex step_mutex_;            // Held through a step, and guards the rest.
-  std::vector<std::string> doomed_;  // The files that a purge has yet to replace.
+  std::mutex step_mutex_;             // Held through a step, and guards the rest.
+  std::vector<std::string> doomed_;   // The files that a purge has yet to replace.
+  std::vector<std::uint32_t> unfit_;  // The columns that a file had to leave out. They are not tried again.
   Instant retry_at_;
 };
 

@@ -40,10 +40,9 @@ KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys) {
   std::vector<std::vector<std::uint32_t>> by_segment(result.searched.size());
   for (const KeyCover::Entry& entry : cover->entries) {
     std::vector<KeyFile::Found> found;
-    if (const Result<> read = entry.file->find(tokens, {0, entry.file->rows()}, found); !read) {
-      version.key_files->give_up(entry.file, read.error());
-      continue;
-    }
+    const Result<bool> read = entry.file->find(tokens, {0, entry.file->rows()}, found);
+    if (!read) version.key_files->give_up(entry.file, read.error());
+    if (!read.value_or(false)) continue;
     for (const KeyFile::Found& each : found) add_places(entry, each, keys, by_segment);
     for (const KeyCover::Part& part : entry.parts) result.searched[part.segment] = true;
   }

@@ -76,10 +76,11 @@ Result<> KeyedRows::enter_file(const KeyCover::Entry& entry) {
   if (!contains(columns_, held.size())) {
     TH_TRY(list_wanted_rows());
     if (wanted_rows_.empty()) return {};
-    const Result<> found = entry.file->find(tokens_, {wanted_rows_.front().begin, wanted_rows_.back().end}, pages_due_);
-    if (found) return {};
+    const Result<bool> found =
+        entry.file->find(tokens_, {wanted_rows_.front().begin, wanted_rows_.back().end}, pages_due_);
+    if (found.value_or(false)) return {};
     pages_due_.clear();
-    version_->key_files->give_up(entry.file, found.error());
+    if (!found) version_->key_files->give_up(entry.file, found.error());
   }
   for (const KeyCover::Part& part : entry.parts) {
     if (part.order.overlaps(window_)) segments_due_.push_back(part.segment);
