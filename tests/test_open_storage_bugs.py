@@ -1,4 +1,4 @@
-"""Known issues of storage. Each test shows one, and is expected to fail."""
+"""What storage keeps beyond its budgets. A test that is expected to fail shows a known issue."""
 
 import time
 from pathlib import Path
@@ -12,7 +12,6 @@ def resident_mib(cluster):
     return int(status.split("RssAnon:")[1].split()[0]) // 1024
 
 
-@pytest.mark.xfail(reason="the state of an idle table is not counted", raises=AssertionError, strict=False)
 def test_idle_tables_take_little_memory_in_each_partition(start_cluster):
     cluster = start_cluster(nodes=1, partitions=600, limits={"new_rows_bytes": "1MiB"})
     schema = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
@@ -20,6 +19,17 @@ def test_idle_tables_take_little_memory_in_each_partition(start_cluster):
     for table in range(60):
         cluster.create_table(f"t{table}", schema)
     # Above this, the 1,000 tables that are allowed take over 500 MiB in 1,200 partitions.
+    assert resident_mib(cluster) - before < 15
+
+
+@pytest.mark.xfail(reason="the state of a table with rows is in no budget", raises=AssertionError, strict=False)
+def test_tables_with_a_row_in_each_partition_take_little_memory(start_cluster):
+    cluster = start_cluster(nodes=1, partitions=600, limits={"new_rows_bytes": "1MiB"})
+    schema = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
+    before = resident_mib(cluster)
+    for table in range(10):
+        cluster.create_table(f"t{table}", schema)
+        cluster.insert(f"t{table}", ({"id": key} for key in range(3000)))
     assert resident_mib(cluster) - before < 15
 
 

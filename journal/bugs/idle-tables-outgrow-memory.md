@@ -1,6 +1,6 @@
 # Many tables in many partitions take memory that nothing counts
 
-**Status:** Open.
+**Status:** Fixed in part.
 
 **Found by:** the `stress` tester, at b4b186c.
 
@@ -8,9 +8,10 @@
 
 **Cause:** Each table has about 3.6 KB of state in each replica, which is in no budget.
 
-**Fix:** None yet. The rows of such tables are now [held to their budget](small-entries-outgrow-memory.md). What is left needs a smaller
-idle table, or a refusal of a table for which a node has no room.
+**Fix:** In a partition where it has never had a row, a table has no state of its own, and shares one empty version with all others. The rows of small tables are
+[held to their budget](small-entries-outgrow-memory.md). A table that has a row in a partition still takes about 4 KB there. Caches shrink
+to make room for that, but only to their floor. The rest needs a refusal of a table for which a node has no room.
 
-**Test:** `test_idle_tables_take_little_memory_in_each_partition`, expected to fail.
+**Test:** `test_idle_tables_take_little_memory_in_each_partition`. `test_tables_with_a_row_in_each_partition_take_little_memory` is expected to fail.
 
-**Cost:** None.
+**Cost:** A partition's first row in a table looks like a restore to slices and table copies, which are made again for it (not measured).

@@ -85,7 +85,13 @@ std::shared_ptr<const PartitionVersion> Partition::version() const {
 void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
-  for (const auto& [id, table] : contents_->tables) next->tables_.emplace_back(id, table.rows.version());
+  for (const auto& [id, table] : contents_->tables) {
+    if (table.rows.unused()) {
+      next->unused_tables_.emplace_back(id, table.rows.unused());
+    } else {
+      next->tables_.emplace_back(id, table.rows.version());
+    }
+  }
   next->write_id_bytes_ = contents_->writes.size_bytes();
   next->remembers_writes_ = !contents_->writes.empty();
   next->is_held_ = !contents_->holds.empty();
@@ -111,7 +117,9 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   remerged_bytes_ = 0;
   if (merges_wait_) host_->request_checkpoint();
   std::vector<rows::KeyFiles*> tables;
-  for (const auto& [id, table] : contents_->tables) tables.push_back(table.rows.version().key_files.get());
+  for (const auto& [id, table] : contents_->tables) {
+    if (!table.rows.unused()) tables.push_back(table.rows.version().key_files.get());
+  }
   rows::adopt_key_files(*home_, tables);
   if (!checkpoint.files.empty() && !untidy_.exchange(true)) upkeep_->wake();
   return {};
@@ -149,7 +157,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   upkeep_->count_written(written_bytes);
   bool untidy = false;
   contents_->for_each_table([&](rows::Table& table) {
-    untidy = table.locators().take_wish() || untidy;
+    untidy = (table.locators() != nullptr && table.locators()->take_wish()) || untidy;
     untidy = table.take_changed() || worth_sealing(table, upkeep_->env().limits) || untidy;
   });
   if (untidy && !untidy_.exchange(true)) upkeep_->wake();
@@ -240,13 +248,15 @@ std::uint32_t Partition::make_locator(rows::Effort effort) {
   std::unique_lock lock(mutex_);
   std::optional<rows::LocatorPlan> plan;
   contents_->for_each_table([&](rows::Table& table) {
-    if (!plan) plan = table.locators().choose(*table.version().layout, effort);
+    if (!plan && table.locators() != nullptr) plan = table.locators()->choose(*table.version().layout, effort);
   });
   if (!plan) return 0;
   lock.unlock();
   const auto made = rows::Locator::make(home_, upkeep_->unique_name() + ".locator", plan->sources, plan->segments);
   lock.lock();
-  contents_->for_each_table([&](rows::Table& table) { table.locators().install(*plan, made); });
+  contents_->for_each_table([&](rows::Table& table) {
+    if (table.locators() != nullptr) table.locators()->install(*plan, made);
+  });
   lock.unlock();
   return plan->rows / kLocatedRowsForAMergedRow + 1;
 }
@@ -312,7 +322,9 @@ void Partition::remove_derived_files() {
   const auto current = version();
   for (const auto& [id, table] : current->tables_) table.key_files->remove_all();
   const std::lock_guard lock(mutex_);
-  contents_->for_each_table([](rows::Table& table) { table.locators().remove_all(); });
+  contents_->for_each_table([](rows::Table& table) {
+    if (table.locators() != nullptr) table.locators()->remove_all();
+  });
 }
 
 std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {

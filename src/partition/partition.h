@@ -48,6 +48,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   bool remembers_writes_ = false;
   bool is_held_ = false;
   const Limits* limits_ = nullptr;
+  std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused_tables_;
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.

@@ -5,8 +5,11 @@
 namespace th {
 
 const rows::TableVersion* PartitionVersion::find(TableId table) const {
-  const auto found = std::ranges::lower_bound(tables_, table, {}, [](const auto& entry) { return entry.first; });
-  return found != tables_.end() && found->first == table ? &found->second : nullptr;
+  const auto id_of = [](const auto& entry) { return entry.first; };
+  const auto found = std::ranges::lower_bound(tables_, table, {}, id_of);
+  if (found != tables_.end() && found->first == table) return &found->second;
+  const auto unused = std::ranges::lower_bound(unused_tables_, table, {}, id_of);
+  return unused != unused_tables_.end() && unused->first == table ? unused->second.get() : nullptr;
 }
 
 std::uint64_t PartitionVersion::stored_rows() const {

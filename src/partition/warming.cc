@@ -30,7 +30,7 @@ void Partition::warm(std::string_view heat) {
   for (const auto& [id, columns, by_key] : decode<std::vector<TableHeat>>(heat).value_or(std::vector<TableHeat>())) {
     const rows::TableVersion* table = current->find(id);
     if (table == nullptr) continue;
-    if (by_key) table->key_files->demand(by_key->positions, by_key->from);
+    if (by_key && table->key_files) table->key_files->demand(by_key->positions, by_key->from);
     if (const Result<> warmed = rows::warm(*table->layout, columns); !warmed) {
       log::warn("table {} stays cold: {}", id, warmed.error().detail);
     }

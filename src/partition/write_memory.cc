@@ -80,9 +80,10 @@ Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
   if (is_blank(write)) return std::nullopt;
   rows::Table& table = write.keyed ? keyed_ : unkeyed_;
   const rows::TableVersion& version = table.version();
+  if (table.unused()) return std::nullopt;
   const auto row = row_of(write, 0, {}, {});
   const auto stored =
-      TH_TRY(rows::find_rows(version, table.locators(), {row.size(), {row.begin(), row.end()}}))[0].stored;
+      TH_TRY(rows::find_rows(version, *table.locators(), {row.size(), {row.begin(), row.end()}}))[0].stored;
   if (!stored) return std::nullopt;
   TH_PROBE("partition_write_repeated");
   rows::RowReader reader(version);

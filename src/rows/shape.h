@@ -11,6 +11,14 @@
 
 namespace th::rows {
 
+struct TableVersion;
+
+// The version that the tables of one shape share until they have a row. See Table.
+struct UnusedVersion {
+  std::mutex mutex;
+  std::weak_ptr<const TableVersion> version;
+};
+
 // One version of a table's schema, with columns named by position. Columns are only ever appended, so a position
 // means the same in every version. Immutable.
 struct Shape {
@@ -22,6 +30,7 @@ struct Shape {
   std::vector<std::uint32_t> primary_key;                       // Ascending.
   std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
   std::uint32_t memory_row_bytes = 0;                           // At most, in a MemoryTable, without its text.
+  std::shared_ptr<UnusedVersion> unused = std::make_shared<UnusedVersion>();
 
   std::uint32_t columns() const { return static_cast<std::uint32_t>(schema.columns.size()); }
   ColumnType type(std::uint32_t position) const { return schema.columns[position].type; }

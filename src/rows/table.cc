@@ -23,6 +23,22 @@ std::uint32_t resting_rows(const Shape& shape) {
   return std::max(kLeastMemoryRows, static_cast<std::uint32_t>(kRestingBytes / shape.memory_row_bytes));
 }
 
+TableVersion first_version(std::shared_ptr<const Layout> layout) {
+  TableVersion version{.layout = std::move(layout), .journal = std::make_shared<Journal>()};
+  version.history = History(version.orders());
+  return version;
+}
+
+std::shared_ptr<const TableVersion> unused_version(const std::shared_ptr<const Shape>& shape) {
+  const std::lock_guard lock(shape->unused->mutex);
+  std::shared_ptr<const TableVersion> version = shape->unused->version.lock();
+  if (version) return version;
+  version = std::make_shared<const TableVersion>(
+      first_version(std::make_shared<const Layout>(shape, std::vector<Segment>())));
+  shape->unused->version = version;
+  return version;
+}
+
 // Adds the live rows that pass.
 void select(Predicate& predicate, const ColumnView& column, std::uint32_t segment, std::uint32_t rows,
             const DeadRows& dead, std::vector<Place>& places) {
@@ -103,11 +119,26 @@ std::vector<Segment> successors(const Merge& merge, std::span<const Segment> now
 }  // namespace
 
 Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments)
-    : home_(std::move(home)),
-      version_{.layout = std::make_shared<const Layout>(std::move(shape), std::move(segments))} {
-  version_.history = History(version_.orders());
-  version_.journal = std::make_shared<Journal>();
-  if (home_->keys) version_.key_files = std::make_shared<KeyFiles>(home_, version_.layout);
+    : home_(std::move(home)) {
+  if (segments.empty()) {
+    unused_ = unused_version(shape);
+  } else {
+    start_using(std::make_shared<const Layout>(std::move(shape), std::move(segments)));
+  }
+}
+
+void Table::start_using(std::shared_ptr<const Layout> layout) {
+  state_ = std::make_unique<State>(first_version(std::move(layout)), Locators(home_));
+  if (home_->keys) state_->version.key_files = std::make_shared<KeyFiles>(home_, state_->version.layout);
+}
+
+void Table::use() {
+  if (unused_) start_using(std::exchange(unused_, nullptr)->layout);
+}
+
+void Table::add_new(std::span<const Value> row) {
+  use();
+  append(row, hash_key(shape(), row), 1);
 }
 
 Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
@@ -115,7 +146,8 @@ Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
 }
 
 Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict) {
-  WritePlan plan = TH_TRY(plan_write(version_, locators_, rows, on_conflict));
+  use();
+  WritePlan plan = TH_TRY(plan_write(state_->version, state_->locators, rows, on_conflict));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
   auto rows_to_come = static_cast<std::uint32_t>(plan.winners.size());
@@ -128,7 +160,8 @@ Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflic
 
 Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given,
                                            std::uint64_t most_bytes) {
-  UpdatePlan plan = TH_TRY(plan_update(version_, locators_, rows, given, most_bytes));
+  use();
+  UpdatePlan plan = TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes));
   const EncodedRows whole = TH_TRY(open_rows(plan.rows));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
@@ -143,40 +176,46 @@ Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenC
 void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come) {
   const std::uint32_t most_rows = std::clamp(home_->env.limits.memory_table_rows, 1U, kMaxBlockRows);
   while (!memory_ || !memory_->append(row, hash)) {
-    const std::uint32_t needed = version_.memory_rows + rows_to_come;
+    const std::uint32_t needed = state_->version.memory_rows + rows_to_come;
     const std::uint32_t capacity = std::min(
         {most_rows, 2 * std::max({kLeastMemoryRows, sealed_rows_, needed}), std::max(needed, resting_rows(shape()))});
-    memory_ = memory_ ? memory_->grown(row, capacity) : std::make_shared<MemoryTable>(version_.layout->shape, capacity);
-    version_.memory = memory_;
+    memory_ = memory_ ? memory_->grown(row, capacity)
+                      : std::make_shared<MemoryTable>(state_->version.layout->shape, capacity);
+    state_->version.memory = memory_;
     allocated_bytes_ += memory_->size_bytes();
   }
-  version_.memory_rows = memory_->rows();
+  state_->version.memory_rows = memory_->rows();
   if (const auto order = shape().order) {
     const std::int64_t value = std::get<std::int64_t>(row[*order]);
-    version_.memory_order.include(value);
-    version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, {value, value});
+    state_->version.memory_order.include(value);
+    state_->version.position =
+        state_->version.journal->add_row(state_->version.memory, state_->version.memory_rows - 1, {value, value});
     const std::uint32_t most_late_rows = std::max(std::min(most_rows, resting_rows(shape())) / 2, kLeastMemoryRows);
-    version_.history.add(version_.layout->shape, row, value, hash, most_late_rows);
+    state_->version.history.add(state_->version.layout->shape, row, value, hash, most_late_rows);
   } else {
-    version_.memory_order = Range::all();
-    version_.position = version_.journal->add_row(version_.memory, version_.memory_rows - 1, Range::all());
+    state_->version.memory_order = Range::all();
+    state_->version.position =
+        state_->version.journal->add_row(state_->version.memory, state_->version.memory_rows - 1, Range::all());
   }
   const bool too_large_to_rest = rows_to_come == 1 && memory_->capacity_rows() > resting_rows(shape());
   if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes || too_large_to_rest) seal();
 }
 
 Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const EncodedRows& primary_keys) {
+  if (unused_) return 0;
   std::vector<Place> places;
   if (std::visit([](const auto& keys) { return !keys.empty(); }, partition_keys)) {
     const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
-    const KeyPlaces filed = find_in_key_files(version_, partition_keys);
-    const auto unfiled = [&](const Segment& one) { return !filed.searched[&one - version_.layout->segments.data()]; };
-    places = TH_TRY(select_all(version_, shape().partition, listed, unfiled));
+    const KeyPlaces filed = find_in_key_files(state_->version, partition_keys);
+    const auto unfiled = [&](const Segment& one) {
+      return !filed.searched[&one - state_->version.layout->segments.data()];
+    };
+    places = TH_TRY(select_all(state_->version, shape().partition, listed, unfiled));
     const auto middle = places.insert(places.end(), filed.places.begin(), filed.places.end());
     std::ranges::inplace_merge(places, middle);
   }
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
-    for (const Match& match : TH_TRY(find_rows(version_, locators_, slice))) {
+    for (const Match& match : TH_TRY(find_rows(state_->version, state_->locators, slice))) {
       if (match.stored) places.push_back(*match.stored);
     }
     return {};
@@ -186,15 +225,15 @@ Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const Enco
 
 Result<std::uint64_t> Table::expire(std::int64_t before) {
   const auto order = shape().order;
-  if (!order) return 0;
+  if (!order || unused_) return 0;
   const Predicate old(shape(), *order, abi::Compare::lt, std::vector{before});
   const auto straddles = [&](const Segment& segment) {
     return segment.order.min < before && before <= segment.order.max;
   };
-  const std::uint64_t rows_before = version_.live_rows();
-  mark_dead(TH_TRY(select_all(version_, *order, old, straddles)));
+  const std::uint64_t rows_before = state_->version.live_rows();
+  mark_dead(TH_TRY(select_all(state_->version, *order, old, straddles)));
   std::vector<Segment> kept;
-  for (const Segment& segment : version_.layout->segments) {
+  for (const Segment& segment : state_->version.layout->segments) {
     if (segment.order.max >= before) {
       kept.push_back(segment);
     } else {
@@ -202,34 +241,34 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
       shed_ = true;
     }
   }
-  if (kept.size() < version_.layout->segments.size()) set_segments(std::move(kept));
-  if (version_.live_rows() < rows_before) {
-    version_.history.expire(before);
-    version_.position = version_.journal->add({.orders = {INT64_MIN, before - 1}});
+  if (kept.size() < state_->version.layout->segments.size()) set_segments(std::move(kept));
+  if (state_->version.live_rows() < rows_before) {
+    state_->version.history.expire(before);
+    state_->version.position = state_->version.journal->add({.orders = {INT64_MIN, before - 1}});
   }
-  return rows_before - version_.live_rows();
+  return rows_before - state_->version.live_rows();
 }
 
 std::uint64_t Table::kill(std::vector<Place> places) {
   if (places.empty()) return 0;
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
-  if (shape().order && version_.history.watched()) {
-    version_.history.remove(orders_of(version_, places));
+  if (shape().order && state_->version.history.watched()) {
+    state_->version.history.remove(orders_of(state_->version, places));
   } else {
-    version_.history.start_epoch();
+    state_->version.history.start_epoch();
   }
   places.erase(std::ranges::unique(places).begin(), places.end());
   for (auto place = places.begin(); place != places.end();) {
-    Change change{.kind = Change::Kind::removed, .orders = version_.memory_order};
+    Change change{.kind = Change::Kind::removed, .orders = state_->version.memory_order};
     const std::uint32_t segment = place->segment;
     if (segment == Place::kMemory) {
-      change.memory = version_.memory;
+      change.memory = state_->version.memory;
     } else {
-      change.orders = version_.layout->segments[segment].order;
-      change.block = version_.layout->segments[segment].block;
+      change.orders = state_->version.layout->segments[segment].order;
+      change.block = state_->version.layout->segments[segment].block;
     }
     for (; place != places.end() && place->segment == segment; ++place) change.rows.push_back(place->row);
-    version_.position = version_.journal->add(std::move(change));
+    state_->version.position = state_->version.journal->add(std::move(change));
   }
   return mark_dead(std::move(places));
 }
@@ -237,13 +276,13 @@ std::uint64_t Table::kill(std::vector<Place> places) {
 std::uint64_t Table::mark_dead(std::vector<Place> places) {
   if (places.empty()) return 0;
   shed_ = true;
-  const std::uint64_t rows_before = version_.live_rows();
+  const std::uint64_t rows_before = state_->version.live_rows();
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
   const bool in_blocks = places.front().segment != Place::kMemory;
-  std::vector<Segment> segments = in_blocks ? version_.layout->segments : std::vector<Segment>();
+  std::vector<Segment> segments = in_blocks ? state_->version.layout->segments : std::vector<Segment>();
   for (auto place = places.begin(); place != places.end();) {
     const std::uint32_t segment = place->segment;
-    DeadRows& dead = segment == Place::kMemory ? version_.memory_dead : segments[segment].dead;
+    DeadRows& dead = segment == Place::kMemory ? state_->version.memory_dead : segments[segment].dead;
     auto more = dead ? std::make_shared<RowSet>(*dead) : std::make_shared<RowSet>();
     for (; place != places.end() && place->segment == segment; ++place) more->add(place->row);
     dead = std::move(more);
@@ -253,42 +292,46 @@ std::uint64_t Table::mark_dead(std::vector<Place> places) {
     return segment.live_rows() == 0;
   });
   if (in_blocks) set_segments(std::move(segments));
-  return rows_before - version_.live_rows();
+  return rows_before - state_->version.live_rows();
 }
 
 void Table::reshape(std::shared_ptr<const Shape> shape) {
+  if (unused_) return void(unused_ = unused_version(shape));
   seal();
-  version_.history.start_epoch();
-  version_.layout = std::make_shared<const Layout>(std::move(shape), version_.layout->segments);
-  if (version_.key_files) version_.key_files->follow(version_.layout);
+  state_->version.history.start_epoch();
+  state_->version.layout = std::make_shared<const Layout>(std::move(shape), state_->version.layout->segments);
+  if (state_->version.key_files) state_->version.key_files->follow(state_->version.layout);
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
-  version_.history.add_unseen(image.summary.order);
-  version_.position = version_.journal->add({.orders = image.summary.order});
-  std::vector<Segment> segments = version_.layout->segments;
-  segments.push_back({std::make_shared<const Block>(home_, version_.layout->shape, std::move(image)), std::move(dead)});
+  use();
+  state_->version.history.add_unseen(image.summary.order);
+  state_->version.position = state_->version.journal->add({.orders = image.summary.order});
+  std::vector<Segment> segments = state_->version.layout->segments;
+  segments.push_back(
+      {std::make_shared<const Block>(home_, state_->version.layout->shape, std::move(image)), std::move(dead)});
   set_segments(std::move(segments));
 }
 
 void Table::seal() {
   if (!memory_) return;
-  if (auto block = seal_memory(version_, home_)) {
-    std::vector<Segment> segments = version_.layout->segments;
+  if (auto block = seal_memory(state_->version, home_)) {
+    std::vector<Segment> segments = state_->version.layout->segments;
     segments.push_back({.block = std::move(block)});
     set_segments(std::move(segments));
   }
-  sealed_rows_ = version_.memory_rows;
+  sealed_rows_ = state_->version.memory_rows;
   memory_ = nullptr;
-  version_ = {.layout = std::move(version_.layout),
-              .history = std::move(version_.history),
-              .journal = std::move(version_.journal),
-              .position = version_.position,
-              .key_files = std::move(version_.key_files)};
+  state_->version = {.layout = std::move(state_->version.layout),
+                     .history = std::move(state_->version.history),
+                     .journal = std::move(state_->version.journal),
+                     .position = state_->version.position,
+                     .key_files = std::move(state_->version.key_files)};
 }
 
 bool Table::install(const Merge& merge) {
-  std::vector<Segment> segments = version_.layout->segments;
+  if (unused_) return false;
+  std::vector<Segment> segments = state_->version.layout->segments;
   std::vector<Segment> now;
   std::ptrdiff_t first = std::ssize(segments);
   std::ptrdiff_t last = 0;
@@ -315,13 +358,14 @@ bool Table::install(const Merge& merge) {
 }
 
 void Table::retire() {
-  for (const Segment& segment : version_.layout->segments) segment.block->retire(false);
-  if (version_.key_files) version_.key_files->retire();
+  if (unused_) return;
+  for (const Segment& segment : state_->version.layout->segments) segment.block->retire(false);
+  if (state_->version.key_files) state_->version.key_files->retire();
 }
 
 std::uint64_t Table::unsaved_bytes() const {
   std::uint64_t total = memory_ ? memory_->size_bytes() : 0;
-  for (const Segment& segment : version_.layout->segments) {
+  for (const Segment& segment : version().layout->segments) {
     if (segment.block->image()) total += segment.block->summary().size_bytes;
   }
   return total;
@@ -329,10 +373,10 @@ std::uint64_t Table::unsaved_bytes() const {
 
 void Table::set_segments(std::vector<Segment> segments) {
   changed_ = true;
-  if (!std::ranges::equal(segments, version_.layout->segments, {}, &Segment::block, &Segment::block))
-    locators_.blocks_changed();
-  version_.layout = std::make_shared<const Layout>(version_.layout->shape, std::move(segments));
-  if (version_.key_files) version_.key_files->follow(version_.layout);
+  if (!std::ranges::equal(segments, state_->version.layout->segments, {}, &Segment::block, &Segment::block))
+    state_->locators.blocks_changed();
+  state_->version.layout = std::make_shared<const Layout>(state_->version.layout->shape, std::move(segments));
+  if (state_->version.key_files) state_->version.key_files->follow(state_->version.layout);
 }
 
 }  // namespace th::rows

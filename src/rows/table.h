@@ -9,15 +9,22 @@ namespace th::rows {
 // One table of one partition: blocks, oldest first, and a memory table. A primary key has at most one live row among
 // them, so outcomes depend on the rows alone and never on how they are laid out. One thread at a time.
 //
+// A node may have a thousand tables in each of a thousand partitions, most of them without a row. Until its first, a
+// table is *unused*: it has no state of its own, and shares one version with all others of its shape. To those who
+// follow its history or its journal, the first row looks like a restore.
+//
 // Errors are local faults, and leave the table as it was.
 class Table {
  public:
   Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments = {});
 
-  const TableVersion& version() const { return version_; }
-  const Shape& shape() const { return *version_.layout->shape; }
+  const TableVersion& version() const { return state_ ? state_->version : *unused_; }
+  const Shape& shape() const { return *version().layout->shape; }
+  // The shared version, or null once the table is used.
+  const std::shared_ptr<const TableVersion>& unused() const { return unused_; }
 
-  Locators& locators() { return locators_; }
+  // Null while it is unused.
+  Locators* locators() { return state_ ? &state_->locators : nullptr; }
 
   // Opens the rows of a write or a delete. A slice has twice Limits::block_rows cells, which is 6 MiB by default.
   Result<EncodedRows> open_rows(std::string_view bytes) const;
@@ -26,7 +33,7 @@ class Table {
   // As plan_update() describes it. The inner error is a refusal, which leaves the table as it was too.
   Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes);
   // Adds a row whose primary key is known to be new.
-  void add_new(std::span<const Value> row) { append(row, hash_key(shape(), row), 1); }
+  void add_new(std::span<const Value> row);
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and
   // `primary_keys` has no null in a column of the key.
   Result<std::uint64_t> erase(const abi::Values& partition_keys, const EncodedRows& primary_keys);
@@ -57,6 +64,13 @@ class Table {
   std::uint64_t unsaved_bytes() const;
 
  private:
+  struct State {
+    TableVersion version;
+    Locators locators;
+  };
+
+  void start_using(std::shared_ptr<const Layout> layout);
+  void use();
   void append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come);
   // Deletes live rows, which may be listed more than once, and returns their number.
   std::uint64_t kill(std::vector<Place> places);
@@ -65,8 +79,8 @@ class Table {
   void set_segments(std::vector<Segment> segments);
 
   std::shared_ptr<const BlockHome> home_;
-  TableVersion version_;
-  Locators locators_{home_};
+  std::shared_ptr<const TableVersion> unused_;
+  std::unique_ptr<State> state_;  // Exactly one of these two is set.
   std::shared_ptr<MemoryTable> memory_;
   bool changed_ = false;
   bool shed_ = false;
