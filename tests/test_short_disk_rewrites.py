@@ -61,3 +61,18 @@ def test_a_drop_frees_a_short_disk_after_a_scrub_or_purge(disk, start_cluster, t
     cluster.retrying("DELETE", "/v1/tables/large").ok()
     eventually(lambda: free_bytes() > before + 10 * MIB or failures() > 20, "the drop to free room")
     assert free_bytes() > before + 10 * MIB, cluster.log(1)[-500:]
+
+
+def test_a_backup_needs_next_to_no_room_on_a_node(disk, start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("kept", NOTES)
+    noise = random.Random(1)
+    for first in range(0, 20000, 2000):
+        cluster.insert("kept", ({"key": first + n, "text": noise.randbytes(256).hex()} for n in range(2000)))
+    cluster.retrying("POST", "/v1/tables/kept/purge").ok()
+    cluster.retrying("POST", "/v1/tables/kept/deletions", [{"key": key} for key in range(7, 20000, 1000)]).ok()
+    with (disk / "other").open("wb") as other:
+        os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - 6 * MIB)
+    eventually(lambda: "nearly full" in cluster.log(1), "the node to notice")
+    cluster.cli("backup", tmp_path / "backup")
+    tallyhost("restore", "--check", tmp_path / "backup")

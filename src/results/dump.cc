@@ -7,6 +7,9 @@
 namespace th::results {
 namespace {
 
+// A full disk is a good reason for a backup, so a dump may take one part in so many of whatever is left.
+constexpr std::uint64_t kShareOfAFullDisk = 16;
+
 class DumpWriter {
  public:
   DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
@@ -24,7 +27,8 @@ class DumpWriter {
     const std::uint64_t free_bytes = TH_TRY(env_.disk.free_bytes());
     const std::uint64_t left_bytes = free_bytes - std::min<std::uint64_t>(free_bytes, pending_.size());
     const std::uint64_t result_bytes = env_.key_values.size().stored_bytes + written_bytes_;
-    if (replica::room_for_results(env_.limits, left_bytes, result_bytes) != replica::Room::ample)
+    if (written_bytes_ > left_bytes / kShareOfAFullDisk &&
+        replica::room_for_results(env_.limits, left_bytes, result_bytes) != replica::Room::ample)
       return fail(Code::disk_full, "disk_full", "there is no room for a copy of {} bytes of results", written_bytes_);
     files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending_.size(), checksum(pending_)});
     const auto file = TH_TRY(env_.disk.open(folder_ + "/" + files_.back().name, FileSystem::Mode::create));

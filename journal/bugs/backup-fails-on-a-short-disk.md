@@ -1,0 +1,16 @@
+# A backup failed if a node had only a few MiB free
+
+**Status:** Fixed in part.
+
+**Found by:** a tester, as a lead. It was confirmed at c1e4fcb.
+
+**How it showed:** With 6 MiB free, `backup` failed after minutes. The node had "no room for a copy of 30 bytes of results".
+
+**Cause:** The node rewrote every block with deleted rows for the backup. And it refused any dump of results once less than 32 MiB was free.
+
+**Fix:** The [command rewrites the blocks](../backup-holds.md), and a dump may always take a sixteenth of what is free. A result group
+that is larger than that is still refused on a disk that takes no new calls, since the dump would use up the room of the log.
+
+**Test:** `test_a_backup_needs_next_to_no_room_on_a_node`.
+
+**Cost:** None.
