@@ -48,6 +48,14 @@ def erase(cluster, results):
         cluster.retrying("DELETE", f"/v1/calls/{call}").ok()
 
 
+def test_an_erased_result_leaves_the_files_unasked(start_cluster, noise):
+    cluster = start_cluster(nodes=1, partitions=1)
+    results = publish(cluster, noise)
+    assert holders(cluster.data_dir(1) / "results", results.values())
+    erase(cluster, results)
+    eventually(lambda: not holders(cluster.data_dir(1) / "results", results.values()), "the results to leave the store")
+
+
 def test_an_erased_result_is_not_left_on_a_node_that_was_drained(start_cluster, noise):
     cluster = start_cluster(nodes=4, partitions=1)
     results = publish(cluster, noise)

@@ -27,8 +27,8 @@ class KeyValueStore {
   virtual Result<> flush() = 0;
   // If the disk is short of room, frees that of a range which was erased before the last flush() and stays empty.
   virtual Result<> reclaim(std::string_view /*from*/, std::string_view /*to*/) { return {}; }
-  // Rewrites the files that hold what the keys with this prefix had before their last flushed change.
-  virtual Result<> forget_history(std::string_view /*prefix*/) { return {}; }
+  // Rewrites the files that hold what the keys with these prefixes had before their last flushed change.
+  virtual Result<> forget_history(const std::vector<Bytes>& /*prefixes*/) { return {}; }
 
   // Whether the disk has refused a read of one of its files, which has not been read whole since. Quick.
   virtual bool is_suspect() const { return false; }

@@ -6,6 +6,7 @@
 #include "node/caretaker.h"
 #include "partition/write_ager.h"
 #include "results/earlier_ranges.h"
+#include "results/eraser.h"
 #include "results/result_clock.h"
 #include "shard/shard_host.h"
 
@@ -59,6 +60,7 @@ struct Node::Parts {
   Replicas& replicas = *store->replicas;
   Cluster& cluster = *store->cluster;
   ResultClock result_clock{env, replicas};
+  ResultEraser result_eraser{env};
   WriteAger write_ager{env, replicas};
   Caretaker caretaker{env, bus, replicas, cluster};
   Artifacts artifacts{env, bus, cluster};

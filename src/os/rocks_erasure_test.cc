@@ -37,8 +37,30 @@ class RocksErasure : public testing::Test {
 TEST_F(RocksErasure, ANodeThatStopsRewritesNoFileAndSaysSo) {
   ASSERT_TRUE(store.write({{"k", noise(1)}}) && store.flush() && store.write({{"k", ""}}) && store.flush());
   store.interrupt();
-  EXPECT_FALSE(store.forget_history("k"));
+  EXPECT_FALSE(store.forget_history({"k"}));
   EXPECT_TRUE(files_hold(noise(1)));
+}
+
+TEST_F(RocksErasure, ABatchRewritesAFileOnce) {
+  const auto newest_file = [&] {
+    std::uint64_t number = 0;
+    for (const auto& file : std::filesystem::directory_iterator(folder / "results")) {
+      if (file.path().extension() == ".sst") number = std::max<std::uint64_t>(number, std::stoull(file.path().stem()));
+    }
+    return number;
+  };
+  for (int key = 0; key < 1000; ++key) ASSERT_TRUE(store.write({{fmt::format("k{:04}", key), noise(key)}}));
+  ASSERT_TRUE(store.flush());
+  std::vector<Bytes> erased;
+  for (int key = 0; key < 1000; key += 10) {
+    ASSERT_TRUE(store.write({{erased.emplace_back(fmt::format("k{:04}", key)), ""}}));
+    if (key % 300 == 0) ASSERT_TRUE(store.flush());
+  }
+  ASSERT_TRUE(store.flush());
+  const std::uint64_t before = newest_file();
+  ASSERT_TRUE(store.forget_history(erased));
+  EXPECT_LT(newest_file(), before + 20);
+  for (int key = 0; key < 1000; key += 5) EXPECT_EQ(files_hold(noise(key)), key % 10 != 0) << key;
 }
 
 TEST_F(RocksErasure, ItWorksOnAShortDiskWhileAnExpiredRangeWaitsForItsRewrite) {
@@ -48,7 +70,7 @@ TEST_F(RocksErasure, ItWorksOnAShortDiskWhileAnExpiredRangeWaitsForItsRewrite) {
   // Too small a share to be worth a rewrite.
   ASSERT_TRUE(store.erase_range("k0000", "k0010") && store.flush() && store.reclaim("k0000", "k0010"));
   ASSERT_TRUE(store.write({{"k0005", "again"}, {"k4000", ""}}) && store.flush());
-  ASSERT_TRUE(store.forget_history("k4000"));
+  ASSERT_TRUE(store.forget_history({"k4000"}));
   EXPECT_FALSE(files_hold(noise(4000)));
   EXPECT_EQ(store.get("k0005").value(), "again");
 }
@@ -57,8 +79,9 @@ TEST_F(RocksErasure, AScanThatBeganEarlierKeepsNothingInTheFiles) {
   ASSERT_TRUE(store.write({{"key", noise(1)}}) && store.flush());
   std::future<bool> forgotten;
   ASSERT_TRUE(store.scan("a", "z", [&](auto /*key*/, auto /*value*/) {
-    forgotten = std::async(std::launch::async,
-                           [&] { return store.write({{"key", ""}}) && store.flush() && store.forget_history("key"); });
+    forgotten = std::async(std::launch::async, [&] {
+      return store.write({{"key", ""}}) && store.flush() && store.forget_history({"key"});
+    });
     forgotten.wait_for(500ms);
     return true;
   }));

@@ -174,6 +174,36 @@ rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   return status.ok() ? flush_memory(database) : status;
 }
 
+// Whether a file in the range may hold a change up to this one that has yet to meet what it replaced. When they meet,
+// in the last level, RocksDB drops the older and sets the number of the other to zero.
+bool has_history(const std::vector<rocksdb::LiveFileMetaData>& files, std::string_view first, std::string_view last,
+                 rocksdb::SequenceNumber through) {
+  return std::ranges::any_of(files, [&](const rocksdb::LiveFileMetaData& file) {
+    return file.smallestkey <= last && first <= file.largestkey && file.largest_seqno != 0 &&
+           file.smallest_seqno <= through;
+  });
+}
+
+// A compaction for one prefix rewrites whole files, and so mostly does the work of many.
+rocksdb::Status compact_prefixes(rocksdb::DB& database, const std::vector<Bytes>& prefixes) {
+  const rocksdb::SequenceNumber through = database.GetLatestSequenceNumber();
+  rocksdb::CompactRangeOptions options;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  for (const Bytes& prefix : prefixes) {
+    const Bytes beyond = prefix + '\xff';
+    if (!has_history(files, prefix, beyond, through)) continue;
+    const rocksdb::Slice first(prefix);
+    const rocksdb::Slice last(beyond);
+    rocksdb::Status status = flush_or_resume(database, [&] { return database.CompactRange(options, &first, &last); });
+    if (!status.ok()) return status;
+    files.clear();
+    database.GetLiveFilesMetaData(&files);
+  }
+  return {};
+}
+
 }  // namespace
 
 // The ranges given to reclaim() whose room is not yet free.
@@ -382,19 +412,12 @@ Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
   return {};
 }
 
-Result<> RocksStore::forget_history(std::string_view prefix) {
+Result<> RocksStore::forget_history(const std::vector<Bytes>& prefixes) {
   // A compaction keeps whatever a scan that began earlier could still read.
   std::unique_lock earlier_scans(scans_mutex_);
   earlier_scans.unlock();
   const std::lock_guard lock(reclaim_mutex_);
-  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
-    rocksdb::CompactRangeOptions options;
-    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-    const Bytes beyond = Bytes(prefix) + '\xff';
-    const rocksdb::Slice first(prefix);
-    const rocksdb::Slice last(beyond);
-    return flush_or_resume(database, [&] { return database.CompactRange(options, &first, &last); });
-  });
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return compact_prefixes(database, prefixes); });
 }
 
 // Rewrites the files of the dead ranges if enough is gained, the smallest first, so that each makes room for the next.

@@ -37,7 +37,7 @@ class RocksStore final : public KeyValueStore {
   Result<> erase_range(std::string_view from, std::string_view to) override;
   Result<> flush() override;
   Result<> reclaim(std::string_view from, std::string_view to) override;
-  Result<> forget_history(std::string_view prefix) override;
+  Result<> forget_history(const std::vector<Bytes>& prefixes) override;
   bool is_suspect() const override { return refused_.any(); }
   bool has_bad_sector() override { return refused_.reread(); }
   Result<> set_aside() override;

@@ -34,7 +34,9 @@ Result<> forget_cleared_ranges(KeyValueStore& store) {
   }));
   if (marks.empty()) return {};
   TH_TRY(store.flush());
-  for (const auto& mark : marks) TH_TRY(store.forget_history(mark.key.substr(kMarks.size())));
+  std::vector<Bytes> prefixes;
+  for (const auto& mark : marks) prefixes.push_back(mark.key.substr(kMarks.size()));
+  TH_TRY(store.forget_history(prefixes));
   return store.write(marks);
 }
 

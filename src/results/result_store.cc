@@ -10,6 +10,7 @@
 #include "base/planted.h"
 #include "base/stored.h"
 #include "replica/cleared_ranges.h"
+#include "results/erasures.h"
 #include "results/restore.h"
 
 namespace th {
@@ -478,22 +479,9 @@ Result<> ResultStore::erase_expired() {
   return {};
 }
 
-// The marks are read before the flush, which so takes the tombstones of them all to the files.
-Result<> ResultStore::finish_erasures() const {
-  std::vector<KeyValueStore::Change> marks;
-  TH_TRY(env_.key_values.scan(keys_.erasures_begin(), keys_.erasures_end(), [&](std::string_view key, auto /*value*/) {
-    marks.push_back({Bytes(key), std::nullopt});
-    return true;
-  }));
-  if (marks.empty()) return {};
-  TH_TRY(env_.key_values.flush());
-  for (const auto& mark : marks) TH_TRY(env_.key_values.forget_history(mark.key.substr(keys_.erasures_begin().size())));
-  return env_.key_values.write(marks);
-}
-
 Fn<Result<bool>()> ResultStore::shed() {
   return [this]() -> Result<bool> {
-    TH_TRY(reported(finish_erasures()));
+    TH_TRY(reported(results::finish_erasures(env_.key_values)));
     return true;
   };
 }
@@ -538,8 +526,6 @@ Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std
                                      CallOrder expired) const {
   if (purpose == Purpose::restart) {
     TH_TRY(env_.key_values.flush());
-    if (const Result<> finished = reported(finish_erasures()); !finished)
-      log::warn("erased results stay on the disk for now: {}", finished.error().detail);
     if (expired != CallOrder()) TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(expired)));
   } else {
     checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, fmt::format("{:016x}", dump_number)));

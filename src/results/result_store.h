@@ -70,7 +70,6 @@ class ResultStore final : public StateMachine {
   Result<bool> disk_is_short() const;
   Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
   Result<> erase_expired();
-  Result<> finish_erasures() const;
   Result<> sweep(const AgeResults& pace);
   Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const;
   Result<> check_present(bool written) const;
