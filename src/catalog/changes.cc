@@ -101,10 +101,7 @@ Result<> run(Catalog& catalog, const ActivateService& activate) {
   if (activate.unchanged_since && changed_at > *activate.unchanged_since)
     return fail(Code::unavailable, "overtaken", "service {} may have been changed while this deploy ran",
                 activate.name);
-  if (!activate.stored_on.empty() &&
-      !std::ranges::is_permutation(activate.stored_on, catalog.placement[kCatalogGroup.value]))
-    return fail(Code::unavailable, "overtaken",
-                "the nodes that keep the services' files changed while this deploy ran");
+  TH_TRY(check_keepers(catalog, activate.stored_on));
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
   catalog.ever_deployed = true;
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;

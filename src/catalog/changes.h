@@ -71,6 +71,7 @@ struct RestoreVersion {
   std::string backup;
   std::string service;
   ServiceVersion version;
+  std::vector<NodeId> stored_on;  // As in ActivateService.
 };
 // Every group is filled. Opens the cluster with the tables and principals of `saved`.
 struct FinishRestore {

@@ -49,6 +49,11 @@ Result<> check_whole(const Catalog& catalog) {
               catalog.restoring->backup);
 }
 
+Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored_on) {
+  if (stored_on.empty() || std::ranges::is_permutation(stored_on, catalog.placement[kCatalogGroup.value])) return {};
+  return fail(Code::unavailable, "overtaken", "the nodes that keep the services' files changed while this deploy ran");
+}
+
 Result<> run(Catalog& catalog, const BeginRestore& begin) {
   const auto refuse = [](std::string_view why) {
     return fail(Code::conflict, "not_empty", "the cluster {}; a restore needs a new one", why);
@@ -69,6 +74,7 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
 
 Result<> run(Catalog& catalog, const RestoreVersion& restore) {
   TH_TRY(check_restoring(catalog, restore.backup));
+  TH_TRY(check_keepers(catalog, restore.stored_on));
   std::vector<ServiceVersion>& versions = catalog.restoring->services[restore.service].versions;
   if (versions.empty() || versions.back().number < restore.version.number) versions.push_back(restore.version);
   return {};

@@ -10,6 +10,9 @@ Result<> check_restoring(const Catalog& catalog, std::string_view backup);
 // A retryable refusal while any is.
 Result<> check_whole(const Catalog& catalog);
 
+// A retryable refusal unless the nodes that stored a version's files still keep them. An empty list passes.
+Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored_on);
+
 Result<> run(Catalog& catalog, const BeginRestore& begin);
 Result<> run(Catalog& catalog, const RestoreVersion& restore);
 Result<> run(Catalog& catalog, const FinishRestore& finish);

@@ -228,6 +228,7 @@ void Deployer::activate(const JobPtr& job) {
   if (job->restored) {
     job->restored->version.artifact = job->version.artifact;
     job->restored->version.native = job->version.native;
+    job->restored->stored_on = job->keepers;
     return cluster_.change(*job->restored, step<Unheard>(job, [this](const JobPtr& kept, const Unheard& /*unheard*/) {
       finish(kept, kept->version);
     }));
