@@ -136,3 +136,26 @@ def test_rows_that_keep_moving_between_tables_are_in_every_backup(start_cluster:
         target = restored(start_cluster, tmp_path / f"backup-{number}", partitions=8)
         names = [table["name"] for table in target.retrying("GET", "/v1/tables").ok()["tables"]]
         assert any(rows_of(target, name, int(name[1:])) for name in names), names
+
+
+def test_an_update_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_deleted(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    def work(cluster: Cluster) -> None:
+        for path, rows in (
+            ("rows?on_conflict=replace", [{"key": 1, "n": 1, "text": "pending", "cents": 700}]),
+            ("rows?on_conflict=update", [{"key": 1, "n": n, "cents": 900} for n in (1, 2)]),
+            ("deletions", [{"key": 1, "n": 2}]),
+        ):
+            cluster.retrying("POST", f"/v1/tables/notes/{path}", rows, headers={"Idempotency-Key": path}).ok()
+
+    schema = {**NOTES, "columns": [*NOTES["columns"], {"name": "cents", "type": "int64", "nullable": True}]}
+    source = start_cluster(nodes=1, partitions=1)
+    source.create_table("notes", schema)
+    source.insert("notes", ROWS[:4])
+    before = rows_of(source)
+    back_up_around(source, tmp_path / "backup", lambda: work(source))
+    target = restored(start_cluster, tmp_path / "backup")
+    assert rows_of(target) == before
+    work(target)
+    assert rows_of(target) == rows_of(source)
