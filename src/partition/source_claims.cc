@@ -37,8 +37,9 @@ std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
 }
 
 Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
+  if (table_.unused()) return std::nullopt;
   const auto stored =
-      TH_TRY(rows::find_rows(table_.version(), table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
+      TH_TRY(rows::find_rows(table_.version(), *table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
   if (!stored) return std::nullopt;
   rows::RowReader reader(table_.version());
   ClaimWords words{};
