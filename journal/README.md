@@ -33,6 +33,7 @@ outline that was written before the code.
 | [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
 | [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
 | [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs |
+| [join-trial.md](join-trial.md) | finding a wrong join by running it on made-up rows |
 | [rare-rows.md](rare-rows.md) | marks that are wrong only on rare rows, and what no check can catch |
 | [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
 | [activation.md](activation.md) | warming a new version without waiting for dead nodes |
@@ -69,6 +70,7 @@ outline that was written before the code.
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank |
 | [placement.md](placement.md) | where replicas and leaders go |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
+| [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start |
 | [transport.md](transport.md) | the loop, sockets, threads and the allocator |
 
 | Testing | Holds |
@@ -86,6 +88,7 @@ outline that was written before the code.
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
+| [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
 | [bugs-replica.md](bugs-replica.md) | bugs that fault tests found in replication |

@@ -5,58 +5,30 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
-- [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
-- [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
-- [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
-- [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
-- [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
-- [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
-- [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
-- [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
-- [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [A repeated change gets a new `unheard` list, and not its first answer](repeated-change-lists-other-nodes.md)
-- [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
-- [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
-- [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
-- [A job that keeps dropping a scratch table makes every backup fail](scratch-table-stops-backups.md)
-- [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
-- [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
-- [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
-- [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
+- [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 
 ## Fixed in part
 
-- [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
+- [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
-- [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
-- [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
+- [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
+- [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
-- [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
-- [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
-- [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
-- [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
-- [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
-- [New checks of the SDK refused right services](right-services-refused.md)
-- [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
+- [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
+- [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
+- [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
-- [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
-- [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
-- [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
+- [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
 ## Fixed
 
-- [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
-- [A second pass from a saved iterator saw no rows](saved-iterator-reads-nothing.md)
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
@@ -68,13 +40,18 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
+- [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
+- [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
+- [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
+- [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
 - [An update without a version was dropped with a `200`](change-without-a-version-gets-200.md)
 - [One write of chosen ids stopped all wide calls, again after a restart](chosen-ids-collide.md)
 - [Guests were handed the node's heap, and the strings of deleted rows](chunks-hold-bytes-of-other-rows.md)
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
+- [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
 - [Commands stay with a node that is cut off, frozen or not trusted](commands-stay-with-a-bad-node.md)
@@ -82,8 +59,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
+- [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
+- [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
 - [Cutting a standing line took goodput below 70% in its worst second](cutting-a-line-takes-all-the-slack.md)
 - [A damaged gzip file leaves wrong rows in the table](damaged-gzip-stores-rows.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
@@ -100,6 +79,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`drain` called nodes removed that still held rows](drain-believes-an-old-catalog.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
+- [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
 - [A module whose memory starts empty aborted every host](empty-memory-aborts-hosts.md)
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
@@ -108,6 +88,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
 - [A new or deposed leader replayed an erased result](erased-result-is-replayed.md)
 - [An erased result stayed on every node that had held its group earlier](erased-result-stays-on-former-holders.md)
+- [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
 - [Erasing a result on a short disk crashed the nodes, again at each start](erasure-crashes-nodes-on-a-short-disk.md)
 - [One client's erasures made other clients' large answers fail](erasures-starve-large-answers.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
@@ -116,53 +97,78 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
 - [A fence counts only seven voters](fence-counts-seven-voters.md)
+- [A field whose name fits two columns was left out as unknown](field-that-fits-two-columns-is-dropped.md)
+- [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
+- [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
+- [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
+- [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
+- [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
+- [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
+- [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
 - [A table without a key keeps one of five equal sales that have keys of their own](keyed-bodies-share-rows.md)
 - [`.keys()` applied to whatever column partitioned each table](keys-of-another-column.md)
+- [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
 - [One principal pushed out another's idempotency keys, and a retried drop erased a new table](keys-pushed-out-by-another-principal.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
+- [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
+- [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
+- [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
+- [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
+- [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
+- [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
 - [A module's own names reached the generated C](module-names-reach-the-compiler.md)
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
 - [A zone that fails during a move takes a group with it](move-puts-half-the-voters-in-one-zone.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
+- [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
+- [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
+- [One start beside the old compiler kept a service down for good](old-compiler-poisons-remade.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
+- [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
+- [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
+- [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
+- [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
 - [A `partition` that took its `Partial` by value answered zero](partial-by-value.md)
 - [A charset, a precondition and a repeated name are passed over](parts-of-a-request-are-passed-over.md)
 - [A passing failure to open or read a block was taken for damage, and the partition never returned](passing-error-taken-for-damage.md)
+- [A passing error of reading the log ended a running node](passing-log-error-ends-a-node.md)
 - [Half a second of `EIO` at their start made nodes discard all their data](passing-read-error-destroys-log.md)
 - [Two seconds of `EIO` on reads made every node set its results aside](passing-read-error-destroys-results.md)
+- [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
@@ -177,8 +183,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One refusal hangs a Python process pool](python-errors-hang-a-pool.md)
 - [Repeating a Python insert under the key of its `Unknown` stores nothing](python-repeat-of-an-iterator.md)
 - [Quantiles, `TH_FIELDS` and JSON names lost values](quantiles-and-json-lose-values.md)
+- [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
+- [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
+- [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
 - [A `declare-lost` that was refused under a key could apply when repeated](refused-declaration-is-forgotten.md)
 - [A node ended when the system refused it one more thread](refused-thread-ends-the-node.md)
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
@@ -186,43 +195,68 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
+- [A repeated change gets a new `unheard` list, and not its first answer](repeated-change-lists-other-nodes.md)
 - [A repeated deletion by content removed rows that were loaded since](repeated-deletion-takes-later-rows.md)
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
+- [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
+- [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
+- [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
+- [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
+- [Writes that were sent again after a restore took back an update, or ran under a later `version_by`](resent-writes-meet-a-later-state.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
+- [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
+- [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
+- [New checks of the SDK refused right services](right-services-refused.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
+- [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
 - [Rows above the header are dropped](rows-above-the-header-are-dropped.md)
+- [A second pass from a saved iterator saw no rows](saved-iterator-reads-nothing.md)
+- [A job that keeps dropping a scratch table makes every backup fail](scratch-table-stops-backups.md)
+- [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
+- [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
+- [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
+- [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)
 - [A deploy that slept brought back a removed service](slow-deploy-revives-a-service.md)
 - [Over a line of 10 Mbit/s, `load` never stores a row](slow-line-loads-nothing.md)
+- [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
 - [Small updates of wide rows, and small writes to many tables, took a node past its memory at every start](small-entries-outgrow-memory.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
+- [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
+- [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
+- [A call that fits `memory_bytes` or `keys` got a final `422` while a node was away](stand-ins-pass-memory-and-keys.md)
+- [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
+- [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)
+- [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
 - [A table adopted another table's key file, so reads and deletes by key hit the wrong rows](table-adopts-anothers-key-file.md)
+- [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
+- [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
@@ -231,6 +265,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
+- [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
