@@ -59,6 +59,15 @@ TEST(Repairs, ANodeInACrashLoopIsReplacedUntilItRunsSteadily) {
   EXPECT_TRUE(bed.settle());
 }
 
+TEST(Repairs, AStepOfItsClockDoesNotMakeAFewRestartsACrashLoop) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 10));
+  restart_often(bed, {5}, 3);
+  bed.host(5).step_wall_clock(1h);
+  restart_often(bed, {5}, 2);
+  EXPECT_EQ(state_of(bed, 5), NodeState::active);
+}
+
 TEST(Repairs, NoNodeIsReplacedWhileAllAreInACrashLoop) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 40s;

@@ -10,21 +10,30 @@ namespace {
 constexpr const char* kPath = "restarts";
 constexpr std::uint32_t kLeastStarts = 4;  // An operator who mends a node may need a few.
 constexpr int kSteadyRunsPerPatience = 5;
+constexpr Duration kTick = 1s;
 
 }  // namespace
 
-Restarts::Restarts(Env& env) : env_(env), timer_(env.loop) {
-  const auto earlier = read_note<Streak>(env.boot_memory, kPath);
-  keep({earlier.starts != 0 ? earlier.since_us : env.loop.wall_us(), earlier.starts + 1});
+Restarts::Restarts(Env& env)
+    : env_(env), streak_(read_note<Streak>(env.boot_memory, kPath)), tick_(env.loop), steady_(env.loop) {
+  ++streak_.starts;
+  count_tick();
   if (looping()) log::warn("this node keeps restarting, so it counts as dead until it has run for a while");
-  timer_.start(env.limits.replace_absent_after / kSteadyRunsPerPatience, [this] { keep({}); });
+  steady_.start(env.limits.replace_absent_after / kSteadyRunsPerPatience, [this] {
+    tick_.cancel();
+    write_note(env_.boot_memory, kPath, streak_ = {});
+  });
 }
 
-void Restarts::keep(Streak streak) { write_note(env_.boot_memory, kPath, streak_ = streak); }
+// Only time that the node has run counts, since the time of day may step between its runs.
+void Restarts::count_tick() {
+  ++streak_.ticks;
+  write_note(env_.boot_memory, kPath, streak_);
+  tick_.start(kTick, [this] { count_tick(); });
+}
 
 bool Restarts::looping() const {
-  const Duration span(env_.loop.wall_us() - streak_.since_us);
-  return streak_.starts >= kLeastStarts && span >= env_.limits.replace_absent_after;
+  return streak_.starts >= kLeastStarts && kTick * streak_.ticks >= env_.limits.replace_absent_after;
 }
 
 }  // namespace th::cluster

@@ -10,20 +10,21 @@ class Restarts {
  public:
   explicit Restarts(Env& env);
 
-  // Whether the node has been restarting for `replace_absent_after`, and no run has lasted a fifth of that.
+  // Whether the node's runs add up to `replace_absent_after`, and none has lasted a fifth of that.
   bool looping() const;
 
  private:
   struct Streak {
-    std::int64_t since_us = 0;  // On the wall clock.
+    std::uint32_t ticks = 0;  // The seconds that its runs have begun.
     std::uint32_t starts = 0;
   };
 
-  void keep(Streak streak);
+  void count_tick();
 
   Env& env_;
   Streak streak_;
-  Timer timer_;
+  Timer tick_;
+  Timer steady_;
 };
 
 }  // namespace th::cluster
