@@ -1,16 +1,15 @@
 # Two separate `declare-lost` commands add up to the rescue of a partition
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the `upgrade` tester, at c1e4fcb.
 
 **How it showed:** Two nodes of a partition were declared lost one after the other, and then repaired. The third replica had gone on alone, without a write that only they had. Declarations that b4b186c recorded take effect at the upgrade in the same way.
 
-**Cause:** Only the catalog's group goes by what one request names. The others go by `Catalog::lost`, which is the sum of all declarations.
+**Cause:** Only the catalog's group went by what one request names. The others went by `Catalog::lost`, which is the sum of all declarations.
 
-**Fix:** None was tried yet. The catalog should record the disks that each command names together, and `Forfeits::of` should give a group one such set, less the disks that have returned. Earlier declarations would then only end doubt.
-`status`, which advises one node at a time, and the simulator's operator would have to name all the lost voters of a group.
+**Fix:** `Catalog::declarations` records which lost disks each command has named, less those that have returned. A group without a majority goes on only if it loses one disk, or if one declaration has all the lost disks among its voters and holders (`Raft::is_one_loss`). Holders count because the survivor may have missed their promotion. Earlier releases recorded no declarations, so theirs do not add up either. Any lost disk still ends doubt, and no rescue waits for its answer.
 
-**Test:** `test_disks_that_were_declared_lost_one_by_one_keep_their_writes`, which is expected to fail.
+**Test:** `tests/test_separate_declarations.py`, `Raft.SeparateDeclarationsDoNotAddUpToARescue` and `Commands.ADeclarationHasWhatOneCommandNamedUntilADiskReturns`.
 
-**Cost:** None.
+**Cost:** An operator who loses a second disk of a group before the first was replaced must name both, also if the first was declared before. Catalog format 5 has one more field in `Catalog` and in `DeclareLost`.

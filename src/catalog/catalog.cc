@@ -42,6 +42,17 @@ bool Catalog::is_switching(std::string_view service) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.service == service; });
 }
 
+void Catalog::note_declaration(std::vector<Member> named) {
+  const auto includes_all = [](const std::vector<Member>& whole, const std::vector<Member>& part) {
+    return std::ranges::all_of(part, [&](Member member) { return contains(whole, member); });
+  };
+  std::erase_if(named, [&](Member member) { return !contains(lost, member); });
+  if (named.empty() || std::ranges::any_of(declarations, [&](const auto& one) { return includes_all(one, named); }))
+    return;
+  std::erase_if(declarations, [&](const auto& one) { return includes_all(named, one); });
+  declarations.push_back(std::move(named));
+}
+
 const KeyedChange* Catalog::find(const ChangeKey& key) const {
   const auto found = std::ranges::find(keyed_changes, key.id, [](const KeyedChange& one) { return one.key.id; });
   return found == keyed_changes.end() ? nullptr : &*found;

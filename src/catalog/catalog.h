@@ -196,6 +196,8 @@ struct Catalog {
   std::uint64_t service_removed_at = 0;     // The version that last removed any.
   // For a .wasm, the stages whose mark `combine` or `additive` has proved wrong, each with a sentence that says how.
   std::map<Digest, std::map<std::uint32_t, std::string>> demoted;
+  // The parts of `lost` that single commands have named. None lies within another. Format 4 and earlier noted none.
+  std::vector<std::vector<Member>> declarations;
 
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   // Whether this catalog is known to be that version, or to come from it.
@@ -204,6 +206,9 @@ struct Catalog {
   bool is_closing(std::string_view table) const;
   bool is_switching(std::string_view service) const;
   bool demotes(const Digest& artifact, std::uint32_t stage) const;
+
+  // Notes that one command has named these disks, as far as they are in `lost`.
+  void note_declaration(std::vector<Member> named);
 
   // Null if no change is remembered under the key's id.
   const KeyedChange* find(const ChangeKey& key) const;

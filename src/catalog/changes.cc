@@ -216,6 +216,9 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   for (const Member& member : members) {
     if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
   }
+  std::vector<Member> named = catalog.lost;
+  std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
+  catalog.note_declaration(std::move(named));
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
     set_state(catalog, declared.node, NodeState::dead);
   }

@@ -57,8 +57,9 @@ struct DrainNode {
 // The node's disk is gone for good. If the node runs on a new disk, this speaks of its earlier ones.
 struct DeclareLost {
   NodeId node;
-  Incarnation running;    // Filled in by Cluster::change(), as is the next.
-  Incarnation on_record;  // When `running` was found out. A disk that joins afterwards is not declared lost.
+  Incarnation running;          // Filled in by Cluster::change(), as are the rest.
+  Incarnation on_record;        // When `running` was found out. A disk that joins afterwards is not declared lost.
+  std::vector<NodeId> command;  // All that the operator's command names. Empty in entries of format 4 and earlier.
 };
 
 // Closes a new cluster to all but the restore of this backup.

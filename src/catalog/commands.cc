@@ -149,6 +149,8 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
   std::erase_if(catalog.lost, [&](const Member& lost) {
     return lost.node == join.member.node && !contains(node.former, lost.incarnation);
   });
+  // A disk that has returned must be named anew.
+  for (std::vector<Member>& named : std::exchange(catalog.declarations, {})) catalog.note_declaration(std::move(named));
   ++catalog.version;
   return {};
 }

@@ -160,6 +160,23 @@ TEST_F(Commands, DeclaringLostSparesTheRunningDisk) {
   EXPECT_EQ(ask(DeclareLost{NodeId(9)}), "unknown_node");
 }
 
+TEST_F(Commands, ADeclarationHasWhatOneCommandNamedUntilADiskReturns) {
+  using Declarations = std::vector<std::vector<Member>>;
+  const Member two{NodeId(2), Incarnation(10)};
+  const Member three{NodeId(3), Incarnation(10)};
+  const auto declare = [this](Member member, std::vector<NodeId> command) {
+    EXPECT_EQ(ask(DeclareLost{.node = member.node, .command = std::move(command)}), "");
+  };
+  declare(two, {two.node, three.node});
+  declare(three, {three.node});
+  EXPECT_EQ(catalog().declarations, (Declarations{{two}, {three}}));
+  declare(three, {two.node, three.node});
+  EXPECT_EQ(catalog().declarations, (Declarations{{two, three}}));
+  EXPECT_EQ(run(JoinNode{three, {}, three.incarnation}), "");
+  declare(three, {three.node});
+  EXPECT_EQ(catalog().declarations, (Declarations{{two}, {three}}));
+}
+
 TEST_F(Commands, DrainingLeavesANodeForEveryReplica) {
   EXPECT_EQ(ask(DrainNode{NodeId(4)}), "");
   EXPECT_EQ(ask(DrainNode{NodeId(4)}), "");

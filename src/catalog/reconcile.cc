@@ -92,6 +92,7 @@ void take_losses(Catalog& merged, const Catalog& copy) {
     if (present && later.incarnation == lost.incarnation && later.state == NodeState::dead && !dismissed(known.state))
       known = later;
   }
+  for (const std::vector<Member>& named : copy.declarations) merged.note_declaration(named);
 }
 
 // The other groups have not gone back in time with the catalog's. To name a replica that they have left would let it

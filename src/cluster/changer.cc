@@ -81,6 +81,7 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   std::vector<NodeId> named = job->origin.lost_with;
   std::erase_if(named, [&](NodeId id) { return id == node || context_.catalog->find(id) == nullptr; });
   named.push_back(node);
+  declared->command = named;
   sweeper_.seek(named, [this, node, job = std::move(job)](const Sweeper::Beats& beats) mutable {
     std::get<DeclareLost>(job->change).running = running_on(node, beats);
     spread_loss(std::move(job), beats);

@@ -197,7 +197,7 @@ void Steward::update_lost() {
   std::erase_if(declarations_,
                 [&](const auto& open) { return context_.env.loop.now() - open.second > kOpenDeclarationLasts; });
   const auto widest = std::ranges::max_element(declarations_, {}, [](const auto& open) { return open.first.size(); });
-  context_.replicas.set_given_up(context_.catalog->lost,
+  context_.replicas.set_given_up(context_.catalog->lost, context_.catalog->declarations,
                                  widest != declarations_.end() ? widest->first : std::vector<Member>());
 }
 

@@ -46,7 +46,18 @@ bool Raft::stranded() const {
   const auto survives = [&](Member voter) { return !roster_.is_given_up(voter); };
   const auto is_surviving_holder = [&](Member voter) { return survives(voter) && contains(roster_.holders, voter); };
   if (!roster_.holders.empty() && std::ranges::none_of(members().voters, is_surviving_holder)) return false;
-  return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives);
+  return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives) && is_one_loss();
+}
+
+// Two commands never add up to a rescue: each may be a mistake that costs nothing by itself. Holders count too, as they
+// may have become voters in entries that this log lacks.
+bool Raft::is_one_loss() const {
+  std::set<Member> gone(members().voters.begin(), members().voters.end());
+  gone.insert(roster_.holders.begin(), roster_.holders.end());
+  std::erase_if(gone, [&](Member member) { return !roster_.is_given_up(member); });
+  return gone.size() == 1 || std::ranges::any_of(roster_.declarations, [&](const std::vector<Member>& declared) {
+           return std::ranges::all_of(gone, [&](Member member) { return contains(declared, member); });
+         });
 }
 
 // Returns whether the votes elect this replica: a quorum that includes its own, or in a rescue all that are left.
@@ -173,7 +184,8 @@ void Raft::begin_doubt() {
 }
 
 void Raft::set_roster(Roster roster) {
-  if (roster.lost != roster_.lost || roster.given_up != roster_.given_up || roster.everyone != roster_.everyone) {
+  if (roster.lost != roster_.lost || roster.given_up != roster_.given_up || roster.everyone != roster_.everyone ||
+      roster.declarations != roster_.declarations) {
     may_rescue_ = false;
     if (!state_.in_doubt) doubt_.reset();
   }

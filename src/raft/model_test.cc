@@ -238,7 +238,8 @@ void Model::give_roster(int node) {
   Node& self = nodes_[node];
   const Catalog& catalog = self.disk.catalog;
   const bool heard = std::ssize(self.informants) >= shape_.replicas / 2;
-  if (self.core) self.core->set_roster({heard, catalog.holders, catalog.everyone, catalog.lost, catalog.lost});
+  if (self.core)
+    self.core->set_roster({heard, catalog.holders, catalog.everyone, catalog.lost, catalog.lost, {catalog.lost}});
 }
 
 void Model::store(int node) {

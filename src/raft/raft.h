@@ -173,6 +173,7 @@ class Raft {
   bool may_vote_for(Position last) const;
   bool yields_to(Member rival, Position last) const;
   bool stranded() const;
+  bool is_one_loss() const;
   bool count(std::vector<Member>& votes, Member from) const;
   void stand_for_better_log(Term term, Position rival);
   void seek_pre_votes();

@@ -100,7 +100,7 @@ TEST(Raft, ARescueAsksANodeThatBecomesKnownAfterItsReview) {
   group.add(D);
   group.elect(B);
   group.only({A, D});
-  Roster roster{.everyone = {A, D}, .lost = {B, C}, .given_up = {B, C}};
+  Roster roster{.everyone = {A, D}, .lost = {B, C}, .given_up = {B, C}, .declarations = {{B, C}}};
   group[A].set_roster(roster);
   group.elect(A);  // The review ends, and A would stand at its next try.
 
@@ -113,6 +113,25 @@ TEST(Raft, ARescueAsksANodeThatBecomesKnownAfterItsReview) {
   group[A].set_roster(roster);
   for (int tries = 0; tries < 2; ++tries) group.elect(A);
   EXPECT_TRUE(group[A].leading());
+}
+
+TEST(Raft, SeparateDeclarationsDoNotAddUpToARescue) {
+  // With two voters, C may have become one in an entry that A lacks.
+  for (const std::vector<Member>& voters : {std::vector{A, B, C}, std::vector{A, B}}) {
+    Group group(voters);
+    group.elect(B);
+    group.only({A});
+    Roster roster{.holders = {A, B, C}, .everyone = {A}, .lost = {B, C}, .given_up = {B, C}};
+    const auto leads_after = [&](std::vector<std::vector<Member>> declarations) {
+      roster.declarations = std::move(declarations);
+      group[A].set_roster(roster);
+      for (int tries = 0; tries < 4; ++tries) group.elect(A);
+      return group[A].leading();
+    };
+    EXPECT_FALSE(leads_after({}));
+    EXPECT_FALSE(leads_after({{B, D}, {C, D}}));
+    EXPECT_TRUE(leads_after({{B, D}, {C, B}}));
+  }
 }
 
 TEST(Raft, TwoCandidatesAtOnceDoNotSplitTheVote) {
@@ -472,7 +491,8 @@ TEST(Raft, AVoterThatWasLeavingRescuesTheGroupForAHolderThatMissedTheMove) {
 
   group.only({B, C});
   for (const Member who : {B, C})
-    group[who].set_roster({.holders = {A, B, D}, .everyone = {A, B, D}, .lost = {A, D}, .given_up = {A, D}});
+    group[who].set_roster(
+        {.holders = {A, B, D}, .everyone = {A, B, D}, .lost = {A, D}, .given_up = {A, D}, .declarations = {{A, D}}});
   for (int tries = 0; tries < 3; ++tries) group.elect(C);
   ASSERT_TRUE(group[C].leading());
   EXPECT_EQ(group[B].members().voters, (std::vector{B, C}));

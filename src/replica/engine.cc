@@ -72,7 +72,8 @@ raft::Roster Replicas::Parts::roster_of(GroupId group) {
           .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
           .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
           .lost = lost,
-          .given_up = forfeits.of(group)};
+          .given_up = forfeits.of(group),
+          .declarations = forfeits.declarations_for(group)};
 }
 
 void Replicas::Parts::hand_out_rosters() {

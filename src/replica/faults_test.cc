@@ -225,7 +225,7 @@ class FaultyRun {
     for (const NodeId node : all_) mend(node);
     for (const NodeId node : all_) {
       nodes_[node].set_lost(lost_);
-      nodes_[node].set_given_up(lost_, {});
+      nodes_[node].set_given_up(lost_, {lost_}, {});
     }
   }
 

@@ -14,8 +14,10 @@ constexpr int kSilencesPerSearch = 3;
 
 }  // namespace
 
-void Forfeits::set_word(std::vector<Member> recorded, std::vector<Member> named, Instant now) {
-  if (recorded == recorded_ && named == named_) return;
+void Forfeits::set_word(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations,
+                        std::vector<Member> named, Instant now) {
+  if (recorded == recorded_ && declarations == declarations_ && named == named_) return;
+  declarations_ = std::move(declarations);
   recorded_ = std::move(recorded);
   named_ = std::move(named);
   // All nodes get the word at about the same time, so their silences run side by side.
@@ -74,9 +76,14 @@ std::vector<Member> Forfeits::tick(Instant now, Duration heartbeat) {
 }
 
 std::vector<Member> Forfeits::of(GroupId group) const {
-  std::vector<Member> members = group == kCatalogGroup && !named_.empty() ? named_ : recorded_;
+  std::vector<Member> members = goes_by_named(group) ? named_ : recorded_;
   std::erase_if(members, [&](Member member) { return !is_silent(member); });
   return members;
+}
+
+std::vector<std::vector<Member>> Forfeits::declarations_for(GroupId group) const {
+  if (goes_by_named(group)) return {named_};
+  return declarations_;
 }
 
 }  // namespace th::replica

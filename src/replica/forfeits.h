@@ -17,7 +17,8 @@ namespace th::replica {
 // nodes, and names B and C. A gateway that is asked calls both, hears them, and tells A so in place of an answer.
 class Forfeits {
  public:
-  void set_word(std::vector<Member> recorded, std::vector<Member> named, Instant now);
+  void set_word(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations, std::vector<Member> named,
+                Instant now);
   // Has them called for some seconds. A silence during which a member was not called starts again.
   void seek(const std::vector<Member>& members, Instant now);
   void hear(Member member, Instant now);
@@ -25,10 +26,11 @@ class Forfeits {
   void hear_of(Member member, Instant now);
   // To be called at least once a heartbeat. Returns the members to call now.
   std::vector<Member> tick(Instant now, Duration heartbeat);
-  // Whether what of() gives may have changed since this was last asked.
+  // Whether what of() or declarations_for() gives may have changed since this was last asked.
   bool take_change() { return std::exchange(changed_, false); }
 
   std::vector<Member> of(GroupId group) const;
+  std::vector<std::vector<Member>> declarations_for(GroupId group) const;
   // Both are for members that are sought.
   bool is_silent(Member member) const { return silences_.at(member).long_enough; }
   bool was_heard_lately(Member member, Instant now) const;
@@ -41,9 +43,11 @@ class Forfeits {
     bool long_enough = false;
   };
 
+  bool goes_by_named(GroupId group) const { return group == kCatalogGroup && !named_.empty(); }
   bool is_sought(const Silence& silence, Instant now) const;
 
   std::vector<Member> recorded_;
+  std::vector<std::vector<Member>> declarations_;
   std::vector<Member> named_;
   std::map<Member, Silence> silences_;  // Of both lists, and of all that are sought.
   Duration needed_{};

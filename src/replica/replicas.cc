@@ -164,8 +164,9 @@ void Replicas::set_lost(std::vector<Member> lost) {
   parts_->hand_out_rosters();
 }
 
-void Replicas::set_given_up(std::vector<Member> recorded, std::vector<Member> named) {
-  parts_->forfeits.set_word(std::move(recorded), std::move(named), parts_->env.loop.now());
+void Replicas::set_given_up(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations,
+                            std::vector<Member> named) {
+  parts_->forfeits.set_word(std::move(recorded), std::move(declarations), std::move(named), parts_->env.loop.now());
   if (parts_->forfeits.take_change()) parts_->hand_out_rosters();
 }
 

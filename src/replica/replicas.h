@@ -119,10 +119,11 @@ class Replicas {
   void set_willing_to_lead(bool willing);
   // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
   void set_lost(std::vector<Member> lost);
-  // A group that has no quorum without the `recorded` members goes on with the voters that are left. The catalog's
-  // group can record nothing then, so it goes by `named`, if any: all that one open request declares lost. A member
-  // that any node has heard lately is never given up.
-  void set_given_up(std::vector<Member> recorded, std::vector<Member> named);
+  // A group that has no quorum without the `recorded` members goes on with the voters that are left, if one of the
+  // `declarations` has all that it loses. The catalog's group can record nothing then, so it goes by `named`, if any:
+  // all that one open request declares lost. A member that any node has heard lately is never given up.
+  void set_given_up(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations,
+                    std::vector<Member> named);
   bool is_lost(Member member) const;
   // Replicas in doubt also wait for those that it names, and a move swaps voters within a zone.
   void set_directory(Directory directory);

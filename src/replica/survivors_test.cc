@@ -15,7 +15,7 @@ class Survivors : public testing::Test {
   void declare_lost(const std::vector<NodeId>& lost, const std::vector<NodeId>& told) {
     for (const NodeId node : told) {
       nodes[node].set_lost(nodes.members(lost));
-      nodes[node].set_given_up(nodes.members(lost), {});
+      nodes[node].set_given_up(nodes.members(lost), {nodes.members(lost)}, {});
     }
   }
 
