@@ -21,6 +21,8 @@ constexpr std::size_t kMostDoors = 16;
 // Each read holds a whole body, at its group's leader and here, before its size is known. So a node has this many out
 // in a group, which is at most 48 MiB in all with the usual pieces, and the others wait for their turn.
 constexpr std::size_t kMostReadsOfAGroup = 2;
+// Bodies up to this size take none of Limits::bodies_in_flight_bytes.
+constexpr std::size_t kSmallBodyBytes = 16_KiB;
 
 const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
 
@@ -56,6 +58,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
       router_(cluster.router()),
       artifacts_(artifacts),
       admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
+      bodies_(env.limits.bodies_in_flight_bytes / 2),
       early_retries_counter_(Admission::refusals(env, "early_retry")),
       watch_timer_(env.loop) {
   bus.on<Refusing>([this](NodeId /*from*/, const Refusing& refusing) {
@@ -68,6 +71,18 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   const Instant now = env_.loop.now();
   const Duration time_left(request.deadline_us);
   auto [flow, route] = find_route(request);
+  // A body keeps its part of the node's room until the answer, also while its call waits. Writes need that room too.
+  if (const std::size_t size_bytes = request.request.body.size(); size_bytes > kSmallBodyBytes) {
+    if (!bodies_.take(flow, size_bytes)) {
+      Admission::refusals(env_, "bodies").Increment();
+      Error refusal{Code::unavailable, "overloaded", "this route has too many calls with large bodies at this node"};
+      return done(unstarted({}, std::move(refusal), std::move(route)));
+    }
+    done = [this, flow, size_bytes, then = std::move(done)](CallOutcome outcome) mutable {
+      bodies_.give_back(flow, size_bytes);
+      then(std::move(outcome));
+    };
+  }
   const Admission::Key key(flow, time_left);
   const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
   Arrival arrival{std::move(request), now + time_left, std::move(done), std::move(route)};

@@ -6,6 +6,7 @@
 
 #include "base/memory_account.h"
 #include "call/admission.h"
+#include "call/body_room.h"
 #include "call/early_retries.h"
 #include "call/protocol.h"
 #include "cluster/cluster.h"
@@ -100,6 +101,7 @@ class Calls {
   Router& router_;
   Artifacts& artifacts_;
   Admission admission_;
+  BodyRoom bodies_;
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;
   std::map<GroupId, Reads> reads_;
