@@ -4,6 +4,7 @@ One holds a killed node's data folder, an earlier backup of it, and what the clu
 fixture of a released format is never made again: add one for each release that changes a format. The name
 `logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
 the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
+`logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES.
 """
 
 from __future__ import annotations
@@ -38,6 +39,11 @@ OLD_KEYS: dict[str, tuple[str, Any]] = {
     "late": ("/v1/tables/late/rows?unknown_columns=ignore", [{"a": 1, "z": "x"}, {"a": 2, "z": "y"}]),
     "doubtful": ("/v1/tables/doubtful/rows", '"a","z"\n"1",""\n"2","x"\n'),
     "plain": ("/v1/tables/plain/deletions", [{"a": 1}]),
+}
+# By their paths. Today the first has too many names, and the second a field twice.
+OLD_CHANGES = {
+    "/v1/principals/wide": json.dumps({"call": [f"s{number}" for number in range(1001)]}),
+    "/v1/tables/twice": json.dumps(PLAIN)[:-1] + ', "partition_by": "a"}',
 }
 
 Question = dict[str, Any]
@@ -204,6 +210,15 @@ def make_old_keys(cluster: Cluster, out: Path) -> None:
     cluster.data_dir(1).rename(out / "data")
 
 
+def make_old_changes(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=1, cores=1)
+    for path, body in OLD_CHANGES.items():
+        cluster.retrying("PUT", path, body, headers={"Idempotency-Key": "first"}).ok()
+    cluster.kill(1)
+    (out / "token").write_text(cluster.token)
+    cluster.data_dir(1).rename(out / "data")
+
+
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
@@ -217,7 +232,8 @@ def main(name: str) -> None:
         out.mkdir()
         cluster = Cluster(Path(scratch) / "cluster")
         try:
-            {"logs/wide-write": make_wide_write, "logs/old-keys": make_old_keys}.get(name, make)(cluster, out)
+            logs = {"wide-write": make_wide_write, "old-keys": make_old_keys, "old-changes": make_old_changes}
+            logs.get(name.removeprefix("logs/"), make)(cluster, out)
         finally:
             cluster.close()
         (FIXTURES / name).parent.mkdir(exist_ok=True)

@@ -1,17 +1,16 @@
-"""Keyed writes that b4b186c took, and that are repeated after the upgrade."""
+"""Keyed writes and changes that b4b186c took, and that are repeated after the upgrade."""
 
 import tarfile
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from format_fixtures import FIXTURES, OLD_KEYS, PLAIN, SALES, WIDER, post_old_key, post_sales
+from format_fixtures import FIXTURES, OLD_CHANGES, OLD_KEYS, PLAIN, SALES, WIDER, post_old_key, post_sales
 from harness import Cluster, eventually
 
 
-@pytest.fixture
-def upgraded(start_cluster: Callable[..., Cluster], tmp_path: Path) -> tuple[Cluster, str]:
-    with tarfile.open(FIXTURES / "logs" / "old-keys.tar.xz") as archive:
+def upgrade(start_cluster: Callable[..., Cluster], tmp_path: Path, fixture: str) -> tuple[Cluster, str]:
+    with tarfile.open(FIXTURES / "logs" / f"{fixture}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="tar")
     cluster = start_cluster(nodes=1)
     cluster.stop(1)
@@ -21,6 +20,27 @@ def upgraded(start_cluster: Callable[..., Cluster], tmp_path: Path) -> tuple[Clu
     token = (tmp_path / "token").read_text()
     eventually(lambda: cluster.request("GET", "/v1/tables", token=token).status == 200)
     return cluster, token
+
+
+@pytest.fixture
+def upgraded(start_cluster: Callable[..., Cluster], tmp_path: Path) -> tuple[Cluster, str]:
+    return upgrade(start_cluster, tmp_path, "old-keys")
+
+
+@pytest.mark.parametrize("path", OLD_CHANGES)
+def test_a_change_that_is_now_refused_gets_its_first_answer_and_changes_nothing(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, path: str
+) -> None:
+    def put(key: str, body: str) -> int:
+        return cluster.retrying("PUT", path, body, headers={"Idempotency-Key": key}, token=token).status
+
+    cluster, token = upgrade(start_cluster, tmp_path, "old-changes")
+    body = OLD_CHANGES[path]
+    listing = path.rpartition("/")[0]
+    before = cluster.retrying("GET", listing, token=token).ok()
+    assert [put("first", body), put("second", body), put("first", body + " ")] == [200, 400, 400]
+    assert cluster.retrying("GET", listing, token=token).ok() == before
+    assert path.rpartition("/")[2] in str(before)
 
 
 def test_a_repeat_after_a_new_column_doubles_no_row(upgraded: tuple[Cluster, str]) -> None:

@@ -8,7 +8,7 @@ constexpr std::size_t kMostListedNames = 1000;
 
 struct RightList {
   const char* name;
-  std::vector<std::string> Rights::* subjects;
+  std::vector<std::string> Rights::*subjects;
 };
 constexpr std::array<RightList, 4> kRightLists{
     {{"call", &Rights::call}, {"write", &Rights::write}, {"read", &Rights::read}, {"deploy", &Rights::deploy}}};
@@ -56,8 +56,9 @@ Result<> list_principals(ApiParts& /*parts*/, Exchange& exchange) {
 
 Result<> put_principal(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  Rights rights = TH_TRY(parse_rights(exchange.request.body));
-  return change_catalog(parts, exchange, PutPrincipal{exchange.parameters[0], std::move(rights)});
+  Result<Rights> rights = parse_rights(exchange.request.body);
+  if (!rights) return refuse_unless_repeated(parts, exchange, std::move(rights).error());
+  return change_catalog(parts, exchange, PutPrincipal{exchange.parameters[0], *std::move(rights)});
 }
 
 Result<> remove_principal(ApiParts& parts, Exchange& exchange) {

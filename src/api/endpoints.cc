@@ -94,4 +94,13 @@ Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange chang
   return {};
 }
 
+Result<> refuse_unless_repeated(const ApiParts& parts, Exchange& exchange, Error refusal) {
+  const std::optional<ChangeKey> key = TH_TRY(origin_of(parts, exchange)).key;
+  const KeyedChange* first = key ? exchange.caller.catalog->find(*key) : nullptr;
+  if (first == nullptr || first->key.fingerprint != key->fingerprint) return std::unexpected(std::move(refusal));
+  exchange.respond(first->outcome ? render_unheard(first->unheard.value_or(Unheard()))
+                                  : problem(first->outcome.error()));
+  return {};
+}
+
 }  // namespace th

@@ -38,7 +38,7 @@ struct Endpoint {
   Need need;
   Handler* handler;
   Query query = Query::refused;
-  std::uint64_t Limits::* body_limit = &Limits::call_body_bytes;
+  std::uint64_t Limits::*body_limit = &Limits::call_body_bytes;
 };
 
 std::span<const Endpoint> endpoints();
@@ -47,6 +47,8 @@ std::span<const Endpoint> endpoints();
 Result<ChangeOrigin> origin_of(const ApiParts& parts, const Exchange& exchange);
 // Makes the change and acknowledges it, naming any nodes that have not heard.
 Result<> change_catalog(ApiParts& parts, Exchange& exchange, CatalogChange change);
+// For a change whose body is bad. An earlier release may have taken it, and a repeat then gets its first answer.
+Result<> refuse_unless_repeated(const ApiParts& parts, Exchange& exchange, Error refusal);
 void count_unstarted_call(ApiParts& parts, const std::string& service, const Error& error);
 // For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);

@@ -32,8 +32,9 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
 
 Result<> put_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  DefineTable define{exchange.parameters[0], TH_TRY(parse_schema(exchange.request.body))};
-  return change_catalog(parts, exchange, std::move(define));
+  auto schema = parse_schema(exchange.request.body);
+  if (!schema) return refuse_unless_repeated(parts, exchange, std::move(schema).error());
+  return change_catalog(parts, exchange, DefineTable{exchange.parameters[0], *std::move(schema)});
 }
 
 Result<> drop_table(ApiParts& parts, Exchange& exchange) {
