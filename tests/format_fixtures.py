@@ -4,7 +4,8 @@ One holds a killed node's data folder, an earlier backup of it, and what the clu
 fixture of a released format is never made again: add one for each release that changes a format. The name
 `logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
 the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
-`logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES.
+`logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES. `logs/old-texts` needs them too,
+and `logs/texts-0.3.0` those of that release. Both have the keyed writes of OLD_TEXTS.
 """
 
 from __future__ import annotations
@@ -44,6 +45,18 @@ OLD_KEYS: dict[str, tuple[str, Any]] = {
 OLD_CHANGES = {
     "/v1/principals/wide": json.dumps({"call": [f"s{number}" for number in range(1001)]}),
     "/v1/tables/twice": json.dumps(PLAIN)[:-1] + ', "partition_by": "a"}',
+}
+TEXTS = {
+    "columns": [{"name": name, "type": "string", "nullable": name != "code"} for name in ("code", "note", "a_b", "ab")],
+    "partition_by": "code",
+    "primary_key": ["code"],
+}
+# By their tables. Later releases read each otherwise, or refuse it.
+OLD_TEXTS = {
+    "padded": '"note", "code"\n1, a\n1, b\n1, c\n1, d\n',
+    "spaces": "code,note\na,1\n , \nb,2\n",
+    "twins": "code,A B\na,1\n",
+    "json_twins": '[{"code": "a", "A B": "1"}]',
 }
 
 Question = dict[str, Any]
@@ -167,12 +180,16 @@ def post_rows(cluster: Cluster, body: str, key: str | None = None) -> Response:
     return cluster.retrying("POST", "/v1/tables/wide/rows", body, headers=headers)
 
 
-def make_wide_write(cluster: Cluster, out: Path) -> None:
-    cluster.up(nodes=1, partitions=4, cores=1).create_table("wide", wide_schema("int64"))
-    post_rows(cluster, rows_of_one_key(WIDE_ROWS)).ok()
+def keep_data_folder(cluster: Cluster, out: Path) -> None:
     cluster.kill(1)
     (out / "token").write_text(cluster.token)
     cluster.data_dir(1).rename(out / "data")
+
+
+def make_wide_write(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=4, cores=1).create_table("wide", wide_schema("int64"))
+    post_rows(cluster, rows_of_one_key(WIDE_ROWS)).ok()
+    keep_data_folder(cluster, out)
 
 
 def post_old_key(cluster: Cluster, key: str, token: str | None = None) -> Response:
@@ -205,18 +222,28 @@ def make_old_keys(cluster: Cluster, out: Path) -> None:
     halfway = len(cluster.status()["result_groups"]) + 12
     with relay(cluster, write_halfway) as url:
         tallyhost("backup", out / "backup", "--url", url, "--token", cluster.token)
-    cluster.kill(1)
-    (out / "token").write_text(cluster.token)
-    cluster.data_dir(1).rename(out / "data")
+    keep_data_folder(cluster, out)
 
 
 def make_old_changes(cluster: Cluster, out: Path) -> None:
     cluster.up(nodes=1, partitions=1, cores=1)
     for path, body in OLD_CHANGES.items():
         cluster.retrying("PUT", path, body, headers={"Idempotency-Key": "first"}).ok()
-    cluster.kill(1)
-    (out / "token").write_text(cluster.token)
-    cluster.data_dir(1).rename(out / "data")
+    keep_data_folder(cluster, out)
+
+
+def post_old_text(cluster: Cluster, table: str, key: str, token: str | None = None) -> Response:
+    headers = {"Idempotency-Key": key, "Content-Type": "application/json" if "json" in table else "text/csv"}
+    path = f"/v1/tables/{table}/rows?unknown_columns=ignore"
+    return cluster.retrying("POST", path, OLD_TEXTS[table], headers=headers, token=token)
+
+
+def make_old_texts(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=12, cores=1)
+    for table in OLD_TEXTS:
+        cluster.create_table(table, TEXTS)
+        post_old_text(cluster, table, "first").ok()
+    keep_data_folder(cluster, out)
 
 
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
@@ -233,6 +260,7 @@ def main(name: str) -> None:
         cluster = Cluster(Path(scratch) / "cluster")
         try:
             logs = {"wide-write": make_wide_write, "old-keys": make_old_keys, "old-changes": make_old_changes}
+            logs |= {"old-texts": make_old_texts, "texts-0.3.0": make_old_texts}
             logs.get(name.removeprefix("logs/"), make)(cluster, out)
         finally:
             cluster.close()

@@ -1,11 +1,21 @@
-"""Keyed writes and changes that b4b186c took, and that are repeated after the upgrade."""
+"""Keyed writes and changes that earlier releases took, and that are repeated after the upgrade."""
 
 import tarfile
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from format_fixtures import FIXTURES, OLD_CHANGES, OLD_KEYS, PLAIN, SALES, WIDER, post_old_key, post_sales
+from format_fixtures import (
+    FIXTURES,
+    OLD_CHANGES,
+    OLD_KEYS,
+    PLAIN,
+    SALES,
+    WIDER,
+    post_old_key,
+    post_old_text,
+    post_sales,
+)
 from harness import Cluster, eventually
 
 
@@ -86,3 +96,18 @@ def test_writes_from_during_an_old_backup_can_be_sent_again(
     eventually(lambda: rows() >= SALES)
     assert rows() == SALES
     assert post_old_key(cluster, "early", token).ok() == {"inserted": 2, "duplicates": 0}
+
+
+@pytest.mark.parametrize("fixture", ["old-texts", "texts-0.3.0"])
+def test_a_repeat_is_read_as_its_release_read_it(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, fixture: str
+) -> None:
+    def rows_of(table: str) -> int:
+        paths = (f"/v1/tables/{table}/rows?key={space}{code}" for space in ("", "%20") for code in ("", *"abcd"))
+        return sum(len(cluster.retrying("GET", path, token=token).ok()["rows"]) for path in paths)
+
+    cluster, token = upgrade(start_cluster, tmp_path, fixture)
+    for table, rows in {"padded": 4, "spaces": 2, "twins": 1, "json_twins": 1}.items():
+        assert post_old_text(cluster, table, "first", token).ok() == {"inserted": rows, "duplicates": 0}
+        assert rows_of(table) == rows
+        assert table == "padded" or post_old_text(cluster, table, "second", token).status == 400

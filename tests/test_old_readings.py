@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from harness import Cluster
 from small_tables import create, refusal, stored
 from test_source_claims import OLD_RELEASE
@@ -69,3 +70,26 @@ def test_a_row_of_spaces_is_not_dropped_unasked(cluster: Cluster, tmp_path: Path
     keys = write(tmp_path / "keys.csv", "code\n \n")
     assert cluster.cli("table", "delete", table, "--rows", keys, check=False).returncode == 1
     assert "1 deleted" in cluster.cli("table", "delete", table, "--rows", keys, "--space-rows=keep").stdout
+
+
+@pytest.mark.parametrize("rule", ["reject", "skip"])
+@pytest.mark.parametrize("numbers", [["_row"], ["_digest"], ["_row", "_digest"]], ids="".join)
+def test_the_look_for_an_old_reading_stores_no_row_that_has_its_own_numbers(
+    cluster: Cluster, tmp_path: Path, numbers: list[str], rule: str
+) -> None:
+    table, file = create(cluster, schema()), tmp_path / "a.parquet"
+    pq.write_table(pa.table({"k": [1, 1], "item": [100000.0, 7], **{name: [1, 2] for name in numbers}}), file)
+    cluster.cli("load", table, file, f"--on-conflict={rule}")
+    assert items(cluster, table) == ["100000", "7"]
+
+
+@pytest.mark.parametrize("rows", [" , \n1,a\n1,b\n", "1,a\n , \n1,b\n"], ids=["first", "second"])
+def test_keeping_a_row_of_spaces_doubles_nothing(cluster: Cluster, tmp_path: Path, rows: str) -> None:
+    texts = {**schema(), "columns": [{"name": "k", "type": "string"}, *schema()["columns"][1:]]}
+    table, file = create(cluster, texts), write(tmp_path / "a.csv", "k,item\n" + rows)
+    cluster.cli("load", table, file, "--space-rows=skip")  # As earlier releases read it unasked.
+    assert "--space-rows=skip" in refusal(cluster, table, file, "--space-rows=keep")
+    assert items(cluster, table) == ["a", "b"]
+    other = create(cluster, texts)
+    for counts in ("3 inserted", "0 inserted"):
+        assert counts in cluster.cli("load", other, file, "--space-rows=keep").stdout

@@ -149,3 +149,41 @@ def test_the_stored_rows_of_one_key_are_found_in_several_messages(start_cluster:
     for node in cluster.ids:
         answer = cluster.retrying("POST", f"/v1/tables/{table}/rows", body, headers=CSV, node=node)
         assert answer.ok() == {"inserted": 0, "duplicates": rows}
+
+
+@pytest.mark.parametrize("key", [1, 2, 3])
+@pytest.mark.parametrize("then", ["delete", "grow"])
+def test_a_grown_file_that_conflicts_leaves_the_claim(cluster: Cluster, key: int, then: str) -> None:
+    table, text = create(cluster, schema()), f"k,item\n{key},coffee\n1,tea\n"
+    post(cluster, table, text).ok()
+    change(cluster, table, 2, "update")
+    assert post(cluster, table, text + "1,bun\n").json()["reason"] == "row_conflict"
+    if then == "delete":
+        assert delete(cluster, table, text).ok() == {"deleted": 2}
+    else:
+        assert post(cluster, table, text + "1,jam\n", "?on_conflict=skip").ok()["inserted"] == 1
+
+
+@pytest.mark.xfail(reason="the first piece has taken the claim by then", raises=AssertionError, strict=True)
+def test_a_grown_file_that_conflicts_in_a_later_piece_leaves_the_claim(cluster: Cluster, tmp_path: Path) -> None:
+    table, first = create(cluster, schema()), long_file(tmp_path / "a.csv", 2200)
+    cluster.cli("load", table, first)
+    change(cluster, table, 2150, "update")
+    refusal(cluster, table, long_file(tmp_path / "b.csv", 2300))
+    assert delete(cluster, table, first.read_text()).ok() == {"deleted": 2200}
+
+
+def test_a_file_of_several_pieces_replaces_rows_only_if_it_is_not_refused(cluster: Cluster, tmp_path: Path) -> None:
+    def changed() -> list[int]:
+        return sorted(row["_row"] for row in stored(cluster, table) if row["item"] == "changed")
+
+    table = create(cluster, schema())
+    cluster.cli("load", table, long_file(tmp_path / "a.csv", 2500))
+    for row in (10, 2200):
+        change(cluster, table, row, "update")
+    for rows in (2450, 2500):
+        other = long_file(tmp_path / "b.csv", rows, other_from=2400)
+        assert "--source=NAME" in refusal(cluster, table, other, "--on-conflict=replace")
+    assert changed() == [10, 2200]
+    grown = cluster.cli("load", table, long_file(tmp_path / "a.csv", 6500), "--on-conflict=replace").stdout
+    assert "4000 inserted, 2498 already there, 2 replaced (" in grown and changed() == []

@@ -1,11 +1,17 @@
 """A write that needs all of a node's room gets it, though smaller ones never stop."""
 
+import contextlib
+import http.server
+import json
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import Cluster, eventually
+import pytest
+import tallyhost as python
+from harness import Cluster, eventually, tallyhost
 from small_tables import create_with
 
 
@@ -42,3 +48,42 @@ def test_steady_writes_of_80_kb_do_not_starve_a_larger_one(start_cluster: Callab
             over.set()
     for writer in writers:
         writer.result()
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_a_client_tries_a_large_body_twice_at_an_overloaded_node(tmp_path: Path, client: str) -> None:
+    columns = [{"name": "k", "type": "int64"}, {"name": "v", "type": "string"}]
+    tries: list[int] = []
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def answer(self, status: int, body: object) -> None:
+            text = json.dumps(body).encode()
+            self.send_response(status)
+            for name, value in {"Content-Length": len(text), "Retry-After": 1, "Tallyhost-Api": 1}.items():
+                self.send_header(name, str(value))
+            self.end_headers()
+            self.wfile.write(text)
+
+        def do_GET(self) -> None:
+            self.answer(200, {"columns": columns, "partition_by": "k", "primary_key": ["k"]})
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            tries.append(self.connection.getsockname()[1])
+            refusal = {"status": 503, "code": "unavailable", "reason": "overloaded", "detail": "", "retryable": True}
+            self.answer(*((503, refusal) if len(tries) < 4 else (200, {"inserted": 2000, "duplicates": 0})))
+
+    rows = [{"k": number, "v": "x" * 1000} for number in range(2000)]
+    with contextlib.ExitStack() as stack:
+        urls = []
+        for _ in range(3):
+            server = stack.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node))
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+            urls.append(f"http://127.0.0.1:{server.server_port}")
+        if client == "python":
+            python.Client(urls, "token").insert("t", rows)
+        else:
+            (tmp_path / "rows.json").write_text(json.dumps(rows))
+            tallyhost("load", "t", tmp_path / "rows.json", "--url", ",".join(urls), "--token", "token")
+    assert tries[0] == tries[1] != tries[2] == tries[3]

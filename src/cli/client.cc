@@ -187,11 +187,15 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
   auto reached = Clock::now();
   bool told = false;
   bool unanswered = false;
+  bool stays = false;
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {
     auto response =
         successful(request, deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now()))));
     if (response || !(response.error().retryable() || is_down(response.error()))) return response;
     Error& error = response.error();
+    // An overloaded node may keep room for a large body for a few seconds, so it gets a second try.
+    stays = !stays && error.reason == "overloaded" && request.body.size() > 1_MiB;
+    if (stays) current_ = (current_ + nodes_.size() - 1) % nodes_.size();
     if (!is_down(error) || outlast_restarts_) reached = Clock::now();
     if (error.reason == "timeout") silence = std::min(2 * silence, patience);
     unanswered = unanswered || error.reason == "timeout" || error.reason == "broken";
@@ -239,7 +243,8 @@ Error to_error(const HttpResponse& response) {
   if (const auto location = header_value(response.headers, "location"); location && error.detail.empty())
     error.detail = fmt::format("the server redirects to {}, which a node never does; check the URL", *location);
   if (error.detail.empty()) error.detail = fmt::format("the server answered with status {}", response.status);
-  std::ranges::replace_if(error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
+  std::ranges::replace_if(
+      error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
   return error;
 }
 

@@ -85,13 +85,13 @@ std::unexpected<Error> explain(const LoadOptions& options, load::Failure failure
   return load::explain(failure.file, failure.parquet, std::move(failure.error));
 }
 
-Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedFile>& files, bool numbered,
-                    load::Uploader& uploader) {
+Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedFile>& files,
+                    const load::Destination& destination, load::Uploader& uploader) {
   const load::ProgressBar bar(uploader);
   Result<> sent;
   for (const load::CheckedFile& file : files) {
     const double share = 1 / static_cast<double>(file.pieces() * files.size());
-    if (sent) sent = load::FileSender({options.table, options.on_conflict, numbered}, file, share, uploader).send();
+    if (sent) sent = load::FileSender(destination, file, share, uploader).send();
   }
   std::optional<load::Failure> failure = uploader.finish();
   return failure ? explain(options, *std::move(failure)) : sent;
@@ -128,7 +128,8 @@ Result<> run_load(const LoadOptions& options) {
     if (numbered) TH_TRY(check_old_parquet(clients[0], options.table, file));
   }
   load::Uploader uploader(std::move(clients));
-  const Result<> sent = send_files(options, files, numbered, uploader);
+  const load::Destination destination{options.table, options.on_conflict, numbered, schema.version_by != ColumnId()};
+  const Result<> sent = send_files(options, files, destination, uploader);
   const load::Totals totals = uploader.totals();
   if (sent) {
     fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),

@@ -40,7 +40,7 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     } else if (column) {
       named[*column] = true;
       ++found.matches;
-    } else if (names.fits_several(field.text)) {
+    } else if (!options.twins_are_unknown && names.fits_several(field.text)) {
       found.fault = several_columns(found.line, field.text);
     } else if (found.fault && !options.ignore_unknown_columns && !trimmed(field.text).empty()) {
       found.fault = unknown_column(found.line, field.text);
@@ -50,8 +50,8 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     if (!named[at] && is_needed(schema, schema.columns[at], options)) found.missing.push_back(schema.columns[at].name);
   }
   const auto rest = records.fields().subspan(1);
-  found.header.padded = !rest.empty() && std::ranges::all_of(rest, [](const CsvField& field) {
-    return field.spaced || field.text.starts_with(' ');
+  found.header.padded = !rest.empty() && std::ranges::all_of(rest, [&options](const CsvField& field) {
+    return (field.spaced && options.quoted_names_pad) || field.text.starts_with(' ');
   });
   found.header.next_line = records.next_line();
   return found;

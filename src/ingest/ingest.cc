@@ -210,15 +210,18 @@ void Ingest::check_source(const JobPtr& job) {
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
-  const bool may_have_passed =
-      job->table().version > 1 || error.reason == "same_start" || error.code == Code::bad_request;
+  const bool may_have_passed = job->table().version > 1 || error.reason == "same_start" ||
+                               error.reason == "row_conflict" || error.code == Code::bad_request;
   if (!job->write.request().idempotency_key || job->note_seen || !may_have_passed || error.retryable())
     return finish_if_current(job, std::unexpected(std::move(error)));
   submit(job, job->write.claims(/*only_look=*/true), [this, job, error = std::move(error)](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
     if (!first && first.error().retryable()) return finish(job, std::unexpected(first.error()));
     if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
-    if (!first || !read_as_noted(job, *first)) finish_if_current(job, std::unexpected(error));
+    if (!first) return finish_if_current(job, std::unexpected(error));
+    if (*first) job->write.trust_body();
+    if (read_as_noted(job, *first)) return;
+    *first&& error.code == Code::bad_request ? parse(job) : finish_if_current(job, std::unexpected(error));
   });
 }
 

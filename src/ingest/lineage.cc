@@ -138,6 +138,7 @@ Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
     // A row that was updated differs in both hashes.
     if (stored->hashes.in_digest == hashes_[at].in_digest && stored->hashes.check != hashes_[at].check)
       return same_digest(links_[at].row);
+    if (first_changed_ == 0 && stored->hashes.check != hashes_[at].check) first_changed_ = links_[at].row;
   }
   for (const Older& older : older_) {
     if (!is_stored(older.digest) || is_stored(older.link.digest)) continue;

@@ -61,6 +61,8 @@ class Lineage {
   // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
   std::vector<Link> places_to_check(bool deleting) const;
   std::vector<Link> places_after(std::uint64_t row) const;
+  // The first row that is stored with other values, or zero.
+  std::uint64_t first_changed() const { return first_changed_; }
   bool all_stored() const { return all_stored_; }
   FileMark last_stored() const { return last_stored_; }  // Of no rows if none is.
 
@@ -96,6 +98,7 @@ class Lineage {
   bool only_stored_ = false;
   bool all_stored_ = true;
   FileMark last_stored_;
+  std::uint64_t first_changed_ = 0;
   PartitionId first_partition_;
   SourceKey first_key_;
   std::vector<Older> older_;

@@ -29,7 +29,8 @@ class JsonRows {
     for (const JsonField& field : TH_TRY(parser_.parse(object, line))) {
       const auto field_line = [&] { return line + count_line_ends(object.substr(0, field.offset)); };
       const std::optional<std::size_t> index = find(field.name, position++);
-      if (!index && names_.fits_several(field.name)) return several_columns(field_line(), field.name);
+      if (!index && !options_.twins_are_unknown && names_.fits_several(field.name))
+        return several_columns(field_line(), field.name);
       if (!index && options_.ignore_unknown_columns) continue;
       if (!index) return unknown_column(field_line(), field.name);
       const Column& column = schema_.columns[*index];

@@ -177,7 +177,8 @@ void read_as_before(ReadOptions& options) {
   if (options.quotes == Quotes::unknown) options.quotes = Quotes::enclose;
   options.backslashes = Backslashes::text;
   options.space_rows = SpaceRows::skip;
-  options.keep_near_1970 = options.keep_totals = options.keep_headers = true;
+  options.keep_near_1970 = options.keep_totals = options.keep_headers = options.twins_are_unknown = true;
+  options.quoted_names_pad = false;
 }
 
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {

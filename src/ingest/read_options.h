@@ -50,6 +50,9 @@ struct ReadOptions {
   bool keep_near_1970 = false;
   bool keep_totals = false;
   bool keep_headers = false;
+  // Only for the repeat of a write that an earlier release took.
+  bool twins_are_unknown = false;  // A name that fits several columns counts as that of none.
+  bool quoted_names_pad = true;    // A header such as "a", "b" has spaces after its delimiters.
   FolderValues folders;
 
   // For a table that numbers its rows.
@@ -76,7 +79,7 @@ inline constexpr const char* kOtherFile = "other_file";
 // One element of the option file_marks, which has commas between them.
 std::string spell_mark(const FileMark& mark);
 
-// Turns off the doubts that releases before 0.3.0 did not have.
+// Turns off the doubts that releases before 0.3.0 did not have, and reads headers as they did.
 void read_as_before(ReadOptions& options);
 
 // Whether every row must have the column.

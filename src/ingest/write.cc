@@ -142,6 +142,8 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
   partitions_ = partitions;
   targets_.clear();
   derive_id();
+  options_.twins_are_unknown = trusted_;
+  if (!request_.options.contains("space_rows")) options_.space_rows = trusted_ ? SpaceRows::skip : SpaceRows::reject;
   if (old_fingerprint_) read_as_before(options_);
   if (!request_.options.contains("numbered_through")) {
     const bool kept = numbered_columns_ > 0 && numbering_columns(table.schema);
@@ -192,7 +194,19 @@ bool Write::needs_check() const {
   return !lineage_.empty() && !found_ && !(request_.kind == WriteKind::insert && noted_ && !lineage_.opens_file());
 }
 
+// A file that moved the claim and was then refused would keep the stored file from being deleted or from growing.
+Result<> Write::check_growth() const {
+  const bool grows = lineage_.last_stored().rows < lineage_.end_of_file().rows;
+  if (on_conflict_ != OnConflict::reject || !grows || lineage_.first_changed() == 0) return {};
+  return fail(Code::conflict, "row_conflict",
+              "its row {} is stored with other values, so nothing of it was stored. Set on_conflict=skip to keep the "
+              "old values, or on_conflict=replace",
+              lineage_.first_changed());
+}
+
 Result<> Write::note_finding(Result<SourceFinding> finding) {
+  if (const Result<> allowed = finding && finding->swap ? check_growth() : Result<>(); !allowed)
+    finding = std::unexpected(allowed.error());
   if (finding) {
     found_ = {finding->last_shared_row};
     swap_ = finding->swap;
@@ -254,6 +268,12 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
       return;
     }
+    if (options_.only_stored && !row.numbered_after) {
+      fits = fail(Code::conflict, "same_start",
+                  "it starts like another file, and not all of its rows are numbered by their content; set "
+                  "source=NAME, with a name of its own");
+      return;
+    }
     by_content_ = by_content_ || row.numbered_after;
     if (row.numbered_after && !old_fingerprint_ && (!options_.piece || options_.check_source))
       lineage_.add(schema, row, partitions_, table_->version > 1);
@@ -291,7 +311,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   });
   options_.sink_verdict = nullptr;
   TH_TRY(was_read);
-  if (!lineage_.empty()) seek_plain_reading();
+  if (!lineage_.empty()) seek_old_readings();
   lineage_.finish();
   rows_ = total_rows;
   std::vector<Proposal> proposals;
@@ -325,15 +345,24 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   return proposals;
 }
 
-// The same file has other digests if it was loaded as earlier releases read it unasked: without these options, and
-// untrimmed under a header with spaces before its quotes.
-void Write::seek_plain_reading() {
-  ReadOptions plain = options_;
-  std::vector<std::string_view> advice;
+// The same file has other digests if it was loaded as earlier releases read it unasked. All passed over rows of spaces.
+void Write::seek_old_readings() {
+  seek_plain_reading(options_, {});
+  if (format_ != Format::csv || options_.space_rows != SpaceRows::keep) return;
+  ReadOptions skipping = options_;
+  skipping.space_rows = SpaceRows::skip;
+  const std::vector<std::string_view> advice{"space_rows=skip"};
+  seek_reading(skipping, advice);
+  seek_plain_reading(skipping, advice);
+}
+
+// Those before 0.3.0 lacked these options, and did not trim under a header with spaces before its quotes.
+void Write::seek_plain_reading(ReadOptions plain, std::vector<std::string_view> advice) {
+  const std::size_t given = advice.size();
   if (!std::exchange(plain.folders, {}).empty()) advice.emplace_back("folders=ignore");
   if (std::exchange(plain.backslashes, Backslashes::text) == Backslashes::escape)
     advice.emplace_back("backslashes=text");
-  if (!advice.empty()) seek_reading(plain, advice);
+  if (advice.size() > given) seek_reading(plain, advice);
   if (format_ != Format::csv || plain.spaces != Spaces::keep) return;
   const Result<std::string_view> text = text_of(request_.body);
   if (!text) return;

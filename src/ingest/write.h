@@ -52,6 +52,8 @@ class Write {
   Result<> note_finding(Result<SourceFinding> finding);
   // Goes by what the key's first use found. True if that differs, so that the body must be split again.
   bool follow(const KeyNote& note);
+  // For a body that has passed before under its key. Later splits lack the doubts that came after release 0.3.0.
+  void trust_body() { trusted_ = true; }
   // Later splits number the rows as the last one did, although the table has gained columns.
   void keep_numbering() { numbered_columns_ = known_columns(); }
   void forget_finding() {
@@ -62,6 +64,7 @@ class Write {
   void forget_checks() {
     forget_finding();
     noted_.reset();
+    trusted_ = false;
     numbered_columns_ = 0;
   }
   // Names the version of the catalog in which the table was found open. See RaiseTableFloor.
@@ -105,7 +108,9 @@ class Write {
   Result<> read(RowSink sink) const;
   Result<> read_keys(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
-  void seek_plain_reading();
+  Result<> check_growth() const;
+  void seek_old_readings();
+  void seek_plain_reading(ReadOptions plain, std::vector<std::string_view> advice);
   void seek_reading(ReadOptions plain, std::span<const std::string_view> advice);
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
@@ -118,6 +123,7 @@ class Write {
   WriteId key_claim_;
   WriteId name_claim_;
   bool old_fingerprint_ = false;
+  bool trusted_ = false;
   Format format_ = Format::csv;
   ReadOptions options_;
   OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.

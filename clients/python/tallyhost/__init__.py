@@ -27,6 +27,7 @@ Row = Mapping[str, Any]
 _WRITE_TIMEOUT_S = 35.0
 _DEPLOY_TIMEOUT_S = 180.0
 _GRACE_S = 1.0  # Beyond a call's deadline, after which its node counts as gone.
+_LARGE_BODY_BYTES = 1 << 20
 _SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line is not taken for silence.
 _MOST_OPEN_KEYS = 4096
 _PASSING_STATUSES = (408, 429, 502, 503, 504)
@@ -380,6 +381,7 @@ class Client:
         pause_s = 0.02
         node = self._node
         untrusted = attempts = 0
+        stays = False
         while True:
             asked_s = 0.0
             attempts += 1
@@ -399,10 +401,13 @@ class Client:
                 raise
             except (OSError, http.client.HTTPException) as error:
                 cause = repr(error)
-            node = self._node = (node + 1) % len(self._urls)
+            # An overloaded node may keep room for a large body for a few seconds, so it gets a second try.
+            stays = not stays and asked_s > 0 and len(body or b"") > _LARGE_BODY_BYTES
+            if not stays:
+                node = self._node = (node + 1) % len(self._urls)
             if time.monotonic() + asked_s + pause_s > give_up:
                 raise Unknown(headers.get("Idempotency-Key"), cause)
-            time.sleep(asked_s + pause_s * random.uniform(0.5, 1))
+            time.sleep(asked_s + (min(pause_s, 0.5) if stays else pause_s) * random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, 2)
 
     def _connection_to(self, node: int) -> http.client.HTTPConnection:

@@ -23,8 +23,25 @@ Result<> FileSender::send() {
   bool speaks_for_more = to_.numbered && file_.pieces() > 1;
   return file_.send([&](Bytes body, Query query) -> Result<> {
     if (checking_ && !uploader_.settle()) return stopped();
-    if (std::exchange(speaks_for_more, false)) return send_first(body, std::move(query));
-    return send_piece(std::move(body), std::move(query)) ? Result<>() : stopped();
+    if (std::exchange(speaks_for_more, false)) {
+      TH_TRY(send_first(body, std::move(query)));
+    } else if (!send_piece(std::move(body), std::move(query))) {
+      return stopped();
+    }
+    return ++sent_ == file_.pieces() || !checking_ ? replace_skipped() : Result<>();
+  });
+}
+
+Result<> FileSender::replace_skipped() {
+  if (skipped_.empty()) return {};
+  std::size_t piece = 0;
+  return file_.send([&](Bytes body, Query query) -> Result<> {
+    const auto skipped = skipped_.extract(piece++);
+    if (!skipped) return {};
+    query["on_conflict"] = "replace";
+    HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
+    const bool added = uploader_.add({file_.path(), file_.parquet(), std::move(request), 0, skipped.mapped()});
+    return added && uploader_.settle() ? Result<>() : stopped();
   });
 }
 
@@ -48,12 +65,18 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
 
 bool FileSender::send_piece(Bytes body, Query query) {
   const std::uint64_t old_rows_before = old_rows();
-  query["on_conflict"] = to_.on_conflict;
+  const std::uint64_t skipped_before = uploader_.totals().counts["skipped"];
+  // With versions, a replace undoes no later change.
+  const bool puts_off = checking_ && to_.on_conflict == "replace" && !to_.versioned && file_.pieces() > 1;
+  query["on_conflict"] = puts_off ? "skip" : to_.on_conflict;
   if (checking_) query["check_source"] = "true";
   if (only_stored_) query["only_stored"] = "true";
   HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
   if (!uploader_.add({file_.path(), file_.parquet(), std::move(request), share_}) || (checking_ && !uploader_.settle()))
     return false;
+  // After one such piece all are sent again, since the last row with a key must stay.
+  const std::uint64_t skipped = uploader_.totals().counts["skipped"] - skipped_before;
+  if (puts_off && (skipped > 0 || !skipped_.empty())) skipped_[sent_] = skipped;
   checking_ = checking_ && (only_stored_ || old_rows() > old_rows_before);
   return true;
 }

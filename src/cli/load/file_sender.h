@@ -9,6 +9,7 @@ struct Destination {
   std::string table;
   std::string on_conflict;
   bool numbered = false;  // The nodes number the rows by their content.
+  bool versioned = false;
 };
 
 HttpRequest insert_request(const std::string& table, const Query& query, Format format, Bytes body);
@@ -16,7 +17,8 @@ HttpRequest insert_request(const std::string& table, const Query& query, Format 
 // Gives the pieces of one file to the uploader.
 //
 // Where rows are numbered, a file may start like another. So the first piece speaks for the whole file, and pieces go
-// one at a time for the nodes to check, until one has only new rows. See ingest/ownership.h.
+// one at a time for the nodes to check, until one has only new rows. See ingest/ownership.h. A later piece may
+// yet get the file refused, so those pieces replace no row until the checks are over.
 class FileSender {
  public:
   // `share` is each piece's, of the whole load.
@@ -29,6 +31,7 @@ class FileSender {
  private:
   Result<> send_first(const Bytes& body, Query query);
   bool send_piece(Bytes body, Query query);
+  Result<> replace_skipped();
   std::uint64_t old_rows() const;
 
   Destination to_;
@@ -37,6 +40,8 @@ class FileSender {
   Uploader& uploader_;
   bool checking_;
   bool only_stored_ = false;
+  std::size_t sent_ = 0;
+  std::map<std::size_t, std::uint64_t> skipped_;  // By piece, the rows that are still to be replaced.
 };
 
 }  // namespace th::load

@@ -86,7 +86,12 @@ void Uploader::work(Client& client) {
       changed_.notify_all();
       continue;
     }
-    for (const auto& [name, count] : *counts) totals_.counts[name] += count;
+    if (!upload.skipped_before) {
+      for (const auto& [name, count] : *counts) totals_.counts[name] += count;
+    } else {
+      totals_.counts["skipped"] -= *upload.skipped_before;
+      totals_.counts["replaced"] += *upload.skipped_before;
+    }
     totals_.share += upload.share;
     ++stored_;
     changed_.notify_all();

@@ -15,6 +15,8 @@ struct Upload {
   bool parquet = false;
   HttpRequest request;
   double share = 0;  // Of the whole load.
+  // If the body was sent before: how many of its rows were skipped, which it now replaces. Only they are counted.
+  std::optional<std::uint64_t> skipped_before;
 };
 
 struct Totals {
