@@ -1,6 +1,6 @@
 # A repair waits while the only zone that may take it is full
 
-**Status:** Not a bug: the wait is by design.
+**Status:** No bug. The wait is by design.
 
 **Found by:** reading the planner, after 0.3.0. It was confirmed on simulated nodes.
 

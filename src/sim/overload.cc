@@ -125,7 +125,16 @@ class Trial {
     const Reply token = bed_.fetch(NodeId(1), {"POST", "/v1/principals/other/tokens"});
     TH_CHECK(token && token->status == 200);
     other_token_ = nlohmann::json::parse(token->body).at("token");
-    world_.run_for(4 * world_.limits().steady_after);  // Until every group has its preferred leader.
+    world_.run_for(4 * world_.limits().steady_after);
+    // The deploy's large messages can make a slow loop lag for so long that its node leads nothing for half a minute.
+    return world_.run_until([this] { return has_preferred_leaders(); }, 1min);
+  }
+
+  bool has_preferred_leaders() {
+    const Catalog& catalog = *bed_.node(NodeId(1))->cluster().catalog();
+    for (GroupId group; group.value < bed_.group_count(); group = group.next()) {
+      if (!catalog.prefers(group, bed_.leader(group))) return false;
+    }
     return true;
   }
 
