@@ -93,3 +93,32 @@ def test_keeping_a_row_of_spaces_doubles_nothing(cluster: Cluster, tmp_path: Pat
     other = create(cluster, texts)
     for counts in ("3 inserted", "0 inserted"):
         assert counts in cluster.cli("load", other, file, "--space-rows=keep").stdout
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+@pytest.mark.parametrize(("gone", "loaded", "rows"), [(1, 3, 3), (1500, 2400, 2600)], ids=["same", "grown"])
+def test_an_old_reading_is_seen_after_its_first_rows_have_gone(
+    cluster: Cluster, tmp_path: Path, kind: str, gone: int, loaded: int, rows: int
+) -> None:
+    def export(count: int) -> Path:
+        keys, file = [2] * gone + [1] * (count - gone), tmp_path / f"a.{kind}"
+        if kind == "csv":
+            return write(file, '"k", "item"\n' + "".join(f"{key}, tea\n" for key in keys))
+        pq.write_table(pa.table({"k": keys, "item": [100000.0] + [7.0] * (count - 1)}), file)
+        return file
+
+    table, as_before = create(cluster, schema()), "--spaces=untrimmed" if kind == "csv" else "--old-parquet"
+    cluster.cli("load", table, export(loaded), as_before)
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
+    assert as_before in refusal(cluster, table, export(rows))
+    assert len(stored(cluster, table)) == loaded - gone
+
+
+@pytest.mark.xfail(reason="only the first piece is looked for", raises=AssertionError, strict=True)
+def test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone(cluster: Cluster, tmp_path: Path) -> None:
+    lines = (f"{2 if row < 2150 else 1}, {'x' * 3996}\n" for row in range(2200))
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", '"k", "item"\n' + "".join(lines))
+    cluster.cli("load", table, file, "--spaces=untrimmed")
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
+    cluster.cli("load", table, file, check=False)
+    assert len(stored(cluster, table)) == 50

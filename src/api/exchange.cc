@@ -67,7 +67,7 @@ Result<> Exchange::check_unread(Duration longest) const {
 Result<> Exchange::check_path() const {
   const auto sent = request.header("tallyhost-path");
   const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
-  if (!sent || plain_path(*sent) == plain_path(path)) return {};
+  if (!sent || plain_path(*sent) == plain_path(path) || *sent == to_hex(sha256(path))) return {};
   return fail(Code::bad_request, "path_changed",
               "a proxy has changed the path, so the call could answer for other keys; have it pass the path on as it "
               "is, or put that text in the query");

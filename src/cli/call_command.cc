@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/hash.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
 #include "os/secret.h"
 
 namespace th {
 namespace {
+
+// A longer one goes by its hash, since it would count twice towards the limit on the head of a request.
+constexpr std::size_t kLongestRepeatedPath = 4096;
 
 constexpr std::size_t kSlowestShown = 5;
 
@@ -87,7 +91,7 @@ Result<> call(const CallOptions& options) {
   // A proxy may decode or tidy such a path, which a node can see only by this header.
   if (const std::string path = request.target.substr(0, request.target.find('?'));
       path.contains('%') || path.contains("//") || path.contains("/."))
-    request.headers.emplace_back("tallyhost-path", path);
+    request.headers.emplace_back("tallyhost-path", path.size() <= kLongestRepeatedPath ? path : to_hex(sha256(path)));
   if (options.explain) request.headers.emplace_back("tallyhost-receipt", "full");
   if (options.deadline_ms != 0)
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));

@@ -91,25 +91,31 @@ void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const 
     RowRun run{link.row - 1, link.digest_before};
     run.append(schema, earlier);
     const std::string& last = schema.columns[at - 1].name;
-    older_.push_back({link, run.digest, fmt::format("without the columns after {}, as from before it had them", last),
-                      "numbered_through=" + last});
+    older_.push_back({fmt::format("without the columns after {}, as from before it had them", last),
+                      "numbered_through=" + last,
+                      link,
+                      {run.digest}});
     seek(schema, row, run.digest, partitions);
     columns_with_values_ = at + 1;
   }
 }
 
-bool Lineage::add_other_reading(const Schema& schema, const ReadRow& row, std::uint32_t partitions,
-                                std::span<const std::string_view> options) {
+void Lineage::begin_other_reading(std::span<const std::string_view> options) {
+  older_.push_back({"as they read under other options. To store them anew, first delete them with those options",
+                    fmt::to_string(fmt::join(options, " and "))});
+}
+
+void Lineage::add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions) {
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
-  if (!numbering || !row.numbered_after) return false;
+  if (!numbering || !row.numbered_after) return;
   const auto link = std::ranges::lower_bound(links_, row.numbered_after->rows + 1, {}, &Link::row);
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
-  if (link == links_.end() || link->digest == digest) return false;
-  older_.push_back({*link, digest,
-                    "as they read under other options. To store them anew, first delete them with those options",
-                    fmt::to_string(fmt::join(options, " and "))});
+  if (link == links_.end() || link->digest == digest) return;
+  Older& older = older_.back();
+  if (older.digests.empty()) older.parting = *link;
+  older.digests.push_back(digest);
+  sought_bytes_ += sizeof digest;
   seek(schema, row, digest, partitions);
-  return true;
 }
 
 void Lineage::finish() {
@@ -141,11 +147,15 @@ Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
     if (first_changed_ == 0 && stored->hashes.check != hashes_[at].check) first_changed_ = links_[at].row;
   }
   for (const Older& older : older_) {
-    if (!is_stored(older.digest) || is_stored(older.link.digest)) continue;
+    const auto found = std::ranges::find_if(older.digests, [this](std::uint64_t one) { return is_stored(one); });
+    if (found == older.digests.end() || is_stored(older.parting.digest)) continue;
+    // Any of its own rows shows that the table holds this reading too.
+    if (found != older.digests.begin() && last_stored_.rows >= older.parting.row) continue;
     return fail(Code::conflict, "same_start",
                 "the table holds these rows up to row {} {}. If they are the same rows, set {}; if they are others, "
                 "set source=NAME, with a name of their own",
-                older.link.row, older.how, older.options);
+                older.parting.row + static_cast<std::uint64_t>(found - older.digests.begin()), older.how,
+                older.options);
   }
   return {};
 }

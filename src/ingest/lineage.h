@@ -44,10 +44,10 @@ class Lineage {
 
   // With `altered`, it also looks for the rows under the digests that they had before the table gained columns.
   void add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
-  // Takes the body's rows once more, as they read under other options. At the first one that gets another digest, it
-  // looks for that too, and gives true.
-  bool add_other_reading(const Schema& schema, const ReadRow& row, std::uint32_t partitions,
-                         std::span<const std::string_view> options);
+  // The body's rows then come once more, as they read under these options. It looks for each that gets another digest,
+  // since the first ones may have expired.
+  void begin_other_reading(std::span<const std::string_view> options);
+  void add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions);
   void finish();
 
   bool empty() const { return links_.empty(); }
@@ -78,10 +78,10 @@ class Lineage {
 
  private:
   struct Older {
-    Link link;
-    std::uint64_t digest = 0;
-    std::string how;      // In which way the table holds the rows, if it has this digest.
-    std::string options;  // Those that read them so.
+    std::string how;                     // In which way the table holds the rows, if it has one of these digests.
+    std::string options;                 // Those that read them so.
+    Link parting;                        // The first row that gets another digest, as it is read now.
+    std::vector<std::uint64_t> digests;  // From that row on.
   };
 
   PartitionId seek(const Schema& schema, const ReadRow& row, std::uint64_t digest, std::uint32_t partitions);

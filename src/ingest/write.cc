@@ -373,13 +373,9 @@ void Write::seek_plain_reading(ReadOptions plain, std::vector<std::string_view> 
   seek_reading(plain, advice);
 }
 
-void Write::seek_reading(ReadOptions plain, std::span<const std::string_view> advice) {
-  Result<> go_on;
-  plain.sink_verdict = &go_on;
-  RowSink compare = [&](const ReadRow& row) {
-    if (go_on && lineage_.add_other_reading(table_->schema, row, partitions_, advice))
-      go_on = bad_value("the readings have parted");
-  };
+void Write::seek_reading(const ReadOptions& plain, std::span<const std::string_view> advice) {
+  lineage_.begin_other_reading(advice);
+  RowSink compare = [this](const ReadRow& row) { lineage_.add_other_row(table_->schema, row, partitions_); };
   // If the file cannot be read in that way, it was not loaded so.
   std::ignore = read_rows(table_->schema, format_, plain, request_.body, compare);
 }

@@ -111,7 +111,7 @@ class Write {
   Result<> check_growth() const;
   void seek_old_readings();
   void seek_plain_reading(ReadOptions plain, std::vector<std::string_view> advice);
-  void seek_reading(ReadOptions plain, std::span<const std::string_view> advice);
+  void seek_reading(const ReadOptions& plain, std::span<const std::string_view> advice);
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.

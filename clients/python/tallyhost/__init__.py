@@ -27,6 +27,7 @@ Row = Mapping[str, Any]
 _WRITE_TIMEOUT_S = 35.0
 _DEPLOY_TIMEOUT_S = 180.0
 _GRACE_S = 1.0  # Beyond a call's deadline, after which its node counts as gone.
+_LONGEST_REPEATED_PATH = 4096  # A longer one would count twice towards the limit on the head of a request.
 _LARGE_BODY_BYTES = 1 << 20
 _SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line is not taken for silence.
 _MOST_OPEN_KEYS = 4096
@@ -262,7 +263,8 @@ class Client:
         path = f"/services/{route}".partition("?")[0]
         # A proxy may decode or tidy such a path, which a node can see only by this header.
         if any(part in path for part in ("%", "//", "/.")):
-            headers["Tallyhost-Path"] = path
+            short = len(path) <= _LONGEST_REPEATED_PATH
+            headers["Tallyhost-Path"] = path if short else hashlib.sha256(path.encode()).hexdigest()
         timeout_s = deadline_ms / 1000 + _GRACE_S
         return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
 

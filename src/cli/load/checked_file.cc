@@ -130,7 +130,8 @@ Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
   for (const OldReading& reading : old_readings(reading_->file.parquet())) {
     const Input present = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
     const Input old = TH_TRY(snapshot_.open(schema_, reading.options));
-    if (std::optional<Parting> parting = TH_TRY(find_parting(*schema_, query_, *old.source, *present.source)))
+    if (std::optional<Parting> parting =
+            TH_TRY(find_parting(*schema_, query_, end().rows, *old.source, *present.source)))
       partings.emplace_back(*std::move(parting)).flags = reading.flags;
   }
   return partings;

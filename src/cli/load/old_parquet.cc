@@ -8,6 +8,8 @@ namespace th::load {
 namespace {
 
 constexpr std::size_t kLinesAtOnce = 1024;
+// A file is cut into so many parts, and the last row of each is looked for. Each look may cost a scan of the table.
+constexpr std::uint64_t kSampledParts = 8;
 
 class LineReader {
  public:
@@ -37,7 +39,9 @@ class LineReader {
 };
 
 // One for each row up to the first that cannot be read.
-std::vector<RowRun> runs_of(const Schema& schema, const ReadOptions& options, std::string_view lines) {
+std::vector<RowRun> runs_of(const Schema& schema, ReadOptions options, const RowRun& before, std::string_view lines) {
+  options.skipped_rows = before.rows;
+  options.skipped_digest = before.digest;
   std::vector<RowRun> runs;
   RowSink note = [&runs](const ReadRow& row) { runs.push_back(row.through); };
   std::ignore = read_rows(schema, Format::json, options, lines, note);
@@ -55,9 +59,10 @@ Query after(Query query, const RowRun& run) {
   return query;
 }
 
-Result<bool> is_stored(Client& client, const std::string& table, Query query, const std::string& line) {
+Result<bool> is_stored(Client& client, const std::string& table, const PlacedLine& placed) {
+  Query query = placed.query;
   query.insert({{"on_conflict", "skip"}, {"check_source", "true"}, {"only_stored", "true"}});
-  const auto answer = client.send_retrying(insert_request(table, query, Format::json, line));
+  const auto answer = client.send_retrying(insert_request(table, query, Format::json, placed.line));
   if (!answer && answer.error().reason != "same_start") return std::unexpected(answer.error());
   return answer.has_value();
 }
@@ -84,31 +89,39 @@ bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, con
   });
 }
 
-Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, Source& old, Source& present) {
+Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, std::uint64_t file_rows,
+                                            Source& old, Source& present) {
   LineReader old_reader(old);
   LineReader new_reader(present);
-  ReadOptions options = TH_TRY(parse_read_options(query, find_system_zone));
-  RowRun before;
-  while (true) {
+  const ReadOptions options = TH_TRY(parse_read_options(query, find_system_zone));
+  const std::uint64_t stride = file_rows / kSampledParts + 1;
+  RowRun old_before;
+  RowRun new_before;
+  Parting parting;
+  for (std::size_t rows = kLinesAtOnce; rows == kLinesAtOnce;) {
     const Bytes new_lines = TH_TRY(new_reader.next(kLinesAtOnce));
     const Bytes old_lines = TH_TRY(old_reader.next(kLinesAtOnce));
-    options.skipped_rows = before.rows;
-    options.skipped_digest = before.digest;
-    const std::vector<RowRun> new_runs = runs_of(schema, options, new_lines);
-    const std::vector<RowRun> old_runs = old_lines == new_lines ? new_runs : runs_of(schema, options, old_lines);
-    const std::size_t rows = std::min(old_runs.size(), new_runs.size());
-    for (std::size_t at = 0; at < rows; before = new_runs[at++]) {
-      if (old_runs[at].digest != new_runs[at].digest)
-        return Parting{after(query, before), line_at(old_lines, at), line_at(new_lines, at)};
+    const std::vector<RowRun> new_runs = runs_of(schema, options, new_before, new_lines);
+    const bool same = old_lines == new_lines && old_before.digest == new_before.digest;
+    const std::vector<RowRun> old_runs = same ? new_runs : runs_of(schema, options, old_before, old_lines);
+    rows = std::min(old_runs.size(), new_runs.size());
+    for (std::size_t at = 0; at < rows; ++at) {
+      const bool sampled = parting.old_lines.empty() || (file_rows - new_runs[at].rows) % stride == 0;
+      if (sampled && old_runs[at].digest != new_runs[at].digest) {
+        parting.old_lines.push_back({after(query, old_before), line_at(old_lines, at)});
+        parting.new_lines.push_back({after(query, new_before), line_at(new_lines, at)});
+      }
+      old_before = old_runs[at];
+      new_before = new_runs[at];
     }
-    if (rows < kLinesAtOnce) return std::nullopt;
   }
+  return parting.old_lines.empty() ? std::nullopt : std::optional(std::move(parting));
 }
 
 Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting) {
-  if (!TH_TRY(is_stored(client, table, parting.query, parting.old_line)) ||
-      TH_TRY(is_stored(client, table, parting.query, parting.new_line)))
-    return {};
+  std::size_t at = 0;
+  while (at < parting.old_lines.size() && !TH_TRY(is_stored(client, table, parting.old_lines[at]))) ++at;
+  if (at == parting.old_lines.size() || TH_TRY(is_stored(client, table, parting.new_lines[at]))) return {};
   return fail(Code::conflict, "same_start",
               "the table holds its rows as an earlier release read them, with other values for floats as text or for "
               "Spark's times. Give {} to keep those; to store them anew, first delete them in that way. If they are "

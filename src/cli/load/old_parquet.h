@@ -7,11 +7,15 @@
 // file now gets other digests, so none of its stored rows would be found from the first such value on.
 namespace th::load {
 
-// The first row to which the two readings give different digests.
+struct PlacedLine {
+  Query query;  // It makes a node read the line at its place in the file.
+  std::string line;
+};
+
+// The first row to which the two readings give different digests, and a few later ones, since it may have expired.
 struct Parting {
-  Query query;  // It makes a node read either line at its place in the file.
-  std::string old_line;
-  std::string new_line;
+  std::vector<PlacedLine> old_lines;
+  std::vector<PlacedLine> new_lines;
   std::string flags;  // Those that give the old reading.
 };
 
@@ -24,8 +28,9 @@ std::vector<OldReading> old_readings(ParquetOptions now);
 
 bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options);
 // Both sources have one line for each row. Gives nothing if they agree, or if the old one cannot be read that far.
-Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, Source& old, Source& present);
-// Refuses the file if the table has that row only as it was read then.
+Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, std::uint64_t file_rows,
+                                            Source& old, Source& present);
+// Refuses the file if the table has such a row only as it was read then.
 Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting);
 
 }  // namespace th::load
