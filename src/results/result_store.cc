@@ -130,6 +130,7 @@ class ResultStore::Batch {
     if (loose == progress.loose.end() || loose->call != call)
       loose = progress.loose.insert(loose, {.call = call, .key = piece.key});
     if (loose->dropped) return {};
+    progress.newest = std::max(progress.newest, call);  // So that it ages, though no result may follow.
     loose->count = std::max(loose->count, piece.number + 1);
     put(store_.keys_.piece(call, piece.number), std::move(piece.bytes));
     if (progress.loose.size() <= kMostLoose) return {};

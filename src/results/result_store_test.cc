@@ -192,6 +192,13 @@ Bytes head_of_pieces(std::optional<std::string_view> name, std::uint64_t serial)
                                       .result = {.id = id(serial), .pieces = Pieces{1}}}));
 }
 
+TEST_F(Results, LoosePiecesExpireThoughNoResultFollows) {
+  a.run({loose_piece({}, 1)});
+  EXPECT_TRUE(a.store->needs_ageing());
+  a.run({age(0s), age(kKept)});
+  EXPECT_EQ(std::ranges::count_if(a.host.disk().copy().pairs, [](const auto& it) { return it.second == "secret"; }), 0);
+}
+
 TEST_F(Results, AnErasureTakesThePiecesOfAttemptsThatNeverPublished) {
   const auto piece = loose_piece;
   const auto head = head_of_pieces;
