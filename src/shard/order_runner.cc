@@ -81,13 +81,16 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
   setup.expected =
       setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
-  if (warming_.erase(setup.job.flow) != 0) setup.dear = setup.warms = true;
-  auto on_outcome = [this, flow = setup.job.flow, way, done = std::move(done)](OrderRun::Outcome outcome) mutable {
+  const bool inherits = warming_.erase(setup.job.flow) != 0;
+  if (inherits) setup.dear = setup.warms = true;
+  auto on_outcome = [this, flow = setup.job.flow, way, inherits,
+                     done = std::move(done)](OrderRun::Outcome outcome) mutable {
     const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.
+    // An order that warmed only for another's sake may be late for that reason alone.
     const bool over_cap = !outcome.disclosure && outcome.disclosure.error().reason == "cpu";
-    if (outcome.warmed && (cut_short || (over_cap && outcome.cold))) warming_.insert(flow);
+    if (outcome.warmed && ((cut_short && !inherits) || (over_cap && outcome.cold))) warming_.insert(flow);
     if (!cut_short) {
       CostEstimate& estimate = shard_costs_[{flow, way}];
       const CostEstimate::Cost each = CostEstimate::Cost(outcome.worked) / outcome.details.size();

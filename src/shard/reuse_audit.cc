@@ -183,16 +183,19 @@ void ReuseAudit::run_unproved(std::shared_ptr<WholeAudit> whole, WholeAudit::Wis
   TH_PROBE("reuse_audit.unproved_order");
   Setup plain = wish.setup;
   plain.plain = true;
-  runner_(std::move(plain),
-          [this, whole = std::move(whole), wish = std::move(wish), done = std::move(done)](Outcome outcome) mutable {
-            const bool capped = !outcome.disclosure && outcome.disclosure.error().code == Code::budget;
-            const bool trapped = !outcome.disclosure && outcome.disclosure.error().code == Code::failed;
-            if (capped && !wish.setup.plain)
-              return await_proof(std::move(whole), std::move(wish.setup), std::move(outcome), std::move(done));
-            wish.dear = outcome.dear;
-            if (!capped && !trapped) whole->prove(std::move(wish));
-            done(std::move(outcome));
-          });
+  runner_(std::move(plain), [this, whole = std::move(whole), wish = std::move(wish),
+                             done = std::move(done)](Outcome outcome) mutable {
+    const bool capped = !outcome.disclosure && outcome.disclosure.error().code == Code::budget;
+    const bool trapped = !outcome.disclosure && outcome.disclosure.error().code == Code::failed;
+    if (capped && !wish.setup.plain)
+      return await_proof(std::move(whole), std::move(wish.setup), std::move(outcome), std::move(done));
+    wish.dear = outcome.dear;
+    // What only the shortcut added to is no work of the rows, and their check must not vouch for it.
+    if (!wish.newer)
+      wish.members = (outcome.disclosure ? whole->untried_in(*outcome.disclosure) : std::nullopt).value_or(Members());
+    if (!capped && !trapped) whole->prove(std::move(wish));
+    done(std::move(outcome));
+  });
 }
 
 // A shortcut may stay within a cap that the plain run has passed. Only then does an order wait for its check, as the

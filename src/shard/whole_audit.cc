@@ -132,17 +132,19 @@ void WholeAudit::start(Lane& lane, Wish wish) {
   if ((failed != failed_.end() && now < failed->second) || (awaited && now >= wish.setup.deadline))
     return wish.done(false);
 
-  // The function may fail on rows that no call asks for, so after a failure the check keeps to the window.
-  if (question && failed == failed_.end() && !question->window.empty()) {
+  // The function may fail on rows that no call asks for. So a failure in the margins is no verdict and earns no rest,
+  // and the next check keeps to the window.
+  const bool widened = question && failed == failed_.end() && !question->window.empty();
+  Setup setup = wish.setup;
+  if (widened) {
     question->window = Proofs::with_margins(question->window);
-    wish.setup.job.inputs[0] = question->input;
-    set_window(wish.setup.job.inputs[0], wish.setup.shards, question->window);
+    setup.job.inputs[0] = question->input;
+    set_window(setup.job.inputs[0], setup.shards, question->window);
   }
   TH_PROBE("whole_audit.window_checked");
   lane.busy = true;
-  Setup setup = std::move(wish.setup);
   const bool dear = wish.dear;
-  auto ended = [this, &lane, name, question = std::move(question), wish = std::move(wish)](
+  auto ended = [this, &lane, name, widened, awaited, question = std::move(question), wish = std::move(wish)](
                    const Setup& checked, bool passed, Duration took) mutable {
     if (passed) {
       if (question && !wish.ahead) proofs_.count_check();
@@ -151,11 +153,11 @@ void WholeAudit::start(Lane& lane, Wish wish) {
       if (!wish.newer) tried_.note(wish.members);
     } else {
       if (failed_.size() == kRememberedFailures) failed_.clear();
-      failed_[name] = env_.loop.now() + std::max(kRestAfterFailure * took, kLeastRest);
+      failed_[name] = env_.loop.now() + (widened ? Duration{} : std::max(kRestAfterFailure * took, kLeastRest));
     }
     rests_until_ = std::max(rests_until_, env_.loop.now() + kLeastRest);
     lane.busy = false;
-    wish.done(passed);
+    !passed&& widened&& awaited ? lane.waiting.push_front(std::move(wish)) : wish.done(passed);
     go_on(lane);
   };
   std::make_shared<Checking>(shared_from_this(), std::move(setup), dear, std::move(ended))->submit();

@@ -1,0 +1,17 @@
+# A wrong `additive` mark passed its check through a pair of rare rows
+
+**Status:** Fixed in part
+
+**Found by:** the calls fix tester
+
+**How it showed:** A dispute that was opened and closed 4,500 rows later was counted as open, once the check had ended. 0.3.0 is wrong too.
+
+**Cause:** The two rows share a piece of the check, but no slice. The check then vouched for the member that only the slices had added to.
+
+**Fix:** A check vouches for the members that the plain run added to. Such a window now always runs plainly.
+
+If other rows rightly add to that member, the answer is still wrong. Finer pieces would not end that, since a slice can end between any two rows. Comparing the first use of each slice with a plain run would, and was not tried. See [rare rows](../rare-rows.md).
+
+**Test:** `test_a_member_that_only_slices_add_to_is_never_used`. `test_two_rare_rows_close_together_never_give_a_wrong_answer` is expected to fail.
+
+**Cost:** The stage is not demoted, so such a window costs the shortcut and the plain run.
