@@ -1,22 +1,19 @@
-"""A service that an earlier SDK built is named, whatever was done to its module."""
+"""What a service keeps of the SDK that built it."""
 
-import shutil
-import subprocess
+import lzma
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
-from harness import BUILD, eventually
-from test_service_checks import HEAD, route
+
+# Release 0.3.0 built it. Its route answers json(std::strtol(args.text.c_str(), nullptr, 10)).
+MODULE = Path(__file__).parent / "fixtures" / "modules" / "strtol-0.3.0.wasm.xz"
 
 
-def test_a_stripped_module_of_an_earlier_sdk_is_named(start_cluster: StartCluster, tmp_path: Path) -> None:
-    shutil.copytree(BUILD / "sdk" / "include", tmp_path / "include")
-    exports = tmp_path / "include" / "tallyhost" / "detail" / "exports.h"
-    exports.write_text(exports.read_text().replace("abi::kSdkRevision", "0"))
-    (tmp_path / "service.cc").write_text(HEAD + route("One", "1"))
-    flags = [f"@{BUILD}/sdk/flags.txt", "-Iinclude", "-Wl,--strip-all"]
-    subprocess.run(["clang++-19", *flags, "service.cc", "-o", "bare.wasm"], cwd=tmp_path, check=True)
-    cluster = start_cluster(nodes=1)
-    cluster.deploy("bare", tmp_path / "bare.wasm")
-    assert cluster.call("bare/One", {}).ok() == 1
-    eventually(lambda: "bare was built with an earlier SDK" in str(cluster.retrying("GET", "/v1/cluster").ok()))
+@pytest.mark.xfail(reason="the number is cut inside the module", raises=AssertionError, strict=True)
+def test_a_service_of_an_earlier_sdk_cuts_no_number(start_cluster: StartCluster, tmp_path: Path) -> None:
+    (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1)
+    cluster.deploy("old", tmp_path / "old.wasm")
+    answer = cluster.call("old/parse", {"text": "3200000000"})
+    assert answer.status != 200 or answer.json() == 3_200_000_000

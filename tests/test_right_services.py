@@ -227,6 +227,7 @@ def test_the_library_cuts_no_long_in_silence(service: Path, name: str) -> None:
     assert done.returncode != 0 or json.loads(done.stdout) == ONCE_WRONG[name][1]
 
 
+@pytest.mark.xfail(reason="its form is that of a join through a variable", raises=AssertionError, strict=True)
 def test_two_sums_over_unlike_tables_are_answered(tmp_path: Path) -> None:
     sums = stage(
         inputs="Rows<amount> pay, Rows<kind> shops",

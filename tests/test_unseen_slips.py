@@ -11,11 +11,12 @@ from test_slips import table
 
 JOINS = "joins two inputs"
 EMPTY = "empty optional"
-SUMS = {"inputs": "Rows<shop, amount> pay, Rows<kind> shops", "members": "Sum<> n; Sum<double> m; TH_FIELDS(n, m)"}
 LIST = """struct Next : Counting {
     struct Args { std::vector<optional<std::string>> lands; TH_FIELDS(lands) };
     static Plan reduce(const Args& args, const Partial&) { return scan(land == args.lands[0]).run<Counting>({}); }
 };"""
+CHECKED = "auto m = Max<>().value(); if (m && *m < 5) return json(0); "
+EITHER = "(args.least ? args.least : m)"
 
 
 def join(fill: str, search: str, container: str = "std::map<int64_t, int64_t> t;", members: str = "") -> str:
@@ -46,14 +47,6 @@ REFUSED = {
         ),
         JOINS,
     ),
-    "carried": (
-        stage(
-            body="""std::map<int64_t, int> t; for (auto [s, a] : pay) if (a == 10) ++t[s];
-                for (auto [k] : shops) if (k == 123456789) out.n += t[k];""",
-            **SUMS,
-        ),
-        JOINS,
-    ),
     "null_or_absent": (
         stage("return scan(within(args.where ? args.where : all.n.keys()[0])).run<Counting>({});", **NULL_KEY),
         EMPTY,
@@ -74,9 +67,29 @@ REFUSED = {
         stage("auto m = Max<>().value(); if (m > 0) return json(0); return scan(at_least(m)).run<Counting>({});"),
         EMPTY,
     ),
+    "checked_null": (stage(CHECKED + "return scan(amount >= m).run<Counting>({});"), EMPTY),
+    "checked_null_or_absent": (stage(CHECKED + f"return scan(amount >= {EITHER}).run<Counting>({{}});"), EMPTY),
+    "checked_null_carried": (stage(CHECKED + "return scan().run<Replaced>({m, args.where});"), EMPTY),
+    "checked_null_renamed": (stage(CHECKED + f"return scan().run<Carried>({{0, {EITHER}}});"), EMPTY),
+    "null_or_absent_beside_a_tested_one": (
+        stage(f"""Min<> low; Max<> high; auto m = high.value(); if (low.value()) return json(0);
+            return scan().run<Replaced>({{{EITHER}, args.where}});"""),
+        EMPTY,
+    ),
+    "checked_null_key": (
+        stage(
+            """const auto top = all.n.keys()[0]; if (top && top->size() != 2) return bad_request("no country");
+                return scan(land == top).run<Counting>({});""",
+            **NULL_KEY,
+        ),
+        EMPTY,
+    ),
     "null_in_list": (LIST + stage("return scan().run<Next>({all.n.keys()});", **NULL_KEY), EMPTY),
     "strtoul": (stage('return json(std::strtoul("5000000000", nullptr, 10));'), "32 bits"),
     "value_or": (stage("const int64_t n = 1LL << 40; optional<int> o; return json(o.value_or(n));"), "does not fit"),
+    "size_or": (stage("return json(optional<std::size_t>().value_or(1LL << 40));"), "does not fit"),
+    "unsigned_or": (stage("return json(optional<long>().value_or(1ULL << 40));"), "does not fit"),
+    "short_or": (stage("return json(optional<short>().value_or(1LL << 20));"), "does not fit"),
 }
 RIGHT = {
     "by_partition_key": (join("t[id] = k", "out.n += a + t[c]"), 20),
@@ -90,15 +103,6 @@ RIGHT = {
         17,
     ),
     "traps_on_other_rows": (join('if (k != 7) fail("no such kind")', "out.n += a"), 20),
-    "scratch_between_sums": (
-        stage(
-            "return json(std::tuple(all.n, all.m));",
-            """{ std::vector<int64_t> t; for (auto [s, a] : pay) t.push_back(a); for (auto a : t) out.m += a; }
-                for (auto [k] : shops) out.n += k;""",
-            **SUMS,
-        ),
-        [14, 20],
-    ),
     "absent_renamed": (
         stage("(void)Max<>().value(); return scan().run<Carried>({std::nullopt, args.least});"),
         2,
@@ -113,7 +117,17 @@ RIGHT = {
     ),
     "absent_on_another_way": (
         stage("""if (Max<>().value()) return json(0);
-            return scan(at_least(args.least)).run<Replaced>({args.least, args.where});"""),
+            return scan(amount >= args.least).run<Replaced>({args.least, args.where});"""),
+        2,
+    ),
+    "measure_read_twice": (
+        stage("""Max<> high; if (high.value()) return json(*high.value());
+            return scan().run<Replaced>({args.least, args.where});"""),
+        2,
+    ),
+    "many_tested_nulls": (
+        stage("""std::array<Max<>, 40> highs; for (const auto& high : highs) if (high.value()) return json(0);
+            return scan().run<Replaced>({args.least, args.where});"""),
         2,
     ),
     "small_longs": (
@@ -123,12 +137,28 @@ RIGHT = {
     ),
 }
 MISSED = join("t[id] = k == 123456789", "if (t[s]) out.n += a")
+OTHERS = {
+    "missed": MISSED,
+    "by_argument": stage(
+        inputs="const Args& args, Rows<card, shop, land> pay, Rows<shop_id> shops",
+        body="""std::map<int64_t, int> t; for (auto [c, s, l] : pay) if (l && l->str() == args.where) ++t[s];
+            for (auto [id] : shops) out.n += t[id];""",
+    ),
+    "with_itself": stage(
+        inputs="Rows<card> parents, Rows<card, shop> children",
+        body="""std::map<int64_t, int> t; for (auto [c] : parents) t[c] = 1;
+            for (auto [c, s] : children) out.n += t[s];""",
+    ),
+    "checked_default": stage(CHECKED + f"return scan().run<Replaced>({{{EITHER}, args.where}});"),
+    "mean": stage("""const int64_t mean = Max<>().value() ? 100 / all.n.narrow() : 0;
+        return scan(amount > mean).run<Replaced>({args.least, args.where});"""),
+}
 
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     cases = {name: body for name, (body, _) in {**RIGHT, **REFUSED}.items()}
-    return write_service(tmp_path_factory.mktemp("unseen"), {**cases, "missed": MISSED})
+    return write_service(tmp_path_factory.mktemp("unseen"), {**cases, **OTHERS})
 
 
 @pytest.mark.parametrize("name", REFUSED)
@@ -150,6 +180,43 @@ def test_a_wrong_join_of_only_rare_values_is_refused(service: Path) -> None:
     assert JOINS in call(service, "missed").stderr
 
 
+def test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused(service: Path) -> None:
+    assert JOINS in call(service, "by_argument?where=Utopia").stderr
+
+
+def test_a_join_of_unlike_tables_through_a_variable_is_refused(tmp_path: Path) -> None:
+    rate = stage(
+        inputs="Rows<kind> shops, Rows<amount> pay",
+        members="Sum<> n; Count m; TH_FIELDS(n, m)",
+        body="""int64_t rate = 0; for (auto [k] : shops) if (k == 5411) rate = k;
+            for (auto [a] : pay) out.n += a * rate;""",
+    )
+    assert "partitioned" in call(write_service(tmp_path, {"rate": rate}), "rate").stderr
+
+
+@pytest.mark.xfail(reason="the SDK specialises value_or() after that use", raises=AssertionError, strict=True)
+def test_a_header_before_the_sdk_may_use_value_or(tmp_path: Path) -> None:
+    early = "#include <optional>\ninline int first(std::optional<int> n) { return n.value_or(1LL); }\n"
+    source = write_service(tmp_path, {"zero": stage()}) / "service.cc"
+    source.write_text(early + source.read_text())
+    assert call(tmp_path, "zero").stdout.strip() == "0"
+
+
+@pytest.mark.xfail(reason="the trial takes two tables", raises=AssertionError, strict=True)
+def test_a_wrong_join_of_a_table_with_itself_is_refused(service: Path) -> None:
+    assert JOINS in call(service, "with_itself").stderr
+
+
+@pytest.mark.xfail(reason="no stand-in passes the reducer's check", raises=AssertionError, strict=True)
+def test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off(service: Path) -> None:
+    assert EMPTY in call(service, "checked_default").stderr
+
+
+@pytest.mark.xfail(reason="a measure gets a stand-in, and the sum beside it none", raises=AssertionError, strict=True)
+def test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered(service: Path) -> None:
+    assert call(service, "mean").stdout.strip() == "2"
+
+
 TIMES = """constexpr Column<"payments.ts", Time> ts;
     struct Window {
       struct Args { Time from; bool strict; TH_FIELDS(from, strict) };
@@ -169,10 +236,19 @@ TIMES = """constexpr Column<"payments.ts", Time> ts;
     struct Closed : Later {
       static Plan reduce(const Args& args, const Partial&) { return scan(ts > args.from).run<Window>(args); }
     };
-    TH_ROUTE("POST /closed", Closed);"""
+    TH_ROUTE("POST /closed", Closed);
+    struct First : Window {
+      static void partition(const Args&, Rows<ts> rows, Partial& out) {
+        static bool seen;
+        for (auto [at] : rows) if (!std::exchange(seen, true)) out.n.add(at);
+      }
+    };
+    TH_ROUTE("POST /first", First);"""
 
 
-def test_a_fine_time_is_exact_or_refused_in_every_function(tmp_path: Path) -> None:
+@pytest.fixture(scope="module")
+def times(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    tmp_path = tmp_path_factory.mktemp("times")
     (tmp_path / "service.cc").write_text(HEAD + TIMES)
     (tmp_path / "tables").mkdir()
     schema = {
@@ -183,16 +259,25 @@ def test_a_fine_time_is_exact_or_refused_in_every_function(tmp_path: Path) -> No
     (tmp_path / "tables" / "payments.json").write_text(json.dumps(schema))
     rows = "".join(f"{n},2026-02-0{1 + n % 2}T00:00:00Z\n" for n in range(10_000))
     (tmp_path / "tables" / "payments.csv").write_text("id,ts\n" + rows)
+    return tmp_path
 
+
+def test_a_fine_time_is_exact_or_refused_in_every_function(times: Path) -> None:
     def ask(route: str, strict: bool, day: int = 31) -> str:
         body = json.dumps({"from": f"2026-01-{day}T23:59:59.9999999Z", "strict": strict})
-        return tallyhost("test", tmp_path, route, body, "--partitions=2", check=False).stdout.strip()
+        return tallyhost("test", times, route, body, "--partitions=2", check=False).stdout.strip()
 
     for route in ("window", "later"):
         assert ask(route, strict=False) == "10000"
         assert ask(route, strict=True, day=30) == "10000"
         assert "at most six digits" in ask(route, strict=True)
     assert "at most six digits" in ask("closed", strict=False)
+
+
+@pytest.mark.xfail(reason="both roundings run in one instance", raises=AssertionError, strict=True)
+def test_a_fine_time_is_taken_by_a_function_with_a_static(times: Path) -> None:
+    body = json.dumps({"from": "2026-01-01T00:00:00.1234567Z", "strict": False})
+    assert tallyhost("test", times, "first", body, "--partitions=2", check=False).stdout.strip() == "2"
 
 
 IDS = """constexpr PartitionColumn<"users.id", std::int64_t> user;

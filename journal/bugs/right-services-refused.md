@@ -1,6 +1,6 @@
 # New checks of the SDK refused right services
 
-**Status:** Fixed
+**Status:** Fixed in part
 
 **Found by:** the SDK fix tester
 
@@ -8,10 +8,10 @@
 
 **Cause:** Each check was wider than the slip that it is for.
 
-**Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen. Since 0.4.0 a second run of the reducer, with a value for each null, tells a copy of an absent argument from a null key. A stage over unlike tables is taken if it declares their partition columns and has a plain measure for each input; a count of the heap's blocks then ends the call if any container outlasts the loop over one input.
+**Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen. Since 0.4.0 a second run of the reducer, with a value for each null, tells a copy of an absent argument from a null key. Two sums over unlike tables are still refused.
 
-**Test:** `test_a_right_service_is_answered`, `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` and `test_two_sums_over_unlike_tables_are_answered` in `tests/test_right_services.py`; `test_the_right_service_is_answered` and the case `carried` in `tests/test_unseen_slips.py`.
+**Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/test_right_services.py`; `test_the_right_service_is_answered` in `tests/test_unseen_slips.py`. `test_two_sums_over_unlike_tables_are_answered` is expected to fail.
 
 **Cost:** The speed of the smaller blocks was not measured.
 
-**What failed:** In 0.3.0 two refusals stayed, since simply undoing them would have brought back wrong answers. Leaving unlike tables to the trial on made-up rows alone was rejected for the same reason. So one measure for two unlike tables is still refused at the deploy, with advice.
+**What failed:** In 0.3.0 two refusals stayed, since simply undoing them would have brought back wrong answers. Leaving unlike tables to the trial on made-up rows alone was rejected for the same reason. Taking them if no container outlasts the loop over one input [let joins through a variable pass](unlike-tables-join-through-a-variable.md), and was undone.

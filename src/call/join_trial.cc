@@ -7,12 +7,18 @@
 #include "base/codec.h"
 #include "call/made_up_rows.h"
 #include "partial/settle.h"
+#include "sandbox/literals.h"
 
 namespace th {
 namespace {
 
 // A service of an earlier SDK may rely on what its rows have in common, and must keep its right answers.
 constexpr std::uint32_t kFirstTriedRevision = 2;
+// A right function may loop for ever on made-up rows, and its call must still have time to run. So the trial gets a
+// share of the stage's CPU, and gives up on a partial that would take long to merge.
+constexpr std::uint64_t kCpuShare = 10;
+constexpr std::uint64_t kLeastCpuMs = 50;
+constexpr std::size_t kMostPartialBytes = 2 << 20;
 
 // Equal, but for the last digits of fractions. A service's own sums of doubles round otherwise in another order.
 bool nearly_equal(std::string_view a, std::string_view b) {
@@ -45,6 +51,17 @@ const Column& key_of(const CallScope& scope, const abi::Input& input) {
   return *schema.find(schema.partition_by);
 }
 
+// Those that the function may compare cells with: its literals, and the texts within its arguments.
+std::vector<std::string> strings_of(const CallScope& scope, const abi::Plan& plan) {
+  constexpr std::size_t kMostArguments = 16;
+  std::string args = plan.args;
+  std::ranges::replace_if(args, [](unsigned char byte) { return byte < ' '; }, '\0');
+  std::vector<std::string> strings = find_literals(args);
+  strings.resize(std::min(strings.size(), kMostArguments));
+  std::ranges::copy(scope.program->literals(), std::back_inserter(strings));
+  return strings;
+}
+
 bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 
 class Trial {
@@ -58,7 +75,7 @@ class Trial {
       for (const abi::ColumnUse& column : input.columns) {
         if (column.name == key_of(scope, input).name || std::ranges::count(names, column.name) != 0) continue;
         names.push_back(column.name);
-        if (column.type == abi::ColumnType::string) rows_.literals = scope.program->literals();
+        if (column.type == abi::ColumnType::string && rows_.literals.empty()) rows_.literals = strings_of(scope, plan);
       }
     }
   }
@@ -69,12 +86,14 @@ class Trial {
             agree(place(count, [](auto /*row*/) { return 0; }), place(count, [&](auto row) { return row % count; }))))
       return false;
     // An answer that depends on where the rows of one table lie, as a list of the partitions' sizes does, proves
-    // nothing.
-    for (std::size_t table = 0; table < count; ++table) {
-      const auto split = [&](std::size_t parts) {
-        return place(2, [&](auto row) { return row % count == table ? row / count % parts : kNowhere; });
-      };
-      if (!TH_TRY(agree(split(1), split(2)))) return false;
+    // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show.
+    for (const std::size_t stride : {1, 2, 3, 5, 7, 11, 13}) {
+      for (std::size_t table = 0; table < count; ++table) {
+        const auto split = [&, step = count * stride](std::size_t parts) {
+          return place(2, [&](auto row) { return row % step == table ? row / step % parts : kNowhere; });
+        };
+        if (!TH_TRY(agree(split(1), split(2)))) return false;
+      }
     }
     return true;
   }
@@ -113,8 +132,9 @@ class Trial {
     Partial all;
     for (const std::vector<std::uint32_t>& rows : placement) {
       MadeUpPartition source = partition_of(rows);
-      TH_TRY(all.add(TH_TRY(scope_.program->run_partitions(plan_.stage, plan_.args, source, allowance_)),
-                     allowance_.budget));
+      Bytes partial = TH_TRY(scope_.program->run_partitions(plan_.stage, plan_.args, source, allowance_));
+      if (partial.size() > kMostPartialBytes) return fail(Code::budget, "partial_bytes", "too large for a trial");
+      TH_TRY(all.add(std::move(partial), allowance_.budget));
     }
     const Disclosure host = TH_TRY(std::move(all).disclose(1, allowance_.budget));
     return TH_TRY(settle({&host, 1}, allowance_.budget)).partial;
@@ -166,8 +186,9 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
   }
   if (tables.size() < 2 || all_pinned) return {};
 
-  const bool is_cut = allowance.budget.cpu_ms < scope.budget.cpu_ms;
   Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
+  allowed.budget.cpu_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
+  const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
   if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
   const Result<bool> joins = Trial(scope, plan, tables, allowed).shows_join();
   if (!joins) {

@@ -11,8 +11,9 @@
 namespace th {
 namespace {
 
-constexpr std::int64_t kDayUs = 86'400'000'000;
-constexpr std::int64_t kDaysTo2024 = 19'723;
+// Times lie minutes apart, and within two years, so that a loop from one to another is short.
+constexpr std::int64_t kMinuteUs = 60'000'000;
+constexpr std::int64_t kStartUs = 1'704'067'200'000'000;  // Of 2024.
 // So many of the longest strings fit the least buffer that a guest may give.
 constexpr std::size_t kChunkRows = 256;
 static_assert(kChunkRows * (kMaxLiteralBytes + 8) < abi::chunk_buffer_bytes(1) - abi::chunk_buffer_bytes(0));
@@ -52,7 +53,7 @@ class ChunkWriter {
       case abi::ColumnType::boolean:
         return {.values = put<bool>(cells, [](std::int64_t cell) { return cell % 3 != 0; })};
       case abi::ColumnType::timestamp:
-        return {.values = put<std::int64_t>(cells, [](std::int64_t cell) { return (kDaysTo2024 + cell) * kDayUs; })};
+        return {.values = put<std::int64_t>(cells, [](std::int64_t cell) { return kStartUs + cell * kMinuteUs; })};
       default:
         return {.values = put<std::int64_t>(cells)};
     }

@@ -14,7 +14,7 @@ namespace th {
 // in its column's type. Its other cells are mostly keys of other rows, so that a join by any columns finds matches.
 struct MadeUpRows {
   std::uint32_t tables = 0;
-  std::span<const std::string> literals;  // Each is in some row of each table that has a match in the others.
+  std::vector<std::string> literals;  // Each is in some row of each table that has a match in the others.
   // The columns that are read of each table, but for its partition column. The functions take a place in such a list.
   std::map<std::string, std::vector<std::string>> columns;
 

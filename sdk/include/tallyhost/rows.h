@@ -87,7 +87,6 @@ class ChunkReader {
   // The number of rows in the next chunk, or zero at the end. The last chunk then stays in the buffer.
   std::uint32_t next() {
     if (kHasPartitionColumn && notes_keys_ && !key_->is_noted) partition_keys->note_chunk(*key_);
-    inputs_apart.read(input_);
     const std::uint32_t rows = pull();
     if (rows == 0) {
       input_loops.end(input_ + 1);
@@ -117,7 +116,6 @@ class ChunkReader {
 
   std::uint32_t pull() {
     if (tape == nullptr) return host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
-    const SdkMemory own;
     return tape->next_chunk(input_, buffer_->bytes, buffer_->columns);
   }
 

@@ -115,11 +115,19 @@ extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, 
 #define TH_CHECK_VALUE_OR_OF(T, Given) TH_CHECK_VALUE_OR_ON(T, Given, const&) TH_CHECK_VALUE_OR_ON(T, Given, &&)
 #define TH_CHECK_VALUE_OR(T, Wider) \
   TH_CHECK_VALUE_OR_OF(T, Wider) TH_CHECK_VALUE_OR_OF(T, Wider&) TH_CHECK_VALUE_OR_OF(T, const Wider&)
-TH_CHECK_VALUE_OR(int, long long)
-TH_CHECK_VALUE_OR(long, long long)
-TH_CHECK_VALUE_OR(int, __int128)
-TH_CHECK_VALUE_OR(long, __int128)
+#define TH_CHECK_NARROW(T) \
+  TH_CHECK_VALUE_OR(T, long long) TH_CHECK_VALUE_OR(T, unsigned long long) TH_CHECK_VALUE_OR(T, __int128)
+TH_CHECK_NARROW(signed char)
+TH_CHECK_NARROW(unsigned char)
+TH_CHECK_NARROW(short)
+TH_CHECK_NARROW(unsigned short)
+TH_CHECK_NARROW(int)
+TH_CHECK_NARROW(unsigned)
+TH_CHECK_NARROW(long)
+TH_CHECK_NARROW(unsigned long)
 TH_CHECK_VALUE_OR(long long, __int128)
+TH_CHECK_VALUE_OR(unsigned long long, __int128)
+#undef TH_CHECK_NARROW
 #undef TH_CHECK_VALUE_OR
 #undef TH_CHECK_VALUE_OR_OF
 #undef TH_CHECK_VALUE_OR_ON

@@ -8,7 +8,6 @@
 
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/messages.h"
-#include "tallyhost/detail/heap.h"
 
 namespace tallyhost::detail {
 
@@ -50,7 +49,6 @@ class ColumnState {
  private:
   // Copies all the chunk's strings at once. A column with few values has the same in every chunk.
   [[gnu::noinline]] void copy_strings() {
-    const SdkMemory own;
     const std::uint32_t* const bounds = array_at<std::uint32_t>(chunk, layout->bounds);
     const std::string_view strings(chunk + bounds[0], bounds[layout->codes] - bounds[0]);
     original_ = strings.data();

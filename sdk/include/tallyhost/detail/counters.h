@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "tallyhost/abi/partial.h"
-#include "tallyhost/detail/heap.h"
 
 namespace tallyhost::detail {
 
@@ -67,7 +66,6 @@ class Counters {
   }
 
   [[gnu::noinline]] Cell& miss(std::int32_t index) {
-    const SdkMemory own;
     ++misses_;
     if (strays_.size() == strays_.capacity()) {
       if (take_in(index)) return run_[static_cast<std::size_t>(index - first_)];

@@ -4,9 +4,11 @@
 // std::optional too. This tells them apart while a reducer runs, and refuses where it cannot.
 //
 // A member of the Args is known by its address. A copy is not, so then the reducer runs a second time, in which each
-// null is replaced by a value, its *stand-in*. What is still empty in that run did not come from a null.
+// null is replaced by a value, its *stand-in*. What is still empty in that run did not come from a null. If the
+// reducer then goes another way, that run shows nothing, and the doubt stays.
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,8 +30,11 @@ constexpr unsigned family_of() {
 
 // Which nulls get a value in one run of a reducer.
 struct StandIns {
+  static constexpr std::size_t kMostTriedAlone = 16;
+
   bool all = false;
-  std::optional<std::size_t> only = {};  // In the order in which they are read.
+  std::optional<std::size_t> only = {};  // In the order in which their sources are first read.
+  bool for_absent = false;               // The absent arguments get one instead.
 
   // All get one that harms no division or index. A lone one is low, so that a comparison treats it as it does a null.
   template <class T>
@@ -72,18 +77,21 @@ struct Doubts {
 class EmptyOptionals {
  public:
   // What the service is handed for a null key or a measure of no values. An empty optional may from now on be a copy.
+  // All nulls of one source get a value together, so that one which was tested is still there when it is used.
   template <class T>
-  std::optional<T> null() {
+  std::optional<T> null(const void* source = nullptr) {
     null_families_ |= family_of<T>();
     if constexpr (family_of<T>() != 0) {
-      if (const std::size_t number = nulls_++; stand_ins_.all || stand_ins_.only == number) {
+      if (const std::size_t number = number_of(source); stand_ins_.all || stand_ins_.only == number) {
         standing_in_ = true;
         return stand_ins_.value<T>();
       }
     }
     return std::nullopt;
   }
-  std::size_t nulls() const { return nulls_; }  // That the last reducer was handed.
+  // Of the last reducer. The sources are counted up to one more than are tried alone.
+  std::size_t null_sources() const { return source_count_; }
+  const std::vector<std::string>& absent_names() const { return absent_names_; }
   bool standing_in() const { return standing_in_; }
 
   // Gives a key its nulls back.
@@ -106,9 +114,12 @@ class EmptyOptionals {
     each_optional(args, [&]<class T>(std::string_view name, std::optional<T>& member) {
       if (member) return;
       if (std::ranges::count(doubted, name) != 0) {
-        member = null<T>();
+        member = null<T>(&member);
+      } else if (stand_ins.for_absent && family_of<T>() != 0) {
+        member = StandIns{.all = true}.value<T>();
       } else {
         absent_.push_back(&member);
+        absent_names_.emplace_back(name);
         absent_families_ |= family_of<T>();
       }
     });
@@ -137,10 +148,19 @@ class EmptyOptionals {
   }
 
  private:
+  [[gnu::noinline]] std::size_t number_of(const void* source) {
+    std::size_t number = 0;
+    while (number < source_count_ && sources_[number] != source) ++number;
+    if (number == source_count_ && number < sources_.size()) sources_[source_count_++] = source;
+    return number;
+  }
+
   std::vector<const void*> absent_;  // Members of the Args.
+  std::vector<std::string> absent_names_;
   unsigned absent_families_ = 0;
   unsigned null_families_ = 0;
-  std::size_t nulls_ = 0;
+  std::array<const void*, StandIns::kMostTriedAlone + 1> sources_{};
+  std::size_t source_count_ = 0;
   StandIns stand_ins_;
   bool reducing_ = false;
   bool standing_in_ = false;
@@ -153,8 +173,8 @@ template <class T>
 using Measured = const std::optional<T>;
 
 template <class T>
-std::optional<T> no_value() {
-  return empty_optionals.null<T>();
+std::optional<T> no_value(const void* measure) {
+  return empty_optionals.null<T>(measure);
 }
 
 }  // namespace tallyhost::detail

@@ -19,24 +19,8 @@ struct FirstBlock {
 };
 inline FirstBlock first_block;
 
-// How many blocks have been allocated and not yet released.
-inline std::size_t live_blocks = 0;
-
-// What is allocated or released while this lives is the SDK's own, and does not count in live_blocks.
-class SdkMemory {
- public:
-  SdkMemory() = default;
-  SdkMemory(const SdkMemory&) = delete;
-  SdkMemory& operator=(const SdkMemory&) = delete;
-  ~SdkMemory() { live_blocks = before_; }
-
- private:
-  std::size_t before_ = live_blocks;
-};
-
 // The alignment is a power of two.
 inline void* allocate(std::size_t size_bytes, std::size_t alignment) {
-  ++live_blocks;
   size_bytes = std::max<std::size_t>(size_bytes, 1);
   char* const next = first_block.bytes.data() + first_block.used_bytes;
   const std::size_t padding = -reinterpret_cast<std::uintptr_t>(next) & (alignment - 1);
@@ -51,7 +35,6 @@ inline void* allocate(std::size_t size_bytes, std::size_t alignment) {
 }
 
 inline void release(void* memory) {
-  if (memory != nullptr) --live_blocks;
   const auto offset = reinterpret_cast<std::uintptr_t>(memory) - reinterpret_cast<std::uintptr_t>(&first_block.bytes);
   if (offset >= first_block.bytes.size()) std::free(memory);
 }

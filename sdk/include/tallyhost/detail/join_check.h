@@ -14,7 +14,6 @@
 #include <vector>
 
 #include "tallyhost/column.h"
-#include "tallyhost/detail/heap.h"
 #include "tallyhost/detail/partition_keys.h"
 
 namespace tallyhost::detail {
@@ -48,29 +47,6 @@ struct InputLoops {
   std::uint32_t origin_of_search(bool found) const { return origin() != 0 || found || nested ? origin() : keys_of; }
 };
 inline InputLoops input_loops;
-
-// Rows of tables that are partitioned differently meet only by chance. So a stage over them may carry nothing from the
-// loop over one input to the loop over another, and no container of any kind may hold memory at that moment.
-class InputsApart {
- public:
-  void start_partition() {
-    blocks_ = live_blocks;
-    last_.reset();
-  }
-
-  void read(std::uint32_t input) {
-    if (blocks_ && std::exchange(last_, input).value_or(input) != input && live_blocks > *blocks_) {
-      fail(
-          "a container outlasts the loop over one input, so perhaps it joins two inputs whose tables are partitioned "
-          "differently: tally each side in the Partial and join them in reduce(), or end its scope with that loop");
-    }
-  }
-
- private:
-  std::optional<std::size_t> blocks_;  // Before partition() began. Empty in any other kind of stage.
-  std::optional<std::uint32_t> last_;  // The input that was last read.
-};
-inline constinit InputsApart inputs_apart;
 
 // What the loop over one input did with one Map, in some partition. Input 0 says that the Map was cleared.
 struct MapUse {

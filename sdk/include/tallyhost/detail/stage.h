@@ -118,12 +118,6 @@ constexpr std::size_t count_tallies(std::type_identity<std::tuple<Members&...>> 
   return (0 + ... + (abi::shape::Map<Members> ? 1 : 0));
 }
 
-// Whether the members allocate nothing that counts in live_blocks.
-template <class... Members>
-constexpr bool only_plain_measures(std::type_identity<std::tuple<Members&...>> /*members*/) {
-  return ((std::is_trivially_copyable_v<Members> || std::is_same_v<Members, Sum<double>>) && ...);
-}
-
 // Turns on the checks of partition keys for as long as it lives.
 class KeyChecks {
  public:
@@ -275,17 +269,6 @@ using ReduceOnce = Decision(std::string_view args, const std::vector<std::string
   return decide_exactly(decide, !lower.empty(), false);
 }
 
-// Whether the service declares the partition columns of two of these tables, and they differ.
-inline bool declared_unlike(const std::vector<std::string_view>& tables) {
-  const ColumnEntry* first = nullptr;
-  for (const auto* each = Registered<PartitionEntry>::last; each != nullptr; each = each->previous) {
-    if (std::ranges::count(tables, each->entry.table) == 0) continue;
-    if (first == nullptr) first = &each->entry;
-    if (first->table != each->entry.table && first->name != each->entry.name) return true;
-  }
-  return false;
-}
-
 template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
 struct StageAdapter;
 
@@ -311,13 +294,6 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static constexpr bool kMayJoinUnseen =
       sizeof...(Inputs) > 1 && !kAllKeyed && count_tallies(Members{}) < sizeof...(Inputs);
 
-  // Such a stage may still read tables that are partitioned differently if InputsApart can watch it.
-  static bool keeps_apart() {
-    constexpr bool kWatchable = kMayJoinUnseen && ((Inputs::kKind == InputKind::rows) && ...) &&
-                                only_plain_measures(Members{}) && Partial::th_names().size() >= sizeof...(Inputs);
-    return kWatchable && declared_unlike(tables());
-  }
-
   static abi::Stage describe() {
     constexpr bool kCombine = requires { requires Stage::combine; };
     constexpr bool kAdditive = requires { requires Stage::additive; };
@@ -330,7 +306,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
                      .additive = kAdditive && !kWhole,
                      .lists_rows = kAdditive,
                      .budget = {},
-                     .needs_alike_tables = kMayJoinUnseen && !keeps_apart()};
+                     .needs_alike_tables = kMayJoinUnseen};
     if constexpr (requires { Stage::budget; }) stage.budget = Stage::budget;
     return stage;
   }
@@ -356,7 +332,6 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
       std::apply(
           [this](auto&... reader) {
             (reader.start_partition(), ...);
-            if (apart_) inputs_apart.start_partition();
             if constexpr (ParametersOf<Stage>::kHasArgs) {
               Stage::partition(std::as_const(args_), Inputs(reader)..., partial_);
             } else {
@@ -374,13 +349,10 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
    private:
     template <std::size_t... I>
     auto open_readers(std::index_sequence<I...> /*inputs*/) {
-      if constexpr (kLocalTops != 0 || sizeof...(Inputs) > 1) {
-        if (!apart_) checks_.emplace(sizeof...(Inputs), kLocalTops);
-      }
+      if constexpr (kLocalTops != 0 || sizeof...(Inputs) > 1) checks_.emplace(sizeof...(Inputs), kLocalTops);
       return std::tuple<typename Inputs::Reader...>{typename Inputs::Reader(I, Inputs::kKind == InputKind::rows)...};
     }
 
-    const bool apart_ = keeps_apart();
     PartitionArgs<Stage> args_{};
     Partial partial_{};
     std::optional<KeyChecks> checks_;

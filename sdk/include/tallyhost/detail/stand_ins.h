@@ -28,32 +28,37 @@ inline std::vector<std::string> take_names(std::vector<std::string>& names, cons
 // Ends the call if a null may have turned a filter off, and leaves only those members of the next Args in doubt that
 // may hold one.
 [[gnu::noinline]] inline Decision decide_beside_nulls(Decider<StandIns> reduce) {
-  constexpr std::size_t kMostTriedAlone = 16;
   Decision decision = reduce({});
-  const std::size_t nulls = empty_optionals.nulls();
+  const std::size_t sources = empty_optionals.null_sources();
   Plan* const plan = std::get_if<Plan>(&decision);
   if (plan == nullptr) return decision;
   const std::vector<std::string>& unsure = plan->filter().unsure;
   if (!plan->has_stage() && !unsure.empty()) fail_null_filter();
   if (!plan->has_stage() || (unsure.empty() && !plan->call()->doubts.may_be_absent)) return decision;
 
+  const std::vector<std::string> absent = empty_optionals.absent_names();
   std::vector<std::string>& doubted = plan->call()->doubts.members;
-  std::vector<std::string> always_empty = doubted;
+  std::vector<std::string> trusted = doubted;
   const auto goes_the_same_way = [&](StandIns stand_ins) {
     const Decision again = reduce(stand_ins);
     const Plan* const other = std::get_if<Plan>(&again);
     if (other == nullptr || !other->has_stage() || other->call()->stage != plan->call()->stage) return false;
     if (!unsure.empty() && other->filter().unsure != unsure) fail_null_filter();
-    always_empty = take_names(always_empty, other->call()->doubts.members);
+    std::vector<std::string> still_empty = take_names(trusted, other->call()->doubts.members);
+    if (!stand_ins.for_absent) trusted = std::move(still_empty);
     return true;
   };
-  // If the reducer goes another way, it tests some null. It may still pass on another, so each is then tried alone.
   if (!goes_the_same_way({.all = true})) {
-    if (nulls > kMostTriedAlone && !unsure.empty()) fail_null_filter();
-    if (nulls > kMostTriedAlone) return decision;
-    for (std::size_t null = 0; null < nulls; ++null) goes_the_same_way({.only = null});
+    // The reducer tests some null, and may pass on that one or another. Only a member that is named as an absent
+    // argument, gets a value with it, and gets none from any one null, is taken for a copy of it.
+    if (!unsure.empty()) fail_null_filter();
+    trusted = take_names(trusted, absent);
+    if (trusted.empty() || !goes_the_same_way({.for_absent = true})) return decision;
+    for (std::size_t source = 0; source < std::min(sources, StandIns::kMostTriedAlone); ++source) {
+      goes_the_same_way({.only = source});
+    }
   }
-  take_names(doubted, always_empty);
+  take_names(doubted, trusted);
   return decision;
 }
 
