@@ -1,8 +1,8 @@
 #include "catalog/commands.h"
 #include "cluster/protocol.h"
 #include "cluster/testing/test_bed.h"
-#include "fake/packets.h"
 #include "partition/commands.h"
+#include "wire/test_packets.h"
 
 namespace th::cluster {
 namespace {

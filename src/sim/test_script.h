@@ -6,10 +6,10 @@
 
 #include "call/protocol.h"
 #include "cluster/protocol.h"
-#include "fake/packets.h"
 #include "shard/protocol.h"
 #include "sim/requests.h"
 #include "sim/stage.h"
+#include "wire/test_packets.h"
 
 namespace th::sim {
 
