@@ -75,3 +75,17 @@ def test_a_top_is_still_answered_once_a_dead_node_is_replaced(start_cluster: Sta
     eventually(lambda: all(each["preferred"] != 4 for each in cluster.status()["partitions"]), "new leaders")
     assert_never_refused_for_good(cluster, "cards/keys")
     assert cluster.call("cards/keys", {}).ok() == RIGHT
+
+
+def test_a_top_is_still_answered_while_a_replaced_node_comes_back(start_cluster: StartCluster, wasm: Path) -> None:
+    cluster = start_cluster(nodes=4, limits={"absent_after": "2s", "replace_absent_after": "3s"})
+    serve(cluster, wasm, 28_000, "cards/keys")
+    cluster.kill(4)
+    eventually(lambda: all(each["preferred"] != 4 for each in cluster.status()["partitions"]), "new leaders")
+    cluster.start(4)
+
+    def is_back() -> bool:
+        assert_never_refused_for_good(cluster, "cards/keys")
+        return any(each["leader"] == 4 for each in cluster.status()["partitions"])
+
+    eventually(is_back)

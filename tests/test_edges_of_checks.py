@@ -14,7 +14,7 @@ SERVICE = """
 #include <tallyhost/service.h>
 #include <array>
 #include <deque>
-#include <set>
+#include <map>
 using namespace tallyhost;
 constexpr Column<"pay.ts", std::int64_t> ts;
 constexpr Column<"pay.amount", std::int64_t> amount;
@@ -39,17 +39,17 @@ constexpr PartitionColumn<"pay.account", std::int64_t> account;
 constexpr Column<"pay.card", std::int64_t> step;
 struct OpenDisputes {
   struct Args { std::int64_t from, to; TH_FIELDS(from, to) };
-  struct Partial { Count payments, open; TH_FIELDS(payments, open) };
+  struct Partial { Count payments; Sum<> open; TH_FIELDS(payments, open) };
   static constexpr bool additive = true;
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
   static void partition(Rows<account, step> rows, Partial& out) {
-    std::set<std::int64_t> opened, closed;
+    std::map<std::int64_t, std::int64_t> disputes;
     for (auto [who, what] : rows) {
       ++out.payments;
-      if (what == 1) opened.insert(who);
-      if (what == 2) closed.insert(who);
+      if (what == 1) ++disputes[who];
+      if (what == 2) --disputes[who];
     }
-    for (const auto who : opened) if (!closed.contains(who)) ++out.open;
+    for (const auto [who, left] : disputes) if (left > 0) out.open += left;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.open); }
 };

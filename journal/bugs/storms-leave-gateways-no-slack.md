@@ -17,4 +17,4 @@ every replica and voter. And a sixth of the bytes in a storm were the lists of r
 
 The same suite's burst, of half a second's goodput in 10 ms, lost calls in seven seeds of eight, though those that were let in ended within 500 ms of their 800. The door judged a young
 line as it does a standing one, with time to spare for a full window. A line that has stopped growing when it is first judged now needs none, and twelve seeds lose no call. A call of such a burst
-that does run out of time is refused late. `Overload.SpikesFaultsAndADearCallCostNoCall` shows it. `LosingAZone` passes its limit of 250 ms in about one seed of sixteen, by one slow call; that was not explained.
+that does run out of time is refused late. `Overload.SpikesFaultsAndADearCallCostNoCall` shows it. The slow calls of `LosingAZone` had [another cause](late-wave-polls-through-a-dead-node.md).

@@ -191,7 +191,7 @@ void Execution::on_plan_failed(Error error) {
       TH_PROBE("plan_grouped_as_planned");
       return scatter(as_planned);
     }
-    if (grouping_ == in_small_shares || !scatter_->lacks_a_host()) return refuse(std::move(error));
+    if (grouping_ == in_small_shares || !scatter_->has_large_shares()) return refuse(std::move(error));
     TH_PROBE("plan_grouped_in_small_shares");
     return scatter(in_small_shares);
   }

@@ -190,7 +190,13 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
   allowed.budget.cpu_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
   const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
   if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
-  const Result<bool> joins = Trial(scope, plan, tables, allowed).shows_join();
+  // A join shows whichever table gets the first row. A tie between tables, which the order of the loops breaks, does
+  // not.
+  Result<bool> joins = true;
+  for (std::size_t deal = 0; deal < tables.size() && joins.value_or(false); ++deal) {
+    joins = Trial(scope, plan, tables, allowed).shows_join();
+    std::ranges::rotate(tables, tables.begin() + 1);
+  }
   if (!joins) {
     // Made-up rows may well pass a cap, which shows nothing.
     const bool undecided = joins.error().retryable() || (is_cut && deserves_more(joins.error()));

@@ -65,16 +65,17 @@ void Paths::shun(NodeId node, Instant now) {
 }
 
 // None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
-// count as absent, and a cell may hold a dozen of them in a row.
+// count as absent, and a cell may hold a dozen of them in a row. Who leads is judged as of the last split, as a
+// wave may leave long after that.
 NodeId Paths::relay_of(Cell& cell, Instant now) {
   const auto usable = [&](const Host& host) { return host.id != self_ && !host.absent && now >= host.shunned_until; };
   const Host& current = hosts_[cell.relay];
-  if (cell.turn == turn_ && usable(current) && now < current.leads_until) return current.id;
+  if (cell.turn == turn_ && usable(current) && split_at_ < current.leads_until) return current.id;
   const std::uint32_t size = cell.end - cell.begin;
   for (const bool must_lead : {true, false}) {
     for (std::uint32_t step = 1; step <= size; ++step) {
       const std::uint32_t rank = cell.begin + (cell.relay - cell.begin + step) % size;
-      if (!usable(hosts_[rank]) || (must_lead && now >= hosts_[rank].leads_until)) continue;
+      if (!usable(hosts_[rank]) || (must_lead && split_at_ >= hosts_[rank].leads_until)) continue;
       cell.relay = rank;
       cell.turn = turn_;
       return hosts_[rank].id;
@@ -94,6 +95,7 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
 }
 
 Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
+  split_at_ = now;
   // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.
   std::vector<std::uint32_t> ranks(wanted.size());
   std::ranges::transform(wanted, ranks.begin(),

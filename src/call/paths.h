@@ -86,6 +86,7 @@ class Paths {
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;
   std::vector<Ranked> last_hosts_;  // By partition, which spares most look-ups in ranks_.
   std::uint64_t turn_ = 1;
+  Instant split_at_;  // Of the last split.
 };
 
 }  // namespace th

@@ -69,6 +69,16 @@ TEST_F(PathsTest, ASmallClusterIsAskedDirectly) {
   EXPECT_EQ(receivers(split()).size(), 12);
 }
 
+TEST_F(PathsTest, ALateWavePollsThroughHostsThatLed) {
+  form(100);
+  for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value - 1) / 3 * 3 + 1);  // The others are dead.
+  ends_wave = false;
+  split();
+  const auto stops = paths.tour(100, now + 2 * limits.heartbeat_interval);
+  ASSERT_FALSE(stops.empty());
+  for (const auto& [relay, members] : stops) EXPECT_EQ(relay.value % 3, 1) << relay.value;
+}
+
 TEST_F(PathsTest, ALargeClusterIsAskedThroughOneRelayACellInItsZone) {
   form(900);
   const auto via = split();

@@ -71,10 +71,7 @@ void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer
 
 // Each order has half of a share as it was with all data nodes, since the partitions need not be alike.
 void Scatter::ask_in_small_shares(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
-  const auto hosts = std::ranges::count_if(scope_.catalog->nodes | std::views::values, [](const NodeInfo& node) {
-    return node.profile.role == NodeRole::data && node.state != NodeState::removed;
-  });
-  const std::size_t most = std::max<std::size_t>(partitions().size() / std::max<std::size_t>(2 * hosts, 1), 1);
+  const std::size_t most = std::max<std::size_t>(partitions().size() / std::max<std::size_t>(2 * data_nodes(), 1), 1);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
   for (const std::uint32_t position : positions)
     shares[router_.leader(group_of(partitions()[position]))].push_back(position);
@@ -88,6 +85,21 @@ void Scatter::ask_in_small_shares(std::span<const std::uint32_t> positions, Path
 bool Scatter::lacks_a_host() const {
   return std::ranges::any_of(scope_.catalog->nodes | std::views::values, [](const NodeInfo& node) {
     return node.profile.role == NodeRole::data && node.state != NodeState::active && node.state != NodeState::removed;
+  });
+}
+
+bool Scatter::has_large_shares() const {
+  std::map<NodeId, std::uint32_t> shares;
+  std::uint32_t largest = 0;
+  const std::uint32_t count = scope_.catalog->partitions;
+  for (std::uint32_t each = 0; each < count; ++each)
+    largest = std::max(largest, ++shares[preferred_leader(PartitionId(each))]);
+  return lacks_a_host() || (largest - 1) * data_nodes() >= count;
+}
+
+std::size_t Scatter::data_nodes() const {
+  return std::ranges::count_if(scope_.catalog->nodes | std::views::values, [](const NodeInfo& node) {
+    return node.profile.role == NodeRole::data && node.state != NodeState::removed;
   });
 }
 

@@ -53,7 +53,9 @@ class Scatter final : Waves::Asker {
   bool has_stand_ins() const { return !stood_in_for_.empty(); }
   // Whether a data node is absent, dead or being drained.
   bool lacks_a_host() const;
-  // Whether any of those holds, or hosts were asked directly for want of a relay.
+  // Whether that holds, or a node is to lead more than an even share, as just after another has come back.
+  bool has_large_shares() const;
+  // Whether there are stand-ins, a host is lacking, or hosts were asked directly for want of a relay.
   bool is_disturbed() const { return has_stand_ins() || lacks_a_host() || lacked_a_relay_; }
   // The replies so far would take at least this much in a healthy cluster.
   std::uint64_t least_bytes_as_planned() const;
@@ -69,6 +71,7 @@ class Scatter final : Waves::Asker {
   void ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
   void ask_in_small_shares(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
   void ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer);
+  std::size_t data_nodes() const;
   NodeId preferred_leader(PartitionId partition) const;
   bool awaits_new_leaders() const;
   void ask_waiting();
