@@ -84,7 +84,7 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
         if (!key) end_unkeyed(forwarding, deadline, reply);
         respond(std::move(reply));
       });
-  if (key) running_.emplace(key->key, Running{id, key->fingerprint, execution});
+  if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
   if (!key) unkeyed_.try_emplace(forwarding);
   count_calls(+1);
   execution->start();
@@ -122,8 +122,10 @@ void Coordinator::join(Running& running, Arrival arrival) {
   count_calls(+1);
   const Duration time_left = std::max(arrival.deadline - env_.loop.now(), Duration{});
   const auto joined = running.joined.emplace_back(std::make_shared<Joined>(std::move(arrival)));
-  joined->timer = env_.loop.start_timer(time_left, [joined, id = running.id] {
-    std::exchange(joined->arrival.respond, nullptr)(
+  joined->timer = env_.loop.start_timer(time_left, [this, joined, id = running.id] {
+    std::erase(running_.at(joined->arrival.call.key->key).joined, joined);
+    count_calls(-1);
+    joined->arrival.respond(
         refusal(id, fail(Code::deadline, "still_running", "the call under this key has not finished yet")));
   });
 }
@@ -131,14 +133,14 @@ void Coordinator::join(Running& running, Arrival arrival) {
 void Coordinator::release_key(const Digest& key, const CallOutcome& outcome) {
   const Running running = std::move(running_.extract(key).mapped());
   const bool settled = outcome.result || !outcome.result.error().retryable();
+  const bool deposed = parts_.replicas.hint(running.id.group).term != running.term;
   for (const auto& joined : running.joined) {
     count_calls(-1);
     Arrival& arrival = joined->arrival;
-    if (!arrival.respond) continue;
     env_.loop.cancel_timer(joined->timer);
     const bool same = arrival.call.key->fingerprint == running.fingerprint;
-    if (same && outcome.result && outcome.replayed) {
-      // It may have come after that look-up's fence, and after an erasure.
+    if (same && outcome.result && (outcome.replayed || deposed)) {
+      // It may have come after that look-up's fence, or after another leader served the result, and after an erasure.
       replay(running.id, std::move(arrival), {Code::unavailable, "result_store", "the key has just been forgotten"});
     } else if (same && settled) {
       CallOutcome shared = outcome;

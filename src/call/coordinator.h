@@ -28,7 +28,7 @@ class Coordinator {
     GroupId group;
     Instant deadline;
     StartCall call;
-    Respond respond;  // Null once it was answered.
+    Respond respond;
   };
   struct Joined {
     Arrival arrival;
@@ -37,6 +37,7 @@ class Coordinator {
   // The running call of one key, and the later requests under that key.
   struct Running {
     CallId id;
+    Term term;  // Of the group, when it began.
     Digest fingerprint{};
     std::shared_ptr<Execution> execution;
     std::vector<std::shared_ptr<Joined>> joined;

@@ -34,6 +34,42 @@ TEST_P(Erasure, ANewLeaderThatHasNotAppliedItYetDoesNotReplayTheResult) {
   EXPECT_THAT(await(retried), HasStatus(410));
 }
 
+TEST_P(Erasure, ARetryThatJoinsTheCallOfADeposedCoordinatorDoesNotGetTheResult) {
+  HttpRequest keyed = ask({});
+  keyed.headers.emplace_back("idempotency-key", "to-be-erased");
+  keyed.headers.emplace_back("tallyhost-deadline-ms", "10000");
+  GroupId group;
+  hold("replies", is<Replies>);
+  drop("watch", [&group](const fake::Packet& packet) {
+    if (const auto message = read<ToCoordinator>(packet)) group = message->group;
+    return false;
+  });
+  queue(NodeId(5), keyed);
+  ASSERT_TRUE(run_until_held(is<Replies>));
+  lift("watch");
+  const NodeId old = bed.leader(group);
+  const NodeId stale = bed.voters(group)[2];
+  const NodeId next = bed.voters(group)[1];
+  ASSERT_EQ(old, bed.voters(group)[0]);
+
+  bed.host(old).stall(Pool::apply);  // So it does not hear that it has published.
+  lift("replies");
+  net.release();
+  world.run_for(50ms);
+  drop("news", [stale](const fake::Packet& it) { return it.to == stale; });
+  move_leader(group, next);
+  const HttpResponse result = await(queue(next, keyed));
+  ASSERT_THAT(result, HasStatus(200));
+  const std::string id(header_of(result, "tallyhost-call-id"));
+  ASSERT_THAT(await(queue(next, {"DELETE", "/v1/calls/" + id})), HasStatus(200));
+
+  const Expected retried = queue(stale, keyed);
+  world.run_for(5ms);
+  lift("news");
+  bed.host(old).stall(Pool::apply, false);
+  EXPECT_THAT(await(retried), HasStatus(410));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Erasure, kScriptSeeds);
 
 }  // namespace
