@@ -18,7 +18,7 @@ struct First {
   struct Partial { Count n; TH_FIELDS(n) };
   static Plan handle(const Request&, const Args&) { return scan(); }
   static void partition(const Args& args, Rows<payee> rows, Partial& out) {
-    if (rows.begin() != rows.end()) ++out.n;
+    for (auto [name] : rows) if (++out.n; out.n.value() == 3000) break;  // More than the cache holds.
     for (volatile bool go = args.spin; go;) {}
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.n); }
@@ -41,12 +41,15 @@ def test_cheap_calls_stay_cheap_after_one_cold_overrun(start_cluster: StartClust
     def bytes_read() -> int:
         return int(Path(f"/proc/{cluster.pid(1)}/io").read_text().split()[1])
 
+    def read_by_a_cheap_call() -> int:
+        time.sleep(0.1)  # The late order ends beside one of them.
+        before = bytes_read()
+        assert cluster.call("payments/first", {"spin": False}).ok() == 3000
+        return bytes_read() - before
+
     def stays_cheap() -> bool:
         assert cluster.call("payments/first", {"spin": True}).status == 422
-        cluster.request("POST", "/services/payments/first", {"spin": True}, headers={"Tallyhost-Deadline-Ms": "200"})
-        time.sleep(0.2)  # For the late order to end. If it has not, the next call is cheap in any case.
-        before = bytes_read()
-        assert cluster.call("payments/first", {"spin": False}).ok() == 1
-        return bytes_read() - before < ROWS * PAYEE_BYTES / 2
+        cluster.request("POST", "/services/payments/first", {"spin": True}, headers={"Tallyhost-Deadline-Ms": "300"})
+        return max(read_by_a_cheap_call() for _ in range(10)) < ROWS * PAYEE_BYTES
 
     eventually(stays_cheap)

@@ -10,6 +10,6 @@
 
 **Fix:** An order that has inherited the duty passes it on only if it passes `cpu_ms` itself.
 
-**Test:** `test_calls_are_on_time_again_after_one_cold_overrun`
+**Test:** `test_cheap_calls_stay_cheap_after_one_cold_overrun`
 
 **Cost:** The one order after each such overrun can still be late.
