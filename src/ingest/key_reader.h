@@ -26,6 +26,7 @@ struct ReadKey {
   std::uint32_t limit = 0;
 
   PartitionId partition() const { return key.partition; }
+  bool is_large() const { return limit > 10'000; }
 };
 
 // Reads the rows of one partition key, for debugging. The partition's leader reads them behind a fence, so they hold

@@ -11,7 +11,8 @@ namespace th {
 // Has a partition's leader read its rows behind a fence, so that it sees every write that was acknowledged before.
 // Loop thread only.
 //
-// A Request has `partition()`. Its Reply has `leader`, and `served()`, which is false if it only says whom to ask.
+// A Request has `partition()` and `is_large()`. Its Reply has `leader`, and `served()`, which is false if it only says
+// whom to ask.
 template <class Request>
 class LeaderReads {
  public:
@@ -32,7 +33,9 @@ class LeaderReads {
   }
 
  private:
-  static constexpr unsigned kMostServed = 16;
+  static constexpr unsigned kPlaces = 16;
+  // The loop copies each reply, and many large ones together would keep it from its heartbeats.
+  static constexpr unsigned kPlacesOfALargeRead = 7;
   static constexpr Duration kRetryGap = 25ms;
 
   void ask(Request request, Instant deadline, Duration patience, Done<Reply> done) {
@@ -55,11 +58,12 @@ class LeaderReads {
   }
 
   void serve(Request request, Done<Reply> done) {
-    if (serving_ == kMostServed) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
-    ++serving_;
+    const unsigned places = request.is_large() ? kPlacesOfALargeRead : 1;
+    if (serving_ + places > kPlaces) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
+    serving_ += places;
     const GroupId group = group_of(request.partition());
-    Done<Reply> answer = [this, done = std::move(done)](Result<Reply> reply) mutable {
-      --serving_;
+    Done<Reply> answer = [this, places, done = std::move(done)](Result<Reply> reply) mutable {
+      serving_ -= places;
       done(std::move(reply));
     };
     replicas_.fence(

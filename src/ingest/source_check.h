@@ -36,6 +36,7 @@ struct FindNumbered {
   std::vector<PlaceRun> places;
 
   PartitionId partition() const { return where; }
+  static bool is_large() { return false; }
 };
 
 // Finds out whether rows that were numbered by their content start like those of another file; see Ownership.
