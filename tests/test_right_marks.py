@@ -4,6 +4,7 @@ from collections import Counter
 from pathlib import Path
 
 import payments
+import pytest
 from conftest import StartCluster
 from harness import tallyhost
 
@@ -44,6 +45,7 @@ def build(folder: Path, version: int) -> Path:
     return folder / f"v{version}.wasm"
 
 
+@pytest.mark.serial
 def test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -14,3 +14,6 @@ order that lacks a check gets the plain run, and the check follows it.
 **Test:** `test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline`.
 
 **Cost:** A deploy or a hand-over waits for those checks too, within `slicing_patience`. A window that is no habit, and is too long for a plain run, is still refused until its check has ended.
+
+**What failed:** The test ran beside other clusters at first. On a machine with 1.5 to 3.5 busy threads for each core it failed four times of four: once with one `504` after the deploy, and three
+times with a `504` in every round for one of the eight questions before it, whose check was probably still waiting. It judges deadlines, so it now runs with the serial tests.

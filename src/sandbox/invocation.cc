@@ -255,6 +255,13 @@ std::string Invocation::whereabouts() const {
     if (!name.empty() && (names.empty() || names.back() != name)) names.push_back(name);
   };
   note(watch_.instruction());
+  // A function that is just being entered or left has no record, and its return address is on top of the stack.
+  if (watch_.instruction() != 0 && instance_.holds_frame(watch_.stack())) {
+    const auto* top = reinterpret_cast<const std::uintptr_t*>(watch_.stack());  // NOLINT(performance-no-int-to-ptr)
+    for (const std::uintptr_t word : std::span(top, 2)) {
+      if (!names.empty() && code_.callee_before(word) == names.front()) note(word - 1);
+    }
+  }
   std::uintptr_t frame =
       watch_.instruction() != 0 ? watch_.frame() : instance_.control().guest_stack + kSavedRegisterBytes;
   for (std::size_t i = 0; i < kWalkedFrames && names.size() < kNamedFrames && instance_.holds_frame(frame); ++i) {

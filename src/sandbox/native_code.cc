@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 
 #include "sandbox/program.h"
@@ -57,6 +58,16 @@ std::string_view NativeCode::function_at(std::uintptr_t address) const {
   if (address < address_of(module_->functions_begin) || address >= address_of(module_->functions_end)) return {};
   const auto after = std::ranges::upper_bound(by_address_, address, {}, start_of);
   return after == by_address_.begin() ? "" : std::prev(after)->name;
+}
+
+std::string_view NativeCode::callee_before(std::uintptr_t address) const {
+  constexpr unsigned char kCall = 0xE8;  // Followed by the distance from its end.
+  std::int32_t distance = 0;
+  const std::uintptr_t start = address - 1 - sizeof(distance);
+  if (function_at(start).empty() || function_at(address - 1).empty()) return {};
+  const auto* code = reinterpret_cast<const unsigned char*>(start);  // NOLINT(performance-no-int-to-ptr)
+  std::memcpy(&distance, code + 1, sizeof(distance));
+  return *code == kCall ? function_at(address + distance) : "";
 }
 
 }  // namespace th

@@ -20,6 +20,8 @@ class NativeCode {
   const ThModule& module() const { return *module_; }
   // The name of the guest's function at this address; empty for glue code.
   std::string_view function_at(std::uintptr_t address) const;
+  // The function that the instruction before this address calls directly. Empty if there is no such call.
+  std::string_view callee_before(std::uintptr_t address) const;
 
  private:
   NativeCode() = default;

@@ -87,6 +87,13 @@ TEST_F(ProgramTest, U2_AnEndlessLoopRunsOutOfCpu) {
   EXPECT_THAT(refusal(run('e'), Code::budget, "cpu"), HasSubstr("20 ms of CPU, in spin"));
 }
 
+TEST_F(ProgramTest, AStopNamesTheCallerOfAFunctionThatIsBeingEnteredOrLeft) {
+  for (int stop = 0; stop < 40; ++stop) {
+    allowance.budget.cpu_ms = 2;
+    EXPECT_THAT(refusal(run('q'), Code::budget, "cpu"), HasSubstr(" pace"));
+  }
+}
+
 TEST_F(ProgramTest, U2_EndlessLoopsThroughImportsAndBulkMemoryRunOutOfCpu) {
   for (const char letter : {'E', 'm', 'n'}) {
     allowance.budget.cpu_ms = 20;

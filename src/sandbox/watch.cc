@@ -97,6 +97,7 @@ struct SignalHandlers {
   TH_IN_HANDLER static void leave_guest(Watch& watch, greg_t* registers) {
     watch.instruction_ = static_cast<std::uintptr_t>(registers[REG_RIP]);
     watch.frame_ = static_cast<std::uintptr_t>(registers[REG_RBP]);
+    watch.stack_ = static_cast<std::uintptr_t>(registers[REG_RSP]);
     registers[REG_RSP] = static_cast<greg_t>(watch.control_.host_stack);
     registers[REG_RIP] = reinterpret_cast<greg_t>(watch.module_.leave);
   }

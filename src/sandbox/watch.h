@@ -39,6 +39,7 @@ class Watch {
   // Where a signal interrupted the guest; zero if none did.
   std::uintptr_t instruction() const { return instruction_; }
   std::uintptr_t frame() const { return frame_; }
+  std::uintptr_t stack() const { return stack_; }
 
  private:
   friend struct SignalHandlers;
@@ -58,6 +59,7 @@ class Watch {
   volatile std::size_t fault_offset_ = SIZE_MAX;
   volatile std::uintptr_t instruction_ = 0;
   volatile std::uintptr_t frame_ = 0;
+  volatile std::uintptr_t stack_ = 0;
 };
 
 }  // namespace th

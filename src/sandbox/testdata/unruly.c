@@ -36,6 +36,12 @@ EXPORT(th_manifest) void manifest(void) {
 
 static void answer(uint64_t value) { output(&value, sizeof(value)); }
 
+NAMED void step(void) { ++counter; }
+
+NAMED void pace(void) {
+  for (;;) step();
+}
+
 NAMED void spin(void) {
   for (;;) {
   }
@@ -126,6 +132,7 @@ static void obey(char order, uint32_t number) {
     case 'o': return output(buffer, number);
     case 'O': return output((void*)number, 2);
     case 'p': return poke(number);
+    case 'q': return pace();
     case 'r': return answer(recurse(0, (int)number));
     case 's': return answer(sum_rows(number));
     case 'u': __builtin_trap();
