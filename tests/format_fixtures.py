@@ -4,8 +4,9 @@ One holds a killed node's data folder, an earlier backup of it, and what the clu
 fixture of a released format is never made again: add one for each release that changes a format. The name
 `logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
 the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
-`logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES. `logs/old-texts` needs them too,
-and `logs/texts-0.3.0` those of that release. Both have the keyed writes of OLD_TEXTS.
+`logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES and keyed deletions.
+`logs/old-texts` needs them too, and `logs/texts-0.3.0` those of that release.
+Both have the keyed writes of OLD_TEXTS.
 """
 
 from __future__ import annotations
@@ -225,8 +226,22 @@ def make_old_keys(cluster: Cluster, out: Path) -> None:
     keep_data_folder(cluster, out)
 
 
+def post_eight(cluster: Cluster, path: str, key: str | None = None, token: str | None = None) -> Response:
+    headers = {"Content-Type": "text/csv", **({"Idempotency-Key": key} if key else {})}
+    body = "a,z\n" + "".join(f"{row},{'' if 'nulls' in path else 'x'}\n" for row in range(8))
+    return cluster.retrying("POST", f"/v1/tables/{path}?unknown_columns=ignore", body, headers=headers, token=token)
+
+
 def make_old_changes(cluster: Cluster, out: Path) -> None:
-    cluster.up(nodes=1, partitions=1, cores=1)
+    cluster.up(nodes=1, partitions=12, cores=1)
+    tables = ("emptied", "empty", "early_texts", "early_nulls")
+    for table in tables:
+        cluster.create_table(table, NUMBERED)
+        if table.startswith("early"):
+            cluster.create_table(table, WIDER)
+    post_eight(cluster, "emptied/rows").ok()
+    for table in tables:
+        post_eight(cluster, f"{table}/deletions", "first").ok()
     for path, body in OLD_CHANGES.items():
         cluster.retrying("PUT", path, body, headers={"Idempotency-Key": "first"}).ok()
     keep_data_folder(cluster, out)

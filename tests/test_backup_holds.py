@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from conftest import StartCluster
+from format_fixtures import NUMBERED
 from harness import Cluster, Response, eventually
 from test_backup_faults import NOTES, through
 
@@ -159,3 +160,17 @@ def test_an_update_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_
     assert rows_of(target) == before
     work(target)
     assert rows_of(target) == rows_of(source)
+
+
+def test_a_restore_adds_no_claims_to_a_backup_of_this_release(start_cluster: StartCluster, tmp_path: Path) -> None:
+    def block_bytes(folder: Path) -> int:
+        return sum(path.stat().st_size for path in folder.rglob("*.block"))
+
+    source = start_cluster(nodes=1, partitions=1)
+    source.create_table("notes", NOTES)
+    source.create_table("numbered", NUMBERED)
+    for row in ROWS:
+        source.insert("notes", [row], headers={"Idempotency-Key": row["text"]})
+    source.cli("backup", tmp_path / "first")
+    restored(start_cluster, tmp_path / "first").cli("backup", tmp_path / "second")
+    assert block_bytes(tmp_path / "second") < 1.1 * block_bytes(tmp_path / "first")

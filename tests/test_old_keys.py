@@ -12,6 +12,7 @@ from format_fixtures import (
     PLAIN,
     SALES,
     WIDER,
+    post_eight,
     post_old_key,
     post_old_text,
     post_sales,
@@ -111,3 +112,27 @@ def test_a_repeat_is_read_as_its_release_read_it(
         assert post_old_text(cluster, table, "first", token).ok() == {"inserted": rows, "duplicates": 0}
         assert rows_of(table) == rows
         assert table == "padded" or post_old_text(cluster, table, "second", token).status == 400
+
+
+@pytest.mark.parametrize("widened", [False, True])
+def test_a_repeated_deletion_by_content_spares_rows_that_were_loaded_since(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, widened: bool
+) -> None:
+    cluster, token = upgrade(start_cluster, tmp_path, "old-changes")
+    for table, deleted in (("emptied", 8), ("empty", None if widened else 0)):
+        if widened:
+            cluster.retrying("PUT", f"/v1/tables/{table}", WIDER, token=token).ok()
+        assert post_eight(cluster, f"{table}/rows", token=token).ok()["inserted"] == 8
+        assert post_eight(cluster, f"{table}/deletions", "first", token).json().get("deleted") == deleted
+        assert post_eight(cluster, f"{table}/rows", token=token).ok() == {"inserted": 0, "duplicates": 8}
+
+
+NO_NOTE = pytest.mark.xfail(reason="such a key does not name its columns", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("table", ["early_nulls", pytest.param("early_texts", marks=NO_NOTE)])
+def test_a_repeat_is_not_refused_for_a_column_that_came_before_it(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, table: str
+) -> None:
+    cluster, token = upgrade(start_cluster, tmp_path, "old-changes")
+    assert post_eight(cluster, f"{table}/deletions", "first", token).ok()["deleted"] == 0

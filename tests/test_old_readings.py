@@ -122,3 +122,21 @@ def test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone(cluster: Cl
     cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
     cluster.cli("load", table, file, check=False)
     assert len(stored(cluster, table)) == 50
+
+
+@pytest.mark.parametrize("notes", [["nan", "a"], ["a", "nan"]], ids=["first", "later"])
+def test_a_text_nan_that_was_stored_as_no_value_doubles_nothing(
+    cluster: Cluster, tmp_path: Path, notes: list[str]
+) -> None:
+    table, file = create(cluster, schema("note")), tmp_path / "a.parquet"
+    body = "k,item,note\n" + "".join(f"1,tea,{note.replace('nan', '')}\n" for note in notes)
+    post(cluster, table, body, OLD_RELEASE).ok()  # What b4b186c stored of the file.
+    pq.write_table(pa.table({"k": [1, 1], "item": ["tea"] * 2, "note": notes}), file)
+    check_old_parquet(cluster, table, 2, file, "--null=nan")
+
+
+def test_a_float_that_only_the_old_reading_takes_is_read_with_null_nan(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema("note")), tmp_path / "a.parquet"
+    notes = pa.array([123456792.0, float("nan")], pa.float32())
+    pq.write_table(pa.table({"k": [1, 1], "item": ["tea"] * 2, "note": notes}), file)
+    assert "2 inserted" in cluster.cli("load", table, file, "--old-parquet", "--null=nan").stdout

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from harness import eventually, tallyhost
+from harness import ROOT, TALLYHOST, eventually, tallyhost
 
 MIB = 2**20
 NOTES = {
@@ -76,3 +76,23 @@ def test_a_backup_needs_next_to_no_room_on_a_node(disk, start_cluster, tmp_path)
     eventually(lambda: "nearly full" in cluster.log(1), "the node to notice")
     cluster.cli("backup", tmp_path / "backup")
     tallyhost("restore", "--check", tmp_path / "backup")
+
+
+@pytest.mark.xfail(reason="results are first copied to files on the node", raises=AssertionError, strict=True)
+def test_a_backup_needs_no_room_for_a_copy_of_results(disk, start_cluster, tmp_path):
+    (tmp_path / "service").mkdir()
+    shutil.copy(ROOT / "tests/services/neighbour.cc", tmp_path / "service")
+    tallyhost("build", tmp_path / "service", "--output", tmp_path / "service.wasm")
+    cluster = start_cluster(nodes=1, partitions=1)
+    columns = [{"name": "value", "type": "int64"}]
+    cluster.create_table("numbers", {"columns": columns, "partition_by": "value", "primary_key": ["value"]})
+    cluster.deploy("neighbour", tmp_path / "service.wasm")
+    cluster.call("neighbour/run", {"answer_bytes": 4 * MIB}, headers={"Tallyhost-Deadline-Ms": "30000"})
+    with (disk / "other").open("wb") as other:
+        os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - 20 * MIB)
+    eventually(lambda: "nearly full" in cluster.log(1), "the node to notice")
+    with subprocess.Popen([TALLYHOST, "backup", tmp_path / "backup", "--dir", cluster.dir]) as backup:
+        # It would go on trying for a minute.
+        eventually(lambda: backup.poll() is not None or "no room for a copy" in cluster.log(1), "the backup's end")
+        backup.kill()
+    assert backup.returncode == 0

@@ -1,6 +1,9 @@
 """In a table without a key, a first row belongs to one file, whatever has become of that file's other rows."""
 
+import datetime
 import functools
+import random
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -187,3 +190,39 @@ def test_a_file_of_several_pieces_replaces_rows_only_if_it_is_not_refused(cluste
     assert changed() == [10, 2200]
     grown = cluster.cli("load", table, long_file(tmp_path / "a.csv", 6500), "--on-conflict=replace").stdout
     assert "4000 inserted, 2498 already there, 2 replaced (" in grown and changed() == []
+
+
+@pytest.mark.parametrize("rule", ["update", "replace"])
+def test_a_claim_lasts_as_long_as_a_first_row_whose_time_was_corrected(
+    start_cluster: Callable[..., Cluster], rule: str
+) -> None:
+    timed = {**schema(), "columns": [*schema()["columns"], {"name": "at", "type": "timestamp"}], "order_by": "at"}
+    cluster = start_cluster(nodes=1, limits={"expire_rows_interval": "200ms"})
+    table, today = create(cluster, timed), datetime.datetime.now(datetime.UTC).date().isoformat()
+    start = f"k,item,at\n1,coffee,2020-01-01\n1,coffee,{today}\n"
+    post(cluster, table, f"{start}1,tea,{today}\n").ok()
+    first = next(row for row in stored(cluster, table) if row["_row"] == 1)
+    cluster.retrying("POST", f"/v1/tables/{table}/rows?on_conflict={rule}", [{**first, "at": today}]).ok()
+    start_again = f"{start}1,tea,{today}\n1,bun,{today}\n"
+    post(cluster, table, start_again, "?on_conflict=skip").ok()  # This moves the claim, with the file's own time.
+    change(cluster, table, 3, "update")
+    post(cluster, table, "k,item,at\n1,old,2020-01-01\n").ok()  # It shows when the expiry has run.
+    cluster.create_table(table, {**timed, "retention_s": 7 * 86400})
+    eventually(lambda: len(stored(cluster, table)) == 4, "the expiry")
+    assert post(cluster, table, f"{start}1,cake,{today}\n", "?on_conflict=skip").status == 409
+
+
+@pytest.mark.xfail(reason="a deletion does not hold the claim that it read", raises=AssertionError, strict=False)
+def test_a_deletion_that_races_the_grown_file_leaves_its_first_rows(cluster: Cluster) -> None:
+    table, chance = create(cluster, schema()), random.Random(1)
+    with ThreadPoolExecutor(2) as pool:
+        for key in range(300):
+            body = f"k,item\n{key},a\n{key},b\n"
+            post(cluster, table, body).ok()
+            sent = []
+            for send, text in chance.sample([(delete, body), (post, f"{body}{key},c\n")], 2):
+                sent.append(pool.submit(send, cluster, table, text))
+                time.sleep(chance.random() * 0.002)
+            answers = [one.result().ok() for one in sent]
+            rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key={key}").ok()["rows"]
+            assert sorted(row["item"] for row in rows) == ["a", "b", "c"], answers

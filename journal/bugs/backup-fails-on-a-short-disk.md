@@ -11,6 +11,6 @@
 **Fix:** The [command rewrites the blocks](../backup-holds.md), and a dump may always take a sixteenth of what is free. A result group
 that is larger than that is still refused on a disk that takes no new calls, since the dump would use up the room of the log.
 
-**Test:** `test_a_backup_needs_next_to_no_room_on_a_node`.
+**Test:** `test_a_backup_needs_next_to_no_room_on_a_node`. `test_a_backup_needs_no_room_for_a_copy_of_results` is expected to fail.
 
 **Cost:** None.

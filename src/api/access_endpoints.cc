@@ -8,7 +8,7 @@ constexpr std::size_t kMostListedNames = 1000;
 
 struct RightList {
   const char* name;
-  std::vector<std::string> Rights::*subjects;
+  std::vector<std::string> Rights::* subjects;
 };
 constexpr std::array<RightList, 4> kRightLists{
     {{"call", &Rights::call}, {"write", &Rights::write}, {"read", &Rights::read}, {"deploy", &Rights::deploy}}};

@@ -39,6 +39,8 @@ Result<Index> read_index(FileSystem& folder) {
   return fail(Code::corrupt, "bad_index", "its index is damaged");
 }
 
+bool is_before_format_4(FileSystem& folder) { return read_sealed(folder, kIndexPath, 3).has_value(); }
+
 Result<> write_index(FileSystem& folder, const Index& index) {
   return write_sealed(folder, kIndexPath, kFormat, encode(index));
 }

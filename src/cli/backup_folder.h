@@ -26,6 +26,8 @@ struct Index {
 };
 
 Result<Index> read_index(FileSystem& folder);
+// Whether its index, which can be read, is from a release before 0.3.0.
+bool is_before_format_4(FileSystem& folder);
 Result<> write_index(FileSystem& folder, const Index& index);
 
 std::string group_folder(GroupId group);

@@ -7,7 +7,7 @@ namespace th::backup {
 
 Result<MissingClaims> find_missing_claims(FileSystem& disk, const Index& index) {
   const auto is_numbered = [](const auto& named) { return numbering_columns(named.second.schema).has_value(); };
-  if (!index.began.empty() || std::ranges::none_of(index.catalog.tables, is_numbered)) return {};
+  if (!is_before_format_4(disk) || std::ranges::none_of(index.catalog.tables, is_numbered)) return {};
   const auto visit_all = [&](const auto& visit) -> Result<> {
     for (GroupId group = group_of(PartitionId(0)); group.value < index.groups.size(); group = group.next())
       TH_TRY(visit_saved_writes(disk, group_folder(group), index.groups[group.value], visit));

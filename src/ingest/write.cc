@@ -81,6 +81,14 @@ std::string name_lacking(const Schema& schema, const ReadRow& row) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+// A table gains only nullable columns, at its end.
+bool has_late_value(const Schema& schema, const ReadRow& row) {
+  for (std::size_t at = schema.columns.size(); at > 0 && schema.columns[at - 1].nullable; --at) {
+    if (row.values[at - 1] != Value()) return true;
+  }
+  return false;
+}
+
 void add(WriteOutcome& total, const WriteOutcome& more) {
   total.inserted += more.inserted;
   total.duplicates += more.duplicates;
@@ -274,6 +282,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                   "source=NAME, with a name of its own");
       return;
     }
+    has_late_values_ = has_late_values_ || (old_fingerprint_ && has_late_value(schema, row));
     by_content_ = by_content_ || row.numbered_after;
     if (row.numbered_after && !old_fingerprint_ && (!options_.piece || options_.check_source))
       lineage_.add(schema, row, partitions_, table_->version > 1);
@@ -415,8 +424,7 @@ Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& 
 
 bool Write::may_have_moved() const {
   const Schema& schema = table_->schema;
-  return old_fingerprint_ && request_.kind == WriteKind::insert && by_content_ &&
-         schema.find(schema.partition_by)->name == kDigestColumn;
+  return old_fingerprint_ && by_content_ && schema.find(schema.partition_by)->name == kDigestColumn;
 }
 
 std::vector<Proposal> Write::recalls() const {
@@ -428,17 +436,31 @@ std::vector<Proposal> Write::recalls() const {
 
 Result<std::optional<WriteOutcome>> Write::recalled(const std::vector<Result<Bytes>>& outcomes) const {
   const Bytes unknown = encode(Result<Bytes>());
+  const bool deleting = request_.kind != WriteKind::insert;
   WriteOutcome total;
+  bool known = false;
   for (const Result<Bytes>& outcome : outcomes) {
-    if (!outcome || *outcome != unknown) add(total, TH_TRY(decode_outcome(outcome)));
+    if (outcome && *outcome == unknown) continue;
+    add(total, TH_TRY(decode_outcome(outcome)));
+    known = true;
   }
-  if (total == WriteOutcome()) return std::nullopt;
-  if (total.inserted + total.duplicates + total.replaced + total.skipped + total.stale == rows_) return total;
-  if (table_->version == 1 || !table_->schema.columns.back().nullable) return std::nullopt;
+  if (deleting ? !known : total == WriteOutcome()) return std::nullopt;
+  if (total.inserted + total.duplicates + total.replaced + total.skipped + total.stale + total.deleted == rows_)
+    return total;
+  if (table_->version == 1 || !has_late_values_) return std::nullopt;
+  if (deleting) {
+    return fail(Code::key_reused, "stored_in_part",
+                "an earlier release deleted {} of these rows under this key, and the table may have gained a column "
+                "since. To delete any "
+                "that are left, use a new key and numbered_through=COLUMN, the table's last column of that time",
+                total.deleted);
+  }
   return fail(
       Code::key_reused, "stored_in_part",
-      "an earlier release stored a part of this body under this key, and the table has changed. Send it under a "
-      "new key with an empty source=, and with numbered_through=COLUMN, the table's last column of that time");
+      "an earlier release stored a part of this body under this key, and the table may have gained a column since. "
+      "Send it under a "
+      "new key with an empty source=, on_conflict=replace and numbered_through=COLUMN, the table's last column of that "
+      "time");
 }
 
 Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {

@@ -139,7 +139,9 @@ class Write {
   std::optional<Error> refusal_;
   std::uint64_t shared_rows_ = 0;
   bool by_content_ = false;  // Some row got its numbers from the rows up to it.
-  std::uint64_t rows_ = 0;   // In split()'s commands.
+  // In a repeat under an old key, some row has a value in a column that the table may have gained since.
+  bool has_late_values_ = false;
+  std::uint64_t rows_ = 0;  // In split()'s commands.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };

@@ -71,6 +71,7 @@ Result<Outcome> change(const Contents& contents, Contents::UserTable& user, cons
     if (!TH_TRY(contents.sources_of(user).swap(table.shape(), batch->row(0, scratch), *write.source)))
       return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
   }
+  if (user.sources && write.on_conflict == OnConflict::replace) TH_TRY(user.sources->prolong(table.shape(), *batch));
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
 }
 
@@ -87,6 +88,7 @@ Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, 
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
+  if (user.sources) TH_TRY(user.sources->prolong(table.shape(), *batch));
   return table.update(*batch, update.given, update.most_bytes);
 }
 

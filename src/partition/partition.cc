@@ -222,7 +222,7 @@ Error Partition::after_failed_save(Error cause) {
 }
 
 bool Partition::claim_room(std::uint64_t size_bytes) {
-  return (size_bytes == 0 || !merges_wait_) && upkeep_->claim_room(size_bytes);
+  return (size_bytes == 0 || !merges_wait_) && upkeep_->claim_room(size_bytes, is_held());
 }
 
 std::optional<rows::MergePlan> Partition::choose_merge(rows::Effort effort) {

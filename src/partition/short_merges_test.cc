@@ -30,6 +30,12 @@ class ShortDiskMerges : public OnePartition {
     ASSERT_TRUE(replica->apply(DeleteRows{{}, kTable, std::vector<std::int64_t>{7}, batch_of(schema, {})}));
   }
 
+  void apply_hold(const HoldState& hold) {
+    const Bytes bytes = encode(PartitionCommand(hold));
+    const Command entry{replica->partition().version()->index().next(), bytes};
+    ASSERT_TRUE(replica->partition().apply({&entry, 1}));
+  }
+
   std::uint64_t tidy() {
     std::uint64_t merged = 0;
     while (const std::uint32_t rows = replica->partition().compact(rows::Effort::purge)) merged += rows;
@@ -48,6 +54,20 @@ TEST_F(ShortDiskMerges, NeitherAScrubNorAPurgeRewritesWhatDoesNotFit) {
   ASSERT_FALSE(shed);
   EXPECT_EQ(shed.error().code, Code::disk_full);
   EXPECT_TRUE(replica->checkpoint());
+}
+
+TEST_F(ShortDiskMerges, WhatABackupHoldsIsNotRewrittenOutOfTheReserve) {
+  HoldState hold{.action = HoldState::Action::take};
+  hold.backup = 1;
+  hold.lease_us = 90'000'000;
+  apply_hold(hold);
+  ASSERT_TRUE(replica->partition().is_held());
+  host.disk().set_free_bytes(env->limits.disk_reserve_bytes - 1);
+  EXPECT_EQ(tidy(), 0);
+
+  hold.action = HoldState::Action::release;
+  apply_hold(hold);
+  EXPECT_GT(tidy(), 0);
 }
 
 TEST_F(ShortDiskMerges, OneThatNoLongerFitsIsUndoneAndWaitsForACheckpoint) {

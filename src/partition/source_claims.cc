@@ -36,10 +36,20 @@ std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
   return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max()), schema);
 }
 
-Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
+Result<std::optional<rows::Place>> SourceClaims::find_place(SourceKey key) {
   if (table_.unused()) return std::nullopt;
-  const auto stored =
-      TH_TRY(rows::find_rows(table_.version(), *table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
+  return TH_TRY(rows::find_rows(table_.version(), *table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
+}
+
+Result<std::optional<std::int64_t>> SourceClaims::find_order(SourceKey key) {
+  const auto stored = TH_TRY(find_place(key));
+  if (!stored) return std::nullopt;
+  rows::RowReader reader(table_.version());
+  return std::get<std::int64_t>(TH_TRY(reader.cell(*stored, kFirstOfClaim - 1)));
+}
+
+Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
+  const auto stored = TH_TRY(find_place(key));
   if (!stored) return std::nullopt;
   rows::RowReader reader(table_.version());
   ClaimWords words{};
@@ -53,11 +63,34 @@ Result<bool> SourceClaims::swap(const rows::Shape& owner, std::span<const Value>
   const std::optional<SourceClaim> present = TH_TRY(find(key));
   if (!swap.wanted || (present != swap.expected && present != swap.wanted)) return false;
   const auto* order = owner.order ? std::get_if<std::int64_t>(&row[*owner.order]) : nullptr;
+  TH_TRY(put(key, std::max(order != nullptr ? *order : 0, TH_TRY(find_order(key)).value_or(INT64_MIN)), *swap.wanted));
+  return true;
+}
+
+Result<> SourceClaims::prolong(const rows::Shape& owner, const EncodedRows& rows) {
+  if (!owner.order || table_.unused()) return {};
+  return rows.for_each_slice([&, position = *owner.order](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
+    RowBatch keys{kNames.size()};
+    for (std::uint32_t row = 0; row < slice.rows(); ++row)
+      std::ranges::copy(row_of(source_key(owner.schema, slice.row(row))), std::back_inserter(keys.cells));
+    const std::vector<rows::Match> claims = TH_TRY(rows::find_rows(table_.version(), *table_.locators(), keys));
+    for (std::uint32_t row = 0; row < slice.rows(); ++row) {
+      const auto* order = std::get_if<std::int64_t>(&slice.row(row)[position]);
+      if (order == nullptr || !claims[row].stored) continue;
+      const SourceKey key = source_key(owner.schema, slice.row(row));
+      if (TH_TRY(find_order(key)).value_or(INT64_MAX) >= *order) continue;
+      if (const std::optional<SourceClaim> claim = TH_TRY(find(key))) TH_TRY(put(key, *order, *claim));
+    }
+    return {};
+  });
+}
+
+Result<> SourceClaims::put(SourceKey key, std::int64_t order, const SourceClaim& claim) {
   RowBatchBuilder builder(table_.shape().schema);
-  builder.append(row_of(key, order != nullptr ? *order : 0, *swap.wanted));
+  builder.append(row_of(key, order, claim));
   const Bytes bytes = std::move(builder).finish();
   std::ignore = TH_TRY(table_.write(TH_TRY(table_.open_rows(bytes)), OnConflict::replace));
-  return true;
+  return {};
 }
 
 Result<> SourceClaims::erase(SourceKey key) {

@@ -69,10 +69,11 @@ void Upkeep::count_unsaved(std::uint64_t before_bytes, std::uint64_t now_bytes) 
 
 bool Upkeep::has_spare_memory() const { return unsaved_sum_bytes_ / 2 <= env_.limits.new_rows_bytes; }
 
-bool Upkeep::claim_room(std::uint64_t size_bytes) {
+bool Upkeep::claim_room(std::uint64_t size_bytes, bool held) {
   const std::uint64_t wanted_bytes = (merging_bytes_ += size_bytes) + unsaved_sum_bytes_;
+  const std::uint64_t kept_bytes = held ? env_.limits.disk_reserve_bytes : 0;
   // The other half is for the log and the results.
-  if (size_bytes == 0 || wanted_bytes <= env_.disk.free_bytes().value_or(UINT64_MAX) / 2) return true;
+  if (size_bytes == 0 || 2 * wanted_bytes + kept_bytes <= env_.disk.free_bytes().value_or(UINT64_MAX)) return true;
   release_room(size_bytes);
   return false;
 }

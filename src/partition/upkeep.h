@@ -32,8 +32,9 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   bool has_spare_memory() const;
   // A merge makes blocks that the next checkpoint must write before it deletes any. One that did not fit would fail
   // every checkpoint, also the one that frees a dropped table. So this says whether the disk has room for so much more,
-  // which is then spoken for until release_room(). Blocks.
-  bool claim_room(std::uint64_t size_bytes);
+  // which is then spoken for until release_room(). Blocks. While a backup holds the sources, a merge frees nothing, and
+  // so must leave the disk's reserve alone.
+  bool claim_room(std::uint64_t size_bytes, bool held);
   void release_room(std::uint64_t size_bytes) { merging_bytes_ -= size_bytes; }
   void count_merged(std::uint64_t rows) { merged_rows_.Increment(static_cast<double>(rows)); }
   void count_written(std::uint64_t size_bytes) { written_bytes_.fetch_add(size_bytes, std::memory_order_relaxed); }

@@ -92,12 +92,18 @@ Result<> Machines::open() {
   }
   // The last run may have ended before the key-value store had flushed the erasure of a group that left.
   for (std::uint32_t number = 0; number < kResultGroups; ++number) {
-    const GroupId group = result_group(number);
-    if (store_.tombstone(group) == nullptr || groups_.find(group)) continue;
-    discarding_.insert(group);
-    remove_files(group, make(group, {}));
+    if (store_.tombstone(result_group(number)) != nullptr) discard_if_absent(result_group(number));
   }
   return {};
+}
+
+void Machines::discard_stray_results() {
+  if (std::exchange(strays_discarded_, true)) return;
+  for (std::uint32_t number = 0; number < kResultGroups; ++number) discard_if_absent(result_group(number));
+}
+
+void Machines::discard_if_absent(GroupId group) {
+  if (!groups_.find(group) && discarding_.insert(group).second) remove_files(group, make(group, {}));
 }
 
 void Machines::attach(Replica& replica) {

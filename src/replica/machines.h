@@ -37,6 +37,9 @@ class Machines {
   bool may_be_whole(GroupId group) const { return unreadable_.contains(group); }
   // Deletes the machine and the files of a replica that was buried.
   void discard(std::shared_ptr<Replica> replica);
+  // A node that has lost its log no longer knows whose results it has. This erases those of every group that has no
+  // replica here, once in a run. They may be the last copy, so call it only while every group has a majority.
+  void discard_stray_results();
   bool discarding(GroupId group) const { return discarding_.contains(group); }
   bool discarding() const { return !discarding_.empty(); }
 
@@ -66,6 +69,7 @@ class Machines {
   void retry_restore(const std::shared_ptr<Replica>& replica);
   void recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause);
   // `machine` is null once it has been discarded.
+  void discard_if_absent(GroupId group);
   void remove_files(GroupId group, const std::shared_ptr<StateMachine>& machine);
   void fail_proposals(Replica& replica, LogIndex after);
   std::vector<Job> take_jobs(bool urgent);
@@ -79,6 +83,7 @@ class Machines {
   Replicas::MakeMachine make_machine_;
   Fn<void(Replica&)> on_checkpoint_request_;
   std::set<GroupId> discarding_;
+  bool strays_discarded_ = false;
   std::set<GroupId> unreadable_;
   std::deque<std::shared_ptr<Replica>> urgent_;
   std::deque<std::shared_ptr<Replica>> patient_;

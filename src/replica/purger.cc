@@ -136,6 +136,7 @@ void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
 }
 
 void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
+  machines_.discard_stray_results();
   const std::uint64_t segment = store_.close_segment();
   store_.condemn(segment);
   const auto dropped = [this, segment] { return store_.oldest_segment() > segment && !machines_.discarding(); };

@@ -126,12 +126,15 @@ Result<FileMark> CheckedFile::mark_at(std::uint64_t rows) const {
 
 Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
   std::vector<Parting> partings;
-  if (!parquet_ || !may_read_otherwise(*schema_, declared_, options_)) return partings;
+  if (!parquet_ || !may_read_otherwise(*schema_, declared_, options_, reading_->file.nan_is_null())) return partings;
   for (const OldReading& reading : old_readings(reading_->file.parquet())) {
     const Input present = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
     const Input old = TH_TRY(snapshot_.open(schema_, reading.options));
+    Query old_query = query_;
+    if (reading_->file.nan_is_null()) old_query.erase("null");
+    if (reading.options.old_values && reading.options.nan_is_null) old_query["null"] = "nan";
     if (std::optional<Parting> parting =
-            TH_TRY(find_parting(*schema_, query_, end().rows, *old.source, *present.source)))
+            TH_TRY(find_parting(*schema_, end().rows, {*old.source, old_query}, {*present.source, query_})))
       partings.emplace_back(*std::move(parting)).flags = reading.flags;
   }
   return partings;

@@ -14,14 +14,16 @@ void FileOptions::add_flags(CLI::App& command) {
   command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
       ->group("Reading");
   command
-      .add_flag("--old-parquet", old_parquet, "Read floats as text, and Spark's times, as releases before 0.3.0 did")
+      .add_flag("--old-parquet", old_parquet,
+                "Read floats as text, Spark's times and --null=nan as releases before 0.3.0 did")
       ->group("Reading");
 }
 
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input) const {
   if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
   Query query = read;
-  if (input.parquet && nan_is_null()) query.erase("null");  // The converter applies it to floats, and to no text.
+  // The converter applies it to floats, and to no text. Releases before 0.3.0 applied it to both.
+  if (input.parquet && nan_is_null() && !old_parquet) query.erase("null");
   if (folders != "ignore" && !folder_values(path).empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
   return query;
 }

@@ -79,37 +79,42 @@ std::vector<OldReading> old_readings(ParquetOptions now) {
   return readings;
 }
 
-bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options) {
+bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options,
+                        bool nan_is_null) {
   const ColumnNames names(schema);
   return std::ranges::any_of(declared, [&](const auto& column) {
     const std::optional<std::size_t> at = names.find(column.first);
     if (!at) return false;
     const bool as_text = schema.columns[*at].type == ColumnType::string;
+    if (as_text && nan_is_null) return true;
     return column.second == "timestamp" ? as_text || options.timezone : as_text && column.second == "float64";
   });
 }
 
-Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, std::uint64_t file_rows,
-                                            Source& old, Source& present) {
-  LineReader old_reader(old);
-  LineReader new_reader(present);
-  const ReadOptions options = TH_TRY(parse_read_options(query, find_system_zone));
+Result<std::optional<Parting>> find_parting(const Schema& schema, std::uint64_t file_rows, ReadLines old,
+                                            ReadLines present) {
+  LineReader old_reader(old.source);
+  LineReader new_reader(present.source);
+  const ReadOptions old_options = TH_TRY(parse_read_options(old.query, find_system_zone));
+  const ReadOptions new_options = TH_TRY(parse_read_options(present.query, find_system_zone));
   const std::uint64_t stride = file_rows / kSampledParts + 1;
   RowRun old_before;
   RowRun new_before;
   Parting parting;
   for (std::size_t rows = kLinesAtOnce; rows == kLinesAtOnce;) {
     const Bytes new_lines = TH_TRY(new_reader.next(kLinesAtOnce));
-    const Bytes old_lines = TH_TRY(old_reader.next(kLinesAtOnce));
-    const std::vector<RowRun> new_runs = runs_of(schema, options, new_before, new_lines);
-    const bool same = old_lines == new_lines && old_before.digest == new_before.digest;
-    const std::vector<RowRun> old_runs = same ? new_runs : runs_of(schema, options, old_before, old_lines);
+    Result<Bytes> old_text = old_reader.next(kLinesAtOnce);
+    if (!old_text && old_text.error().code == Code::bad_request) break;
+    const Bytes old_lines = TH_TRY(std::move(old_text));
+    const std::vector<RowRun> new_runs = runs_of(schema, new_options, new_before, new_lines);
+    const bool same = old_lines == new_lines && old_before.digest == new_before.digest && old.query == present.query;
+    const std::vector<RowRun> old_runs = same ? new_runs : runs_of(schema, old_options, old_before, old_lines);
     rows = std::min(old_runs.size(), new_runs.size());
     for (std::size_t at = 0; at < rows; ++at) {
       const bool sampled = parting.old_lines.empty() || (file_rows - new_runs[at].rows) % stride == 0;
       if (sampled && old_runs[at].digest != new_runs[at].digest) {
-        parting.old_lines.push_back({after(query, old_before), line_at(old_lines, at)});
-        parting.new_lines.push_back({after(query, new_before), line_at(new_lines, at)});
+        parting.old_lines.push_back({after(old.query, old_before), line_at(old_lines, at)});
+        parting.new_lines.push_back({after(present.query, new_before), line_at(new_lines, at)});
       }
       old_before = old_runs[at];
       new_before = new_runs[at];
@@ -122,11 +127,12 @@ Result<> refuse_if_stored_so(Client& client, const std::string& table, const Par
   std::size_t at = 0;
   while (at < parting.old_lines.size() && !TH_TRY(is_stored(client, table, parting.old_lines[at]))) ++at;
   if (at == parting.old_lines.size() || TH_TRY(is_stored(client, table, parting.new_lines[at]))) return {};
-  return fail(Code::conflict, "same_start",
-              "the table holds its rows as an earlier release read them, with other values for floats as text or for "
-              "Spark's times. Give {} to keep those; to store them anew, first delete them in that way. If they are "
-              "other rows, set source=NAME, with a name of their own",
-              parting.flags);
+  return fail(
+      Code::conflict, "same_start",
+      "the table holds its rows as an earlier release read them, with other values for floats as text, the text nan or "
+      "Spark's times. Give {} to keep those; to store them anew, first delete them in that way. If they are "
+      "other rows, set source=NAME, with a name of their own",
+      parting.flags);
 }
 
 }  // namespace th::load

@@ -26,10 +26,15 @@ struct OldReading {
 // Those in which an earlier release may have stored a file that is now read with these options.
 std::vector<OldReading> old_readings(ParquetOptions now);
 
-bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options);
+bool may_read_otherwise(const Schema& schema, const DeclaredTypes& declared, const ReadOptions& options,
+                        bool nan_is_null);
+struct ReadLines {
+  Source& source;
+  const Query& query;
+};
 // Both sources have one line for each row. Gives nothing if they agree, or if the old one cannot be read that far.
-Result<std::optional<Parting>> find_parting(const Schema& schema, const Query& query, std::uint64_t file_rows,
-                                            Source& old, Source& present);
+Result<std::optional<Parting>> find_parting(const Schema& schema, std::uint64_t file_rows, ReadLines old,
+                                            ReadLines present);
 // Refuses the file if the table has such a row only as it was read then.
 Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting);
 
