@@ -73,21 +73,29 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const Forwarding forwarding = arrival.call.forwarding;
   const auto execution = std::make_shared<Execution>(
       parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
-      [this, key, forwarding, deadline = arrival.deadline, group = arrival.group,
+      [this, key, forwarding, deadline = arrival.deadline, id,
        respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
+        executing_.erase(id);
         count_calls(-1);
         if (key) release_key(key->key, outcome);
         if (!key) outcome.replayed = false;  // Its caller asked once.
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
         ToCoordinator::Reply reply = std::move(outcome);
-        if (superseded) reply = parts_.replicas.hint(group);
+        if (superseded) reply = parts_.replicas.hint(id.group);
         if (!key) end_unkeyed(forwarding, deadline, reply);
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
   if (!key) unkeyed_.try_emplace(forwarding);
   count_calls(+1);
+  executing_.insert(id);
   execution->start();
+}
+
+std::optional<CallId> Coordinator::oldest_running(GroupId group) const {
+  const auto oldest = executing_.lower_bound({.group = group});
+  if (oldest == executing_.end() || oldest->group != group) return std::nullopt;
+  return *oldest;
 }
 
 void Coordinator::join(Unkeyed& first, Respond respond) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "call/execution.h"
 
@@ -20,6 +21,7 @@ class Coordinator {
   Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
 
   bool idle() const { return running_calls_ == 0; }
+  std::optional<CallId> oldest_running(GroupId group) const;
 
  private:
   using Respond = Done<ToCoordinator::Reply>;
@@ -74,6 +76,7 @@ class Coordinator {
   std::map<GroupId, Terms> terms_;
   std::map<Digest, Running> running_;
   std::map<Forwarding, Unkeyed> unkeyed_;
+  std::set<CallId> executing_;
   std::size_t running_calls_ = 0;
   prometheus::Gauge& running_gauge_;
   prometheus::Counter& refusals_;

@@ -4,6 +4,7 @@
 #include "call/coordinator.h"
 #include "call/relay.h"
 #include "node/caretaker.h"
+#include "node/door.h"
 #include "partition/write_ager.h"
 #include "results/earlier_ranges.h"
 #include "results/eraser.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kDrainPoll = 20ms;
 constexpr unsigned kDrainPolls = 100;
+constexpr Duration kLongestWaitForAnswers = 17s;  // With the drain, within the 20 s that a stop may take.
 
 // The replicated store: what must be recovered from the disk before anything is served.
 struct Store {
@@ -59,7 +61,7 @@ struct Node::Parts {
   Bus& bus = store->bus;
   Replicas& replicas = *store->replicas;
   Cluster& cluster = *store->cluster;
-  ResultClock result_clock{env, replicas};
+  ResultClock result_clock{env, replicas, [this](GroupId group) { return coordinator.oldest_running(group); }};
   ResultEraser result_eraser{env};
   WriteAger write_ager{env, replicas};
   Caretaker caretaker{env, bus, replicas, cluster};
@@ -71,6 +73,13 @@ struct Node::Parts {
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
   Calls calls{env, bus, cluster, artifacts};
   Api api{env, bus, replicas, cluster, calls, deployer, api_options};
+  Door door{api};
+
+  void await_answers(Instant deadline, Task done) {
+    if (!door.owes_answers() || env.loop.now() >= deadline) return drain(kDrainPolls, std::move(done));
+    env.loop.start_timer(
+        kDrainPoll, [this, deadline, done = std::move(done)]() mutable { await_answers(deadline, std::move(done)); });
+  }
 
   // Waits a little even when idle, for requests that were sent before the peers heard of the new leaders.
   void drain(unsigned polls_left, Task done) {
@@ -101,12 +110,15 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
 }
 Node::~Node() = default;
 
-HttpHandler& Node::http() { return parts_->api; }
+HttpHandler& Node::http() { return parts_->door; }
 Replicas& Node::replicas() { return parts_->replicas; }
 Cluster& Node::cluster() { return parts_->cluster; }
 
 void Node::prepare_to_stop(Task done) {
-  parts_->cluster.step_aside([this, done = std::move(done)]() mutable { parts_->drain(kDrainPolls, std::move(done)); });
+  parts_->door.stop_counting();
+  const Instant deadline = parts_->env.loop.now() + kLongestWaitForAnswers;
+  parts_->cluster.step_aside(
+      [this, deadline, done = std::move(done)]() mutable { parts_->await_answers(deadline, std::move(done)); });
 }
 
 }  // namespace th

@@ -108,6 +108,7 @@ struct AgeResults {
   std::int64_t elapsed_us = 0;
   std::int64_t result_retention_us = 0;
   std::int64_t tombstone_retention_us = 0;
+  std::optional<CallId> running;  // The leader's oldest call that may still publish. No mark may come to pass it.
 };
 
 // Calls accepted from now on must use this version of the catalog, or a later one. It is in every result group before a

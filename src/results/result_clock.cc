@@ -7,7 +7,8 @@
 
 namespace th {
 
-ResultClock::ResultClock(Env& env, Replicas& replicas) : env_(env), replicas_(replicas), timer_(env.loop) {
+ResultClock::ResultClock(Env& env, Replicas& replicas, OldestRunning oldest_running)
+    : env_(env), replicas_(replicas), oldest_running_(std::move(oldest_running)), timer_(env.loop) {
   schedule();
 }
 
@@ -29,7 +30,7 @@ void ResultClock::age(GroupId group) {
   const Duration elapsed = interval.start && interval.term == term ? env_.loop.now() - *interval.start : Duration();
   interval = {.term = term, .proposing = true};
   const AgeResults command{elapsed.count(), env_.limits.result_retention.count(),
-                           env_.limits.tombstone_retention.count()};
+                           env_.limits.tombstone_retention.count(), oldest_running_(group)};
   replicas_.propose(
       group, encode(ResultCommand(command)),
       [this, &interval](const Result<Bytes>& outcome) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replica/replicas.h"
+#include "results/commands.h"
 
 namespace th {
 
@@ -13,7 +14,10 @@ namespace th {
 // that it ages were published. Time without a leader is not counted.
 class ResultClock {
  public:
-  ResultClock(Env& env, Replicas& replicas);
+  // Gives the oldest call of the group that this node still runs.
+  using OldestRunning = Fn<std::optional<CallId>(GroupId)>;
+
+  ResultClock(Env& env, Replicas& replicas, OldestRunning oldest_running);
 
  private:
   struct Interval {
@@ -27,6 +31,7 @@ class ResultClock {
 
   Env& env_;
   Replicas& replicas_;
+  OldestRunning oldest_running_;
   Timer timer_;
   std::map<GroupId, Interval> intervals_;
 };

@@ -35,7 +35,7 @@ class ResultGroup : public testing::Test {
       return std::make_shared<ResultStore>(env, group, folder, std::move(owner));
     };
     Replicas& replicas = host.keep(Replicas::open(env, host.make<Bus>(env), make).value());
-    host.make<ResultClock>(env, replicas);
+    host.make<ResultClock>(env, replicas, [](GroupId) { return std::optional<CallId>(); });
     return *(replicas_[node] = &replicas);
   }
 

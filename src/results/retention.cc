@@ -35,6 +35,7 @@ bool AgeLadder::exclude(CallOrder call) {
 void Retention::age(const AgeResults& command, CallOrder newest) {
   // The clock moves first: what was published during this interval has not lived through all of it.
   clock_us += std::max<std::int64_t>(command.elapsed_us, 0);
+  if (command.running) newest = std::min(newest, before(order_of(*command.running)));
   results.advance(clock_us, newest, command.result_retention_us);
   tombstones.advance(clock_us, results.passed, command.tombstone_retention_us);
 }
