@@ -276,6 +276,12 @@ class Examiner {
   }
 
   void unreachable() {
+    std::set<NodeId> foreign;
+    for (const NodeReport& node : report_.nodes)
+      foreign.insert(node.of_other_wire_version.begin(), node.of_other_wire_version.end());
+    about_nodes("warning", "Running a release with another wire version",
+                "Such nodes refuse each other. Start all nodes on the newer release.",
+                [&](const NodeReport& node, NodeState) { return !node.reachable && foreign.contains(node.id); });
     const auto patience_s = std::chrono::duration_cast<std::chrono::seconds>(limits_.replace_absent_after).count();
     about_nodes("warning", "Not answering",
                 fmt::format("Start it again. After {} s of silence its replicas are made again on other nodes, if "
@@ -291,12 +297,17 @@ class Examiner {
   }
 
   void strained() {
-    about_nodes("warning", "Little disk is free",
-                fmt::format("Writes are refused below {} MiB. Free some space, drop a table or add nodes.",
-                            limits_.disk_reserve_bytes / 1_MiB),
-                [&](const NodeReport& node, NodeState) {
-                  return node.reachable && node.free_bytes < limits_.disk_reserve_bytes + kLowDiskBytes;
-                });
+    std::set<std::uint64_t> reserves_bytes;
+    for (const NodeReport& node : report_.nodes) reserves_bytes.insert(node.reserve_bytes);
+    for (const std::uint64_t reserve_bytes : reserves_bytes) {
+      about_nodes("warning", "Little disk is free",
+                  fmt::format("Writes are refused below {} MiB. Free some space, drop a table or add nodes.",
+                              reserve_bytes / 1_MiB),
+                  [&](const NodeReport& node, NodeState) {
+                    return node.reachable && node.reserve_bytes == reserve_bytes &&
+                           node.free_bytes < reserve_bytes + kLowDiskBytes;
+                  });
+    }
     about_nodes("warning", "Much slower than the others, and so not leading",
                 "Check its CPU, disk and network. It leads again once it has kept up for a while.",
                 [](const NodeReport& node, NodeState) { return node.slow; });

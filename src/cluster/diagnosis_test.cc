@@ -39,6 +39,18 @@ TEST(Diagnosis, AMovingGroupThatLacksAReplicaIsNamedAndKeepsItsNodeUnready) {
   EXPECT_EQ(told(bed, 1), "");
 }
 
+TEST(Diagnosis, ADiskIsJudgedByTheReserveOfItsOwnNode) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 1));
+  const Limits of_asked_node = bed.world.limits();
+  bed.world.limits().disk_reserve_bytes += 10_GiB;
+  bed.host(2).disk().set_free_bytes(of_asked_node.disk_reserve_bytes + 5_GiB);
+  bed.world.run_for(3s);
+  const auto report = bed.world.await<ClusterReport>([&](auto done) { bed.cluster(1).report(done); });
+  EXPECT_THAT(diagnose(bed.catalog(1), report, of_asked_node),
+              testing::Contains(testing::Field(&Problem::what, "Little disk is free: node 2")));
+}
+
 TEST(Diagnosis, AReplicaThatCannotApplyIsNamed) {
   TestBed bed;
   bed.gateways = {4};

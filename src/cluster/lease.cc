@@ -71,8 +71,11 @@ void Lease::borrow() {
     context_.catalog.fetch(lender, false, kFetchTimeout, [](const Result<Fetched>& /*absorbed*/) {});
 }
 
+// Nodes that this copy has as dismissed do not count. A later revocation has either reached every holder, or outlasted
+// their leases and reached most of the rest.
 void Lease::consult(Fn<void(bool)> done) {
-  const std::vector<NodeId> nodes = holders();
+  std::vector<NodeId> nodes = holders();
+  std::erase_if(nodes, [&](NodeId node) { return !may_hold_lease(*context_.catalog, node); });
   poll(
       nodes, std::max<std::size_t>((nodes.size() + 1) / 2, 1), [](NodeId, const Fetched&) { return true; },
       std::move(done));

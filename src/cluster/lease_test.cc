@@ -48,6 +48,21 @@ TEST_F(Leases, ANodeThatLeftLongAgoHoldsUpNothingAfterARestart) {
   EXPECT_TRUE(bed.change(others[1], RemovePrincipal{"guest"}));
 }
 
+TEST_F(Leases, NodesThatHaveLeftAreNotNeededToVouchForAToken) {
+  start();
+  for (const std::uint32_t id : others) ASSERT_TRUE(bed.change(1, DrainNode{NodeId(id)}));
+  ASSERT_TRUE(bed.settle());
+  // They are still on record as nodes that may hold a lease, as all that ever left are after an upgrade.
+  for (const std::uint32_t id : others) ASSERT_NE(bed.catalog().find(NodeId(id))->dismissed_at, 0);
+  const std::vector<NodeId> left = bed.catalog().placement[kCatalogGroup.value];
+  for (const std::uint32_t id : bed.running()) bed.host(id).power_loss();
+  for (const NodeId id : {left[0], left[1]}) bed.boot(id.value);
+  bed.world.run_for(1s);
+  EXPECT_TRUE(bed.world.await<bool>([&](auto done) { bed.cluster(left[0].value).consult(done); }));
+  bed.host(left[1].value).power_loss();
+  EXPECT_FALSE(bed.world.await<bool>([&](auto done) { bed.cluster(left[0].value).consult(done); }));
+}
+
 // All simulated nodes share their limits, so the one that is cut off is given the longer lease only when it is asked.
 TEST_F(Leases, NoneOutlastsARevocationThoughTheLimitIsLowered) {
   const Duration longer = bed.world.limits().token_lease;

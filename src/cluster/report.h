@@ -67,6 +67,8 @@ struct NodeReport {
   std::optional<std::int64_t> certificate_ends_s;  // Since the Unix epoch.
   std::vector<NodeId> unreached;                   // Running nodes to which it cannot connect.
   bool doubts_results = false;                     // A file of its result store could not be read.
+  std::uint64_t reserve_bytes = 0;                 // Its disk_reserve_bytes.
+  std::vector<NodeId> of_other_wire_version;       // As it found when it last dialled them.
 };
 
 struct ClusterReport {

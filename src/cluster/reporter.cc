@@ -1,6 +1,7 @@
 #include "cluster/reporter.h"
 
 #include "base/contains.h"
+#include "base/limits.h"
 #include "cluster/ask_all.h"
 #include "cluster/detour.h"
 #include "partition/partition.h"
@@ -81,6 +82,7 @@ Inspection Reporter::inspect() {
   Inspection inspection{.node = {context_.env.self, true, ready(), free_bytes_, steward_.slow(), joiner_.joined()},
                         .incarnation = context_.replicas.self().incarnation};
   if (fill_in_) fill_in_(inspection.node);
+  inspection.node.reserve_bytes = context_.env.limits.disk_reserve_bytes;
   inspection.node.wall_us = context_.env.loop.wall_us();
   inspection.node.in_touch = lease_.held() && !contact_.cut_off();
   if (context_.replicas.leads(kCatalogGroup) && steward_.bulletin() != nullptr)

@@ -33,6 +33,7 @@ class Artifacts {
   std::vector<Digest> unloadable() const;
 
   deploy::Blobs& blobs() { return blobs_; }
+  deploy::Remakes& remakes() { return remakes_; }
 
  private:
   struct Entry {

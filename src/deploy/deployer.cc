@@ -137,13 +137,23 @@ void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
                          }));
 }
 
-// Native code that is lost, or that another release made, is compiled anew.
+// Native code that is lost, or that another release made, is compiled anew by any node that can.
 void Deployer::reuse_or_compile(const JobPtr& job) {
   const ServiceVersion* compiled = find_compiled(*cluster_.catalog(), job->version.artifact);
   if (compiled == nullptr) return compile(job);
-  artifacts_.blobs().get(compiled->native, NodeId(), [this, job](const Result<Blob>& native) {
-    if (!native) return compile(job);
-    load(job, *native, [this, job](const Result<>& loaded) { loaded ? store(job) : compile(job); });
+  artifacts_.blobs().get(
+      compiled->native, NodeId(), [this, job, listed = compiled->native](const Result<Blob>& native) {
+        reuse(job, native, [this, job, listed] {
+          artifacts_.remakes().get(
+              listed, [this, job](const Result<Blob>& remade) { reuse(job, remade, [this, job] { compile(job); }); });
+        });
+      });
+}
+
+void Deployer::reuse(const JobPtr& job, const Result<Blob>& native, Task otherwise) {
+  if (!native) return otherwise();
+  load(job, *native, [this, job, otherwise = std::move(otherwise)](const Result<>& loaded) mutable {
+    loaded ? store(job) : otherwise();
   });
 }
 

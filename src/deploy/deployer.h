@@ -44,6 +44,7 @@ class Deployer {
   void begin(const JobPtr& job, Fn<void(const JobPtr&)> next);
   void find_version(const JobPtr& job, std::uint32_t number);
   void reuse_or_compile(const JobPtr& job);
+  void reuse(const JobPtr& job, const Result<deploy::Blob>& native, Task otherwise);
   void compile(const JobPtr& job);
   void compile_next();
   void load(const JobPtr& job, deploy::Blob native, Done<> done);

@@ -6,6 +6,7 @@
 #include "fake/world.h"
 #include "partition/partition.h"
 #include "results/result_store.h"
+#include "sandbox/native_abi.h"
 #include "sandbox/testdata/unruly.h"
 
 namespace th {
@@ -181,6 +182,22 @@ TEST_F(DeployTest, ANodeThatStartsBeforeItsPeersIsNotReadyUntilItHasLoaded) {
   world.net().intercept(nullptr);
   ASSERT_TRUE(world.run_until([&] { return node(entry).cluster->ready(); }));
   EXPECT_NE(node(entry).artifacts.find(native), nullptr);
+}
+
+TEST_F(DeployTest, ANodeWithoutTheToolchainRollsBackToCodeOfAnotherRelease) {
+  form(5);
+  const Bytes earlier = in_format_1(native_of("one"));
+  for (const Bytes& blob : {Bytes("one"), earlier}) {
+    node(keepers[0]).artifacts.blobs().add(sha256(blob), std::make_shared<const Bytes>(blob));
+  }
+  ASSERT_TRUE(change(ActivateService{"s", {.artifact = sha256("one"), .native = sha256(earlier), .tables = {"t"}}}));
+  ASSERT_TRUE(deploy("two"));
+  world.run_for(10s);
+  world.set_compiler(
+      [](std::string_view) -> Result<Bytes> { return fail(Code::unavailable, "compile_failed", "no toolchain"); });
+  std::ignore = world.host(entry).disk().files().remove(
+      fmt::format("remade/{}-{}", to_hex(sha256(earlier)), int{TH_NATIVE_FORMAT}));
+  EXPECT_EQ(roll_back(1).value_or(ServiceVersion()).native, sha256(native_of("one")));
 }
 
 TEST_F(DeployTest, EveryNodeIsWarmBeforeItsCatalogNamesTheVersion) {

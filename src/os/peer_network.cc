@@ -280,6 +280,8 @@ Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
 // Decides whether to talk to whoever answered, and notes what it said of itself.
 Result<> PeerNetwork::admit(const Result<Greeted>& greeted, NodeId expected, const std::string& where) {
   Result<> verdict = greeted ? check(greeted->peer, expected) : std::unexpected(greeted.error());
+  of_other_wire_version_.erase(verdict ? greeted->peer.node : expected);
+  if (expected && !verdict && verdict.error().reason == "wire_version") of_other_wire_version_.insert(expected);
   if (!verdict && verdict.error().code == Code::failed) {
     refusals_.Increment();
     if (loop_.now() >= quiet_until_) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "base/metrics.h"
 #include "base/write_budget.h"
@@ -37,6 +38,10 @@ class PeerNetwork final : public Network, Link::User {
 
   // The peers that have connected to this node, but that it cannot dial. They are asked to open each lane themselves.
   std::vector<NodeId> undialable() const;
+  // The peers that answered the latest dial in another wire version.
+  std::vector<NodeId> of_other_wire_version() const {
+    return {of_other_wire_version_.begin(), of_other_wire_version_.end()};
+  }
 
  private:
   static constexpr std::size_t kLanes = 3;
@@ -118,6 +123,7 @@ class PeerNetwork final : public Network, Link::User {
   Greeter greeter_;
 
   std::map<NodeId, Peer> peers_;
+  std::set<NodeId> of_other_wire_version_;
   std::vector<Flushes> flushes_;  // By lane.
   Instant quiet_until_;           // Refusals are logged once a second at most.
   std::array<LaneMetrics, kLanes> metrics_{};

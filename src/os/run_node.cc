@@ -128,6 +128,7 @@ class Runtime {
     options.inspect_machine = [this](NodeReport& report) {
       report.certificate_ends_s = certificate_ends_s_;
       report.unreached = network_.undialable();
+      report.of_other_wire_version = network_.of_other_wire_version();
     };
     node_ = TH_TRY(Node::open(env_, options));
     // A full disk must not keep a node from starting. Its log still tells whose the folder is.
