@@ -198,6 +198,7 @@ struct Catalog {
   std::map<Digest, std::map<std::uint32_t, std::string>> demoted;
   // The parts of `lost` that single commands have named. None lies within another. Format 4 and earlier noted none.
   std::vector<std::vector<Member>> declarations;
+  std::int64_t last_edit_us = 0;  // When `last_edit` was asked for, or else just after the edit before it.
 
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   // Whether this catalog is known to be that version, or to come from it.

@@ -65,6 +65,7 @@ void note_success(Catalog& catalog, const RequestChange& request) {
   if (!std::holds_alternative<DrainNode>(change) && !std::holds_alternative<DeclareLost>(change) &&
       !std::holds_alternative<AcceptTime>(change)) {
     catalog.last_edit = request.id;
+    if (request.wall_us != 0) catalog.last_edit_us = std::max(catalog.last_edit_us + 1, request.wall_us);
   }
 }
 

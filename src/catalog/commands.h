@@ -26,6 +26,7 @@ struct RequestChange {
   // all principals in one list.
   bool guarded = false;
   std::uint64_t intent = 0;  // The id of the first entry.
+  std::int64_t wall_us = 0;  // On the clock of the node that asks.
 };
 inline constexpr const char* kAnnounced = "announced";
 

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "catalog/commands.h"
+#include "catalog/reconcile.h"
 
 namespace th {
 namespace {
@@ -53,7 +54,8 @@ CatalogUpdate CatalogHistory::since(std::uint64_t version) const {
 }
 
 bool CatalogHistory::absorb(CatalogUpdate update) {
-  if (update.whole && update.whole->version > catalog_->version) reset(*std::move(update.whole));
+  if (update.whole && update.whole->version > catalog_->version && !is_lone_fork(*update.whole, *catalog_))
+    reset(*std::move(update.whole));
   const std::shared_ptr<const Catalog> had = catalog_;
   std::uint64_t before = update.version - update.commands.size();
   for (const Bytes& command : update.commands) {

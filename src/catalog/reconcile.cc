@@ -7,9 +7,15 @@
 namespace th {
 namespace {
 
+// If the copy has forgotten the ids of that time, the edits' times decide. They only grow along a history, so a copy
+// that comes from the group's last edit is recognised whatever the clocks said.
 bool has_every_edit(const Catalog& copy, const Catalog& group) {
-  return group.last_edit == 0 || group.last_edit == copy.last_edit ||
-         std::ranges::count(copy.outcomes, group.last_edit, &ChangeOutcome::id) > 0;
+  if (group.last_edit == 0 || group.last_edit == copy.last_edit ||
+      std::ranges::count(copy.outcomes, group.last_edit, &ChangeOutcome::id) > 0)
+    return true;
+  const auto edit = std::ranges::find(group.outcomes, group.last_edit, &ChangeOutcome::id);
+  const std::uint64_t version = edit != group.outcomes.end() ? edit->version : group.forgotten;
+  return copy.forgotten != 0 && version <= copy.forgotten && copy.last_edit_us >= group.last_edit_us;
 }
 
 bool has_outcome_unknown_to(const Catalog& group, const Catalog& copy) {
@@ -129,6 +135,11 @@ void take_drains(Catalog& merged, const Catalog& copy) {
 
 }  // namespace
 
+bool is_lone_fork(const Catalog& copy, const Catalog& grown) {
+  if (copy.placement.empty() || grown.placement.empty() || copy.holders(kCatalogGroup).size() != 1) return false;
+  return std::ranges::any_of(grown.holders(kCatalogGroup), [&](NodeId id) { return copy.find(id) == nullptr; });
+}
+
 bool overshadows(const Catalog& copy, const Catalog& group) {
   if (copy.cluster != group.cluster || copy.version < group.version) return false;
   return !group.includes(copy.stamp()) || is_split(copy, group);
@@ -139,10 +150,12 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.version = std::max(group.version, copy.version) + 1;
   merged.lineage = {seed | 1U};
   merged.intents.clear();
-  for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;
+  if (is_lone_fork(copy, group)) return merged;
+
+  for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());
   take_newcomers(merged, copy);
   take_losses(merged, copy);
   take_placement(merged, copy);
@@ -160,6 +173,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
     keep_only_tokens_of(merged, group);
   merged.keyed_changes = copy.keyed_changes;
   merged.last_edit = copy.last_edit;
+  merged.last_edit_us = copy.last_edit_us;
   merged.restoring = copy.restoring;
   merged.restored_from = copy.restored_from;
   merged.restored_term = copy.restored_term;

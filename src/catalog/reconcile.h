@@ -4,6 +4,10 @@
 
 namespace th {
 
+// Whether `copy`, if it has the higher version, comes from an old disk of a cluster's only node that has run by itself:
+// it keeps the catalog on one node, and has never heard of a node on which `grown` keeps it.
+bool is_lone_fork(const Catalog& copy, const Catalog& grown);
+
 // Whether nodes that hold `copy` would ignore the versions that follow `group`, the state of the catalog's group. That
 // happens when the group has gone on from a disk that had missed some changes. A copy that an earlier release
 // has left with other contents under the group's version counts too.
@@ -11,7 +15,7 @@ bool overshadows(const Catalog& copy, const Catalog& group);
 
 // A catalog that is later than both, and begins a lineage from `seed`. It has the nodes of both, and the
 // copy's placement of all groups but the catalog's own. Its tables, services and principals are the copy's, which had
-// been acknowledged, unless the group has changed its own since the two parted.
+// been acknowledged, unless the group has changed its own since the two parted. Of a lone fork it takes nothing.
 Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed);
 
 }  // namespace th

@@ -52,6 +52,41 @@ TEST(Reconcile, DisksStayLostUnlessTheCatalogMayHaveGoneOnFromThem) {
   EXPECT_EQ(merged.find(NodeId(4))->state, NodeState::dead);
 }
 
+TEST(Reconcile, TheLaterEditWinsIfTheCopyHasForgottenTheIds) {
+  Catalog group = of_four_nodes();
+  group.lineage = {1};
+  group.last_edit = 7;
+  group.outcomes = {{.id = 7, .version = 10}};
+  Catalog copy = group;
+  copy.last_edit = 8;
+  copy.last_edit_us = 2000;
+  copy.outcomes.clear();
+  copy.version = 300;
+  copy.services["missed"] = {};
+  const auto takes_the_copy = [&](std::uint64_t forgotten, std::int64_t edited_us) {
+    copy.forgotten = forgotten;
+    group.last_edit_us = edited_us;
+    return reconcile(group, copy, 1).services.contains("missed");
+  };
+  EXPECT_TRUE(takes_the_copy(10, 1000));
+  EXPECT_FALSE(takes_the_copy(10, 3000));
+  EXPECT_FALSE(takes_the_copy(9, 1000));
+}
+
+TEST(Reconcile, NothingIsTakenFromAnOnlyNodeThatRanOnAnOldCopy) {
+  const Catalog group = of_four_nodes();
+  Catalog copy;
+  copy.version = 300;
+  copy.nodes[NodeId(1)] = group.nodes.at(NodeId(1));
+  copy.placement = {ids({1}), ids({1})};
+  copy.services["forked"] = {};
+
+  const Catalog merged = reconcile(group, copy, 1);
+  EXPECT_EQ(merged.version, 301);
+  EXPECT_EQ(merged.placement, group.placement);
+  EXPECT_TRUE(merged.services.empty());
+}
+
 // As a release without lineages left them: the group has revoked a token since its rescue, and the copy missed that.
 class Frozen : public testing::Test {
  protected:

@@ -135,7 +135,8 @@ void Changer::commit(JobPtr job) {
                               .key = job->origin.key,
                               .author = job->origin.author,
                               .guarded = true,
-                              .intent = job->intent};
+                              .intent = job->intent,
+                              .wall_us = context_.env.loop.wall_us()};
   const Instant deadline = job->deadline;
   auto given_up = job->origin.given_up;
   auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {

@@ -7,7 +7,6 @@
 namespace th::cluster {
 namespace {
 
-constexpr const char* kWhereaboutsPath = "catalog-nodes";
 constexpr const char* kSightingsPath = "cluster/seeds";
 
 }  // namespace

@@ -4,6 +4,9 @@
 
 namespace th::cluster {
 
+// In boot memory. It is about the node, whichever data folder that runs on.
+inline constexpr const char* kWhereaboutsPath = "catalog-nodes";
+
 // What earlier runs of this node have learned about whom to ask after a start. Loop thread only.
 class SeedMemory {
  public:

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "cluster/seed_memory.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
 
@@ -55,13 +56,16 @@ void remove_orphans() {
   }
 }
 
-// Leaves the node's mark in this folder alone.
-Result<> claim(const fs::path& folder, const Digest& node) {
+// Leaves the node's mark in this folder alone, and takes over its note of where the cluster was.
+Result<> claim(const fs::path& folder, const fs::path& boot, const Digest& node) {
+  const fs::path note = boot / cluster::kWhereaboutsPath;
   const std::string mark = "node-" + to_hex(node);
   PosixFiles all(root());
   for (const std::string& name : TH_TRY(all.list(""))) {
     std::error_code ignored;
-    if (name != folder.filename() && fs::exists(root() / name / mark, ignored)) TH_TRY(all.remove(name));
+    if (name == folder.filename() || !fs::exists(root() / name / mark, ignored)) continue;
+    fs::rename(root() / name / note, folder / note, ignored);
+    TH_TRY(all.remove(name));
   }
   return write_private_file(folder / mark, "");
 }
@@ -71,17 +75,14 @@ Result<> claim(const fs::path& folder, const Digest& node) {
 Result<fs::path> open_boot_memory(const fs::path& data_dir, const Digest& node) {
   const fs::path owner = resolved(data_dir);
   const fs::path folder = folder_of(owner);
-  TH_TRY(make_private(root()));
-  remove_orphans();
-  TH_TRY(make_private(folder));
-  TH_TRY(claim(folder, node));
-  std::error_code ignored;
-  fs::create_directory_symlink(owner, folder / kOwnerLink, ignored);
-
   // A folder for this boot alone, in case the root was put on a file system that survives a reboot.
   const std::string boot = TH_TRY(read_local_file("/proc/sys/kernel/random/boot_id"));
   fs::path current = folder / boot.substr(0, boot.find('\n'));
-  TH_TRY(make_private(current));
+  for (const fs::path& each : {root(), folder, current}) TH_TRY(make_private(each));
+  TH_TRY(claim(folder, current.filename(), node));
+  std::error_code ignored;
+  fs::create_directory_symlink(owner, folder / kOwnerLink, ignored);
+  remove_orphans();
   return current;
 }
 

@@ -1,0 +1,112 @@
+"""Which of two histories of the catalog a cluster goes on with, and old copies that would begin a second one."""
+
+import contextlib
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster, eventually
+
+SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
+
+
+@pytest.fixture(autouse=True)
+def boot_memory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """Removing this folder is a reboot of every node."""
+    monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "boot"))
+    return tmp_path / "boot"
+
+
+def version(cluster: Cluster, node: int) -> int:
+    return int(cluster.status(node)["version"])
+
+
+def copy_and_grow(cluster: Cluster, copy: Path) -> list[str]:
+    """Copies the only node's folder, grows to three nodes and writes. Returns the first command, which has no seeds."""
+    command = Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0")[:-1]
+    cluster.create_table("t", SCHEMA)
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), copy)
+    cluster.start(1)
+    cluster.up(nodes=3)
+    eventually(lambda: len(cluster.status()["partitions"][0]["replicas"]) == 3, "three replicas")
+    cluster.await_healthy()
+    cluster.create_table("later", SCHEMA)
+    cluster.insert("later", [{"id": 1}])
+    return command
+
+
+@contextlib.contextmanager
+def running(command: list[str]) -> Iterator[None]:
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+        try:
+            yield
+        finally:
+            node.terminate()
+
+
+def test_a_rescue_keeps_a_copy_that_is_hundreds_of_changes_ahead(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=1, partitions=2, limits={"token_lease": "5s"})
+    cluster.await_healthy()
+    cluster.retrying("PUT", "/v1/principals/p", {"admin": True}).ok()
+    token = cluster.retrying("POST", "/v1/principals/p/tokens").ok()
+    cluster.kill(3)
+    cluster.create_table("t", SCHEMA)
+    for _ in range(260):
+        cluster.retrying("PUT", "/v1/principals/other", {}).ok()
+    assert cluster.retrying("DELETE", f"/v1/principals/p/tokens/{token['id']}").status in (200, 404)
+
+    cluster.kill(1, 2)
+    cluster.wipe(1)
+    cluster.wipe(2)
+    for node in (3, 1, 2):
+        cluster.start(node)
+    cluster.cli("declare-lost", 1, 2, "--yes")
+    cluster.await_healthy()
+    assert cluster.retrying("GET", "/v1/tables/t", node=4).status == 200
+    assert cluster.retrying("GET", "/v1/tables", token=token["token"], node=4).status == 401
+
+
+@pytest.mark.parametrize("order", [(2, 3, 1), (1, 2, 3)], ids=["fork_last", "fork_first"])
+def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
+    start_cluster: StartCluster, tmp_path: Path, boot_memory: Path, order: tuple[int, ...]
+) -> None:
+    cluster = start_cluster(nodes=1, partitions=1)
+    command = copy_and_grow(cluster, tmp_path / "copy")
+    grown = version(cluster, 2)
+    cluster.down()
+    cluster.wipe(1)
+    shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
+    shutil.rmtree(boot_memory)
+    with running(command):
+        cluster.retrying("POST", "/v1/tables/t/rows", [{"id": 100}], node=1).ok()
+        for _ in range(grown + 10):
+            cluster.retrying("PUT", "/v1/principals/other", {}, node=1).ok()
+
+    for node in order:
+        cluster.start(node)
+    eventually(lambda: "on node 1 contradicts" in str(cluster.status(2)["problems"]), "node 1 alone to be set aside")
+    cluster.stop(1)
+    cluster.wipe(1)
+    cluster.start(1)
+    cluster.await_healthy()
+    for node in cluster.ids:
+        assert cluster.retrying("GET", "/v1/tables/later/rows?key=1", node=node).ok()["rows"] == [{"id": 1}]
+
+
+def test_an_old_copy_at_another_path_waits_for_the_later_nodes(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1, partitions=1)
+    command = copy_and_grow(cluster, tmp_path / "copy")
+    cluster.insert("t", [{"id": 1}])
+    cluster.down()
+    command[command.index("--data-dir") + 1] = str(tmp_path / "copy")
+    with running(command):
+        eventually(lambda: cluster.request("GET", "/healthz", node=1).status == 200, "the node")
+        headers = {"Tallyhost-Deadline-Ms": "3000"}
+        assert cluster.request("GET", "/v1/tables/t/rows?key=1", headers=headers, node=1).retryable
+        cluster.start(2)
+        cluster.start(3)
+        assert cluster.retrying("GET", "/v1/tables/t/rows?key=1", node=1).ok()["rows"] == [{"id": 1}]
