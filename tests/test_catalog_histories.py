@@ -1,10 +1,12 @@
 """Which of two histories of the catalog a cluster goes on with, and old copies that would begin a second one."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import StartCluster
@@ -24,9 +26,19 @@ def version(cluster: Cluster, node: int) -> int:
     return int(cluster.status(node)["version"])
 
 
+def command_of_first(cluster: Cluster) -> list[str]:
+    return Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0")[:-1]
+
+
+def set_aside(cluster: Cluster) -> set[int]:
+    """The partitions of which `status` says that a replica is set aside."""
+    found = re.search(r"is set aside for [^']*partitions? ([\d, ]+)", str(cluster.status(2)["problems"]))
+    return {int(number) for number in found[1].split(",")} if found else set()
+
+
 def copy_and_grow(cluster: Cluster, copy: Path) -> list[str]:
     """Copies the only node's folder, grows to three nodes and writes. Returns the first command, which has no seeds."""
-    command = Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0")[:-1]
+    command = command_of_first(cluster)
     cluster.create_table("t", SCHEMA)
     cluster.stop(1)
     shutil.copytree(cluster.data_dir(1), copy)
@@ -110,3 +122,37 @@ def test_an_old_copy_at_another_path_waits_for_the_later_nodes(start_cluster: St
         cluster.start(2)
         cluster.start(3)
         assert cluster.retrying("GET", "/v1/tables/t/rows?key=1", node=1).ok()["rows"] == [{"id": 1}]
+
+
+@pytest.mark.parametrize(("nodes", "replicas"), [(5, 3), (3, 1)])
+def test_partitions_that_have_left_a_forked_node_keep_their_rows(
+    start_cluster: StartCluster, tmp_path: Path, boot_memory: Path, nodes: int, replicas: int
+) -> None:
+    cluster = start_cluster(nodes=1, partitions=6, replicas=replicas)
+    cluster.create_table("t", SCHEMA)
+    command = command_of_first(cluster)
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
+    cluster.start(1)
+    cluster.up(nodes=nodes)
+
+    def moved() -> set[int]:
+        return {one["id"] for one in cluster.await_healthy()["partitions"] if 1 not in one["replicas"]}
+
+    def read(key: int) -> Any:
+        return cluster.retrying("GET", f"/v1/tables/t/rows?key={key}", node=2).ok()
+
+    eventually(moved, "a partition to leave")
+    cluster.insert("t", [{"id": key} for key in range(40)])
+    partitions = moved()
+    keys = [key for key in range(40) if read(key)["partition"] in partitions]
+    assert keys
+
+    cluster.stop(1)
+    cluster.wipe(1)
+    shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
+    shutil.rmtree(next(link.parent for link in boot_memory.glob("*/owner") if link.samefile(cluster.data_dir(1))))
+    with running(command):
+        eventually(lambda: partitions <= set_aside(cluster), "the forks to be seen")
+        assert [key for key in keys if not read(key)["rows"]] == []
+        assert [cluster.metric("replicas_set_aside", node) for node in cluster.ids[1:]] == [0] * (nodes - 1)

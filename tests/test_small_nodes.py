@@ -57,3 +57,19 @@ def test_a_node_that_cannot_load_a_service_refuses_its_deploy_and_leaves_its_cal
         assert all(group["leader"] != 3 for group in cluster.status()["partitions"])
         for rate in RATES:
             assert cluster.retrying("POST", f"/services/app{rate}/total", {}, node=1).ok() == rate * 4950
+
+
+def test_a_drain_ends_though_no_node_can_load_every_service(start_cluster, tmp_path):
+    (tmp_path / "app.cc").write_text(SOURCE)
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+    cluster = start_cluster(nodes=4, memory_mib=2048)
+    cluster.create_table("numbers", SCHEMA)
+    for rate in range(1, 6):  # Five take more than half of 256 MiB.
+        wasm = (tmp_path / "app.wasm").read_bytes().replace(b"rate=0", b"rate=%d" % rate)
+        cluster.retrying("PUT", f"/v1/services/app{rate}", wasm).ok()
+    cluster.down()
+    cluster.up(memory_mib=256)
+    eventually(lambda: "cannot be loaded" in str(cluster.status()), "the nodes to give up")
+    node = eventually(lambda: cluster.status()["partitions"][0]["leader"], "a leader")
+    cluster.cli("drain", node, "--no-wait")
+    eventually(lambda: cluster.status()["nodes"][node - 1]["state"] == "removed", "the drain to end")

@@ -271,6 +271,10 @@ void Raft::tell_if_removed(Member sender) {
 void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
 
 void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
+  // No leader would ever reach the fork of a group that has left its node.
+  const bool is_lone_stranger = members().voters == std::vector{self_} && roster_.is_stranger(self_);
+  if (is_lone_stranger && !state_.set_aside && removed.commit.index && contradicts(removed.commit, removed.by))
+    return set_aside();
   if (leader_.node || state_.set_aside || contradicts(removed.commit, removed.by)) return;
   if (removed.by.members.has(self_) || !removed.whole) {
     if (removed.by.index > inquired_) inquire(removed.by);

@@ -43,6 +43,7 @@ struct Append {
   bool take_over = false;     // With these entries the receiver has all, and should act as on a TakeOver.
   std::vector<EntryView> entries;
   std::optional<Reigns> reigns;  // The leader's, until the receiver has acknowledged something.
+  bool alone = false;            // The leader is the only voter.
 };
 
 struct Appended {

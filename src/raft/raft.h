@@ -167,6 +167,7 @@ class Raft {
   const Configuration& settled_configuration() const;
   bool contradicts(Position position) const;
   bool contradicts(const Reigns& reigns, LogIndex through) const;
+  bool is_from_fork(Member from, const Append& request) const;
   void set_aside();
 
   // election.cc

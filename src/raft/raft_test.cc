@@ -469,6 +469,17 @@ TEST_F(Fork, IsSeenThoughBothSidesLedAloneInTheSameTerm) {
   EXPECT_TRUE(group[A].state().set_aside);
 }
 
+TEST_F(Fork, ThatLeadsInAHigherTermSetsNoVoterAside) {
+  grow(0);
+  group.boot(A, *copy, false);
+  while (group[A].term() <= group[B].term()) lead_alone();
+  group[A].change_members({{A}, {C}});
+  group.only({A, C});
+  group.beat();
+  EXPECT_FALSE(group[C].state().set_aside);
+  EXPECT_LT(group[C].term(), group[A].term());
+}
+
 TEST_F(Fork, IsAssumedIfTheLeaderNoLongerKnowsTheReign) {
   grow(40);
   group.boot(A, *copy, false);

@@ -91,6 +91,7 @@ Append Raft::next_append(Follower& follower, std::uint64_t max_bytes, std::uint6
   Append request{log_.position(previous), commit_, follower.attempt, skips || previous == log_.base().index};
   request.awaited = follower.probing || (!follower.spare && follower.match < log_.last_index());
   if (follower.probing || !follower.match) request.reigns = members().reigns;
+  request.alone = members().voters.size() == 1;
   follower.probe_due = false;
   follower.quiet_ticks = 0;
   follower.told_commit = commit_;
@@ -222,6 +223,15 @@ void Raft::on(Member from, const Append& request) {
   ack_awaited_ |= request.awaited;
   if (durable_ >= verified_ || request.entries.empty()) acknowledge();
   if (request.take_over) on(from, TakeOver{});
+}
+
+// An only voter elects itself, so its term says nothing. Its history gives way to one that several voters keep, and to
+// one that is where the catalog places the group.
+bool Raft::is_from_fork(Member from, const Append& request) const {
+  if (!request.alone || !contradicts(request)) return false;
+  const Membership& settled = settled_configuration().members;
+  const auto remains = [&](Member voter) { return !roster_.is_lost(voter); };
+  return roster_.is_stranger(from) || (settled.voters.size() > 1 && settled.is_quorum(remains));
 }
 
 bool Raft::contradicts(const Append& request) const {

@@ -102,6 +102,7 @@ struct Roster {
   std::vector<Member> given_up;  // Those of them without which the group may go on, though no quorum is left.
   std::vector<std::vector<Member>> declarations;  // What single commands of the operator have declared lost.
 
+  bool is_stranger(Member member) const { return !holders.empty() && std::ranges::count(holders, member) == 0; }
   bool is_lost(Member member) const { return std::ranges::count(lost, member) != 0; }
   bool is_given_up(Member member) const { return std::ranges::count(given_up, member) != 0; }
 };

@@ -159,10 +159,10 @@ bool Steward::is_whole(Replica& replica, std::size_t seats) {
          });
 }
 
-bool Steward::transfer(Replica& replica, Member to) {
+bool Steward::transfer(Replica& replica, Member to, bool even_if_unwilling) {
   raft::Raft& raft = replica.raft;
   if (raft.transferring() || !raft.members().has_voter(to) || !keeps_up(replica, to)) return false;
-  if (peers_.peer(to).unwilling && replica.health != Health::damaged) return false;
+  if (peers_.peer(to).unwilling && !even_if_unwilling && replica.health != Health::damaged) return false;
   TH_PROBE("replica.hand_over");
   raft.begin_transfer(to);
   replica.transfer_deadline = env_.loop.now() + env_.limits.suspect_after;
@@ -171,10 +171,11 @@ bool Steward::transfer(Replica& replica, Member to) {
   return true;
 }
 
-bool Steward::hand_over(Replica& replica, const std::vector<Member>& candidates) {
+bool Steward::hand_over(Replica& replica, const std::vector<Member>& candidates, bool even_if_unwilling) {
   // A hand-over that keeps failing must leave the group time to work.
   if (env_.loop.now() < replica.transfer_deadline + 4 * env_.limits.suspect_after) return false;
-  return std::ranges::any_of(candidates, [&](Member candidate) { return transfer(replica, candidate); });
+  return std::ranges::any_of(candidates,
+                             [&](Member candidate) { return transfer(replica, candidate, even_if_unwilling); });
 }
 
 void Steward::reconfigure(Replica& replica, const std::vector<Member>& voters) {
@@ -199,7 +200,8 @@ void Steward::step_towards_wanted(Replica& replica) {
     raft.change_members(next);
     groups_.touch(replica);
   } else if (leader_in_way) {
-    hand_over(replica, next.voters);  // The wanted are listed first.
+    // The wanted are listed first. If this node is as unwilling as they are, the move need not wait for any to change.
+    if (!hand_over(replica, next.voters) && !willing_) hand_over(replica, next.voters, /*even_if_unwilling=*/true);
   } else if (next.voters == wanted) {
     replica.wanted_voters.clear();
   }

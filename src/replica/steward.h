@@ -19,7 +19,7 @@ class Steward {
   void schedule_first_election(Replica& replica);
   void reconfigure(Replica& replica, const std::vector<Member>& voters);
   // Returns whether the hand-over began.
-  bool transfer(Replica& replica, Member to);
+  bool transfer(Replica& replica, Member to, bool even_if_unwilling = false);
 
   // A node whose log is `stuck`, or very slow, cannot commit a hand-over in time, so it resigns.
   void set_condition(bool willing, bool stuck);
@@ -41,7 +41,7 @@ class Steward {
   void schedule(Replica& replica, Instant at);
   void hold_due_elections();
   bool has_quorum(const Replica& replica, bool counting_self);
-  bool hand_over(Replica& replica, const std::vector<Member>& candidates);
+  bool hand_over(Replica& replica, const std::vector<Member>& candidates, bool even_if_unwilling = false);
   void look_after(Replica& replica);
   void step_towards_wanted(Replica& replica);
 
