@@ -8,7 +8,7 @@
 
 **Cause:** No leader sends to a node that its group has left, so the fork was not seen. It took the cluster's catalog and added the holders as learners. As an only voter it won any contest of terms, and a contradiction always set the receiver aside.
 
-**Fix:** An `Append` says whether its sender is the only voter. If such a one contradicts the receiver, it is dropped before its term counts, provided that the receiver's group has several voters, most of them not lost, or that the catalog does not place the group on the sender. The receiver answers with a notice of removal. An only voter that is no holder sets itself aside on a notice that contradicts it.
+**Fix:** An `Append` says whether its sender is the only voter. If such a one contradicts the receiver, it is dropped before its term counts, provided that the receiver's group has several voters, most of them not lost, or that the catalog does not place the group on the sender. The receiver answers with a notice of removal. An only voter that is no holder sets itself aside on a notice that contradicts it, and asks the holders for one. Its replica of the catalog does not go past the grown cluster's copy, unless that one's holders are declared lost.
 
 **Test:** `test_partitions_that_have_left_a_forked_node_keep_their_rows` and `Fork.ThatLeadsInAHigherTermSetsNoVoterAside`.
 

@@ -4,7 +4,7 @@
 
 namespace th {
 
-// Whether `copy`, if it has the higher version, comes from an old disk of a cluster's only node that has run by itself:
+// Whether `copy` comes from an old disk of a cluster's only node, which may have run by itself since:
 // it keeps the catalog on one node, and has never heard of a node on which `grown` keeps it.
 bool is_lone_fork(const Catalog& copy, const Catalog& grown);
 

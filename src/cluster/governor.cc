@@ -100,6 +100,14 @@ void Governor::start_round() {
 bool Governor::overtake(const Catalog& copy) {
   const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
   if (!group || !overshadows(copy, *group)) return false;
+  const auto may_run = [&](NodeId id) {
+    return id != context_.env.self && !context_.replicas.is_lost({id, copy.nodes.at(id).incarnation});
+  };
+  // This replica is an old one, from before the cluster grew. The true group will have it set aside.
+  if (is_lone_fork(*group, copy) && std::ranges::any_of(copy.holders(kCatalogGroup), may_run)) {
+    end_round();
+    return true;
+  }
   log::warn("a copy of the catalog has version {}, which the catalog's replicas lack; going past it", copy.version);
   commit(ReplaceCatalog{group->version, reconcile(*group, copy, context_.env.loop.random())});
   return true;

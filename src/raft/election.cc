@@ -33,7 +33,7 @@ void Raft::inquire(const Configuration& among) {
 }
 
 void Raft::ask_if_removed(const std::vector<Member>& others) {
-  if (leader_.node) return;
+  if (leader_.node && members().voters != std::vector{self_}) return;
   for (const Member member : others) send(member, Inquiry{});
 }
 
