@@ -100,7 +100,8 @@ def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
 
     for node in order:
         cluster.start(node)
-    eventually(lambda: "on node 1 contradicts" in str(cluster.status(2)["problems"]), "node 1 alone to be set aside")
+    verdict = "on node 1 contradicts its leader, and is set aside for the catalog; 24 of 24 result groups; partition 0"
+    eventually(lambda: verdict in str(cluster.status(2)["problems"]), "node 1 alone to be set aside")
     cluster.stop(1)
     cluster.wipe(1)
     cluster.start(1)
