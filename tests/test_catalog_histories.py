@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -157,3 +158,39 @@ def test_partitions_that_have_left_a_forked_node_keep_their_rows(
         eventually(lambda: partitions <= set_aside(cluster), "the forks to be seen")
         assert [key for key in keys if not read(key)["rows"]] == []
         assert [cluster.metric("replicas_set_aside", node) for node in cluster.ids[1:]] == [0] * (nodes - 1)
+
+
+FORGETS = pytest.mark.xfail(reason="only boot memory knows of the new disks", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("machine", ["running", pytest.param("rebooted", marks=FORGETS)])
+def test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks(
+    start_cluster: StartCluster, tmp_path: Path, boot_memory: Path, machine: str
+) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.create_table("t", SCHEMA)
+    cluster.await_healthy()
+    cluster.kill(2, 3)
+    cluster.cli("declare-lost", 2, 3, "--yes")
+    eventually(lambda: cluster.request("POST", "/v1/tables/t/rows", [{"id": 0}]).status == 200, "the rescue")
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
+    cluster.start(1)
+    for node in (2, 3):
+        cluster.wipe(node)
+        cluster.start(node)
+    eventually(lambda: len(cluster.await_healthy()["partitions"][0]["sound"]) == 3, "three replicas")
+    cluster.insert("t", [{"id": 1}])
+
+    cluster.down()
+    cluster.wipe(1)
+    shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
+    if machine == "rebooted":
+        shutil.rmtree(boot_memory)
+    cluster.start(1)
+    until = time.monotonic() + 3
+    while time.monotonic() < until:
+        assert cluster.request("GET", "/v1/tables/t/rows?key=1", node=1).retryable
+    cluster.start(2)
+    cluster.start(3)
+    assert cluster.retrying("GET", "/v1/tables/t/rows?key=1", node=1).ok()["rows"] == [{"id": 1}]

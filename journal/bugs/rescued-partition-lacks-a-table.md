@@ -1,17 +1,15 @@
-# After `declare-lost`, a partition never hears of the tables and columns that its last disk missed
+# A rescued partition never learns of the changes of tables that its survivor had missed
 
-**Status:** Open.
+**Status:** Fixed
 
-**Found by:** the storage fix tester.
+**Found by:** the consensus fix tester.
 
-**How it showed:** A table was made while one node was down, and the two other disks of some partitions were then lost. After the declaration, writes to those
-partitions got a final `404` for the table, and `status` had no problem. A missed column gives `503 schema_behind`. 0.3.0 does the same.
+**How it showed:** After `declare-lost` of two disks, writes to a listed table got a final `404` from one partition, or a dropped table's rows outlived a purge. 0.3.0 does the same.
 
-**Cause:** A `TableJob` is delivered once. Tables are sent again only if the catalog's own group has gone back (`take_tables` in `catalog/reconcile.cc`).
+**Cause:** A change of a table reaches the partitions once. Nothing repeated it when a partition went back in time.
 
-**Fix:** None was attempted. `DeclareLost` could queue a job for every table. A pending job holds up expiry and other changes of its table for as long as
-any partition is down, so that needs the simulator and the tests of rescues. A missed drop has the same gap. Any later change of the table mends it.
+**Fix:** A `declare-lost` that names several nodes queues a job for every table, and a drop for each of the 256 highest ids that are no longer in use. `status` shows those as `#ID`.
 
-**Test:** `tests/test_tables_after_a_rescue.py` is expected to fail.
+**Test:** `tests/test_rescued_tables.py`.
 
-**Cost:** None.
+**Cost:** Tables cannot be changed until every partition has a leader again. A missed drop beyond those 256 is not repeated, nor is anything after a declaration of one node beside an old copy of another.

@@ -207,6 +207,23 @@ Result<> run(Catalog& catalog, const DrainNode& drain) {
   return {};
 }
 
+// A partition may go on from a replica that has missed changes of tables. A job ends only once every partition has
+// logged it, and so after the rescue. The names of dropped tables are forgotten, so their jobs get names that no table
+// can have.
+void repeat_table_jobs(Catalog& catalog) {
+  constexpr std::size_t kMostDrops = 256;
+  for (const auto& [name, table] : catalog.tables) catalog.table_jobs.try_emplace(name, TableJob{table});
+  std::set<TableId> covered;
+  for (const auto& [name, job] : catalog.table_jobs) covered.insert(job.table.id);
+  std::size_t drops = 0;
+  for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) {
+    const std::string name = fmt::format("#{}", id);
+    if (covered.contains(id) && !catalog.table_jobs.contains(name)) continue;
+    catalog.table_jobs.try_emplace(name, TableJob{.table = {id}, .drop = true});
+    ++drops;
+  }
+}
+
 Result<> run(Catalog& catalog, const DeclareLost& declared) {
   const std::vector<Member> members = TH_TRY(lost_members(catalog, declared));
   const NodeInfo& node = catalog.nodes.at(declared.node);
@@ -219,6 +236,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::vector<Member> named = catalog.lost;
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
+  if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
     set_state(catalog, declared.node, NodeState::dead);
   }

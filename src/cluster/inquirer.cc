@@ -124,6 +124,12 @@ bool Inquirer::matters(NodeId node) const {
 }
 
 bool Inquirer::has_answered(const std::string& seed) const {
+  // A copy that is known to be old cannot say that a disk is lost: a new one may have taken its place.
+  const auto is_excused = [&](NodeId node) {
+    const bool outdated = contains(memory_.later_addresses(), seed) &&
+                          contains(context_.catalog->lost, Member{node, context_.catalog->find(node)->incarnation});
+    return !matters(node) && !outdated;
+  };
   const auto settled = [&](const std::string& address) {
     const auto found = nodes_.find(address);
     if (found != nodes_.end()) return found->second == context_.env.self || answered_.contains(found->second);
@@ -131,14 +137,14 @@ bool Inquirer::has_answered(const std::string& seed) const {
       const std::string& name = node.second.profile.address;
       const auto resolved = addresses_.find(name);
       const bool is_there = name == address || (resolved != addresses_.end() && contains(resolved->second, address));
-      return is_there && (!matters(node.first) || answered_.contains(node.first));
+      return is_there && (is_excused(node.first) || answered_.contains(node.first));
     });
   };
   const auto resolved = addresses_.find(seed);
   if (settled(seed)) return true;
   if (resolved == addresses_.end()) return false;
   const NodeId once = memory_.node_at(seed, resolved->second);
-  if (once != context_.env.self && context_.catalog->find(once) != nullptr && !matters(once)) return true;
+  if (once != context_.env.self && context_.catalog->find(once) != nullptr && is_excused(once)) return true;
   return !resolved->second.empty() && std::ranges::all_of(resolved->second, settled);
 }
 

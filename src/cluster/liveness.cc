@@ -112,8 +112,14 @@ void Liveness::start_over(const std::vector<NodeId>& slow) {
 void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {
   const Duration step = std::min(limits_.replace_absent_after / kSilenceSteps, kLongestSilenceStep);
   // If most nodes keep restarting, the cause is not in their machines, and nobody could take their place.
-  const auto is_steady = [](const auto& one) { return one.second.missed == 0 && !one.second.looping; };
-  const auto is_looping = [](const auto& one) { return one.second.looping; };
+  // A gateway can take the place of no data node.
+  const auto holds_rows = [&](NodeId id) {
+    return catalog.find(id) != nullptr && catalog.find(id)->profile.role == NodeRole::data;
+  };
+  const auto is_steady = [&](const auto& one) {
+    return holds_rows(one.first) && one.second.missed == 0 && !one.second.looping;
+  };
+  const auto is_looping = [&](const auto& one) { return holds_rows(one.first) && one.second.looping; };
   const bool few_loop = std::ranges::count_if(records_, is_looping) < std::ranges::count_if(records_, is_steady);
   for (const auto& [id, record] : records_) {
     const NodeInfo* node = catalog.find(id);

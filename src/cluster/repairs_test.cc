@@ -76,6 +76,16 @@ TEST(Repairs, NoNodeIsReplacedWhileAllAreInACrashLoop) {
   for (const std::uint32_t id : bed.running()) EXPECT_EQ(state_of(bed, id), NodeState::active);
 }
 
+TEST(Repairs, SteadyGatewaysGetNoDataNodeReplaced) {
+  TestBed bed;
+  bed.gateways = {4, 5, 6, 7};
+  bed.world.limits().replace_absent_after = 40s;
+  ASSERT_TRUE(bed.start(7, 4));
+  restart_often(bed, {1, 2, 3}, 20);
+  bed.world.run_for(3s);
+  for (const std::uint32_t id : bed.running()) EXPECT_EQ(state_of(bed, id), NodeState::active);
+}
+
 TEST(Repairs, WaitForRoomInTheOnlyZoneThatMayTakeThem) {
   TestBed bed;
   bed.zones = 3;

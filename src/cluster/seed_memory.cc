@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/contains.h"
 #include "cluster/notes.h"
 
 namespace th::cluster {
@@ -33,8 +34,14 @@ void SeedMemory::follow_catalog() {
   for (const NodeId id : catalog.holders(kCatalogGroup)) {
     if (id != context_.env.self) addresses.push_back(catalog.nodes.at(id).profile.address);
   }
-  if (whereabouts_.cluster == catalog.cluster && whereabouts_.addresses == addresses) return;
-  whereabouts_ = {catalog.cluster, catalog.version, std::move(addresses)};
+  // Also a disk that takes the place of a lost one dates the note: no earlier copy would call it.
+  std::vector<Member> disks = catalog.voters(kCatalogGroup);
+  std::erase_if(disks, [&](Member disk) { return contains(catalog.lost, disk); });
+  std::ranges::sort(disks);
+  if (whereabouts_.cluster == catalog.cluster && whereabouts_.addresses == addresses &&
+      std::ranges::includes(whereabouts_.disks, disks))
+    return;
+  whereabouts_ = {catalog.cluster, catalog.version, std::move(addresses), std::move(disks)};
   write_note(context_.env.boot_memory, kWhereaboutsPath, whereabouts_);
 }
 

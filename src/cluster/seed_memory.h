@@ -27,6 +27,7 @@ class SeedMemory {
     ClusterId cluster;
     std::uint64_t since_version = 0;
     std::vector<std::string> addresses;
+    std::vector<Member> disks;
   };
   struct Sighting {
     std::vector<std::string> addresses;

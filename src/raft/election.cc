@@ -220,7 +220,10 @@ void Raft::on(Member from, Term term, const Answer& answer) {
   if (!doubt_) return;
   const std::uint64_t round = doubt_->nonce();
   const std::vector<Member> known = awaited();
-  doubt_->take(from, term, answer);
+  // A fork's log would make a floor that no sound replica reaches. It counts as if it were set aside already.
+  const bool is_fork = answer.latest.members.voters == std::vector{from} && contradicts(answer.held, answer.latest) &&
+                       prevails_over(from);
+  doubt_->take(from, is_fork ? Term() : term, is_fork ? Answer{.nonce = answer.nonce, .in_doubt = true} : answer);
   try_to_end_doubt();
   if (doubt_ && doubt_->nonce() != round) return ask_questions();
   for (const Member member : awaited()) {

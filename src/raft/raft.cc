@@ -29,8 +29,8 @@ void Raft::found(const std::vector<Member>& voters) {
 
 void Raft::receive(Member from, Term term, const Body& body) {
   if (doubt_) doubt_->hear_from(from);
-  if (const auto* append = std::get_if<Append>(&body); append != nullptr && is_from_fork(from, *append))
-    return tell_if_removed(from);
+  const auto* append = std::get_if<Append>(&body);
+  if (append != nullptr && append->alone && contradicts(*append) && prevails_over(from)) return tell_if_removed(from);
   std::visit(
       [&]<class Message>(const Message& message) {
         if constexpr (requires { this->on(from, term, message); }) {

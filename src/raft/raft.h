@@ -167,7 +167,7 @@ class Raft {
   const Configuration& settled_configuration() const;
   bool contradicts(Position position) const;
   bool contradicts(const Reigns& reigns, LogIndex through) const;
-  bool is_from_fork(Member from, const Append& request) const;
+  bool prevails_over(Member only_voter) const;
   void set_aside();
 
   // election.cc

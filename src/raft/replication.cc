@@ -227,11 +227,10 @@ void Raft::on(Member from, const Append& request) {
 
 // An only voter elects itself, so its term says nothing. Its history gives way to one that several voters keep, and to
 // one that is where the catalog places the group.
-bool Raft::is_from_fork(Member from, const Append& request) const {
-  if (!request.alone || !contradicts(request)) return false;
+bool Raft::prevails_over(Member only_voter) const {
   const Membership& settled = settled_configuration().members;
   const auto remains = [&](Member voter) { return !roster_.is_lost(voter); };
-  return roster_.is_stranger(from) || (settled.voters.size() > 1 && settled.is_quorum(remains));
+  return roster_.is_stranger(only_voter) || (settled.voters.size() > 1 && settled.is_quorum(remains));
 }
 
 bool Raft::contradicts(const Append& request) const {

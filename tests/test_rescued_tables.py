@@ -1,0 +1,39 @@
+"""A partition that goes on from a replica that had missed changes of tables is told of them again."""
+
+from conftest import StartCluster
+from harness import eventually
+
+COLUMNS = [{"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
+SCHEMA = {"columns": COLUMNS, "partition_by": "id", "primary_key": ["id"]}
+
+
+def test_a_rescued_partition_learns_of_a_creation_and_a_drop(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    cluster.create_table("dropped", SCHEMA)
+    cluster.insert("dropped", [{"id": key, "text": "SECRETxyzzy123"} for key in range(100)])
+    cluster.create_table("kept", SCHEMA)
+    cluster.insert("kept", [{"id": key, "text": ""} for key in range(100)])
+    status = cluster.await_healthy()
+    pair = set(cluster.ids) - set(status["catalog"]["replicas"])
+    partition = next(each for each in status["partitions"] if pair < set(each["replicas"]))
+    rescued = {each["id"] for each in status["partitions"] if pair < set(each["replicas"])}
+    (third,) = set(partition["replicas"]) - pair
+
+    cluster.kill(third)
+    cluster.create_table("made", SCHEMA)
+    cluster.retrying("DELETE", "/v1/tables/dropped").ok()
+    cluster.kill(*pair)
+    for node in pair:
+        cluster.wipe(node)
+    for node in (third, *pair):
+        cluster.start(node)
+    cluster.cli("declare-lost", *pair, "--yes")
+    eventually(lambda: all(len(one["sound"]) == 3 for one in cluster.await_healthy()["partitions"]), "three replicas")
+
+    for table in ("made", "kept"):
+        assert cluster.insert(table, [{"id": key, "text": ""} for key in range(100, 200)])["inserted"] == 100
+    kept = (cluster.retrying("GET", f"/v1/tables/kept/rows?key={key}").ok() for key in range(100))
+    assert all(one["rows"] for one in kept if one["partition"] not in rescued)
+    cluster.cli("table", "purge", "dropped")
+    cluster.down()
+    assert [path for path in cluster.dir.rglob("*") if path.is_file() and b"SECRETxyzzy" in path.read_bytes()] == []
