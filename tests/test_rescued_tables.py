@@ -1,5 +1,9 @@
 """A partition that goes on from a replica that had missed changes of tables is told of them again."""
 
+import shutil
+from pathlib import Path
+
+import pytest
 from conftest import StartCluster
 from harness import eventually
 
@@ -37,3 +41,28 @@ def test_a_rescued_partition_learns_of_a_creation_and_a_drop(start_cluster: Star
     cluster.cli("table", "purge", "dropped")
     cluster.down()
     assert [path for path in cluster.dir.rglob("*") if path.is_file() and b"SECRETxyzzy" in path.read_bytes()] == []
+
+
+@pytest.mark.xfail(reason="only a declaration of several nodes repeats the jobs", raises=AssertionError, strict=True)
+def test_a_partition_that_goes_on_with_an_old_copy_learns_of_a_creation(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    status = cluster.await_healthy()
+    copied, lost = set(cluster.ids) - set(status["catalog"]["replicas"])
+    partition = next(each for each in status["partitions"] if {copied, lost} < set(each["replicas"]))
+    (third,) = set(partition["replicas"]) - {copied, lost}
+    cluster.stop(copied)
+    shutil.copytree(cluster.data_dir(copied), tmp_path / "copy")
+    cluster.start(copied)
+    cluster.await_healthy()
+
+    cluster.kill(third)
+    cluster.create_table("made", SCHEMA)
+    cluster.kill(copied, lost)
+    cluster.wipe(copied)
+    shutil.copytree(tmp_path / "copy", cluster.data_dir(copied))
+    cluster.start(third)
+    cluster.start(copied)
+    cluster.cli("declare-lost", lost, "--yes")
+    assert cluster.insert("made", [{"id": key, "text": ""} for key in range(100)])["inserted"] == 100
