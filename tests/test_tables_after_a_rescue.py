@@ -1,12 +1,10 @@
 """A partition that goes on from its last disk must have the catalog's tables."""
 
-import pytest
 from conftest import StartCluster
 from harness import eventually
 from test_disk_errors import NOTES
 
 
-@pytest.mark.xfail(reason="a change of a table is delivered only once", raises=AssertionError, strict=False)
 def test_a_table_that_the_last_disk_missed_takes_rows_after_a_lost_majority(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=5, partitions=30)  # Some partitions are on nodes 1, 4 and 5.
     cluster.await_healthy()
