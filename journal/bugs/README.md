@@ -5,14 +5,18 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
+- [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
+- [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 
 ## Fixed in part
 
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
+- [A null turned a filter off if the reducer checked its value](checked-null-turns-filter-off.md)
+- [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
@@ -20,11 +24,21 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
+- [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
+- [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
+- [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
+- [A grown file that was refused for a conflict took the claim of the stored one](refused-file-takes-the-claim.md)
+- [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
+- [An update that was sent again after a restore failed if one of its rows had expired](resent-update-meets-an-expired-row.md)
+- [New checks of the SDK refused right services](right-services-refused.md)
+- [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
+- [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
+- [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
 ## Fixed
@@ -36,6 +50,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
+- [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
@@ -44,6 +59,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
+- [A call that runs for longer than `result_retention` is never answered](call-longer-than-retention-never-answers.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
@@ -51,6 +67,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One write of chosen ids stopped all wide calls, again after a restart](chosen-ids-collide.md)
 - [Guests were handed the node's heap, and the strings of deleted rows](chunks-hold-bytes-of-other-rows.md)
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
+- [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
@@ -106,9 +123,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
+- [An old copy of an only node takes the partitions that have left it](fork-takes-moved-partitions.md)
+- [An only node that ran on an old copy takes the catalog from the cluster that has grown](fork-takes-the-catalog.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
+- [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
@@ -119,6 +139,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
+- [The trial of joins made every call of a right stage miss its deadline](join-trial-outlasts-the-deadline.md)
+- [The trial took a sum of doubles in a plan for a wrong join](join-trial-refuses-a-double-in-a-plan.md)
+- [The trial took a tie between two tables for a wrong join](join-trial-refuses-a-tie.md)
+- [A retry that joined a deposed coordinator's call got an erased result](joined-retry-gets-an-erased-result.md)
+- [`space_rows=keep` stored a file of an earlier release again](kept-row-of-spaces-doubles-a-file.md)
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
@@ -127,8 +152,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
 - [One principal pushed out another's idempotency keys, and a retried drop erased a new table](keys-pushed-out-by-another-principal.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
+- [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
+- [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
@@ -136,7 +163,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
+- [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
+- [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
@@ -153,12 +183,17 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
 - [One start beside the old compiler kept a service down for good](old-compiler-poisons-remade.md)
+- [An old copy of an only node is served without a reboot if it lies at another path](old-copy-at-another-path.md)
+- [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
+- [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
+- [Parquet that b4b186c had loaded with `--null=nan` was stored again](old-parquet-text-nan-doubles.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
+- [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
@@ -168,6 +203,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A passing error of reading the log ended a running node](passing-log-error-ends-a-node.md)
 - [Half a second of `EIO` at their start made nodes discard all their data](passing-read-error-destroys-log.md)
 - [Two seconds of `EIO` on reads made every node set its results aside](passing-read-error-destroys-results.md)
+- [`Tallyhost-Path` halved the longest path that the clients could call](path-header-halves-the-longest-path.md)
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
@@ -189,17 +225,22 @@ models, and none had written the code that it tested. A tester is named by the p
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
 - [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
 - [A `declare-lost` that was refused under a key could apply when repeated](refused-declaration-is-forgotten.md)
+- [A file that was refused with `same_start` first overwrote the other file's updated rows](refused-file-replaces-rows.md)
 - [A node ended when the system refused it one more thread](refused-thread-ends-the-node.md)
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
+- [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
+- [The repeat of a keyed write of 0.3.0 got a final `400`](repeat-of-0.3.0-meets-new-doubts.md)
+- [The repeat of a keyed `PUT` got `400` after the upgrade, though it had been carried out](repeated-change-is-refused-after-the-upgrade.md)
 - [A repeated change gets a new `unheard` list, and not its first answer](repeated-change-lists-other-nodes.md)
 - [A repeated deletion by content removed rows that were loaded since](repeated-deletion-takes-later-rows.md)
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
+- [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
@@ -207,17 +248,21 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
-- [Writes that were sent again after a restore took back an update, or ran under a later `version_by`](resent-writes-meet-a-later-state.md)
+- [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
+- [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
+- [The repair of old backups ran on those of this release too](restore-invents-claims.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
+- [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
+- [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
 - [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
-- [New checks of the SDK refused right services](right-services-refused.md)
+- [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
 - [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
@@ -228,6 +273,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
+- [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
@@ -249,7 +295,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
+- [`status` takes a node of another wire version for one that is down](status-misses-another-wire-version.md)
+- [`status` misses a full node whose reserve is larger than the asked node's](status-uses-its-own-disk-reserve.md)
+- [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
+- [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)
@@ -266,12 +316,16 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
+- [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)
+- [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)
 - [Well-defined C++ gave a wrong sum, since clang miscompiled a vector shift](vectoriser-miscompiles-shifts.md)
+- [One flow's waiting calls shut out every write of over 1 MiB at their node](waiting-calls-shut-out-writes.md)
+- [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
 - [Wide rows that were sent again in another order held their partition for minutes](wide-rows-sent-again.md)
 - [Witnesses pass a leader whose folder has run elsewhere](witnesses-pass-outdated-leader.md)
 - [After a burst of writes the cluster stored and answered nothing](write-burst-collapses-the-cluster.md)
@@ -281,3 +335,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
+
+## No bug
+
+- [A repair waits while the only zone that may take it is full](repair-waits-for-a-full-zone.md)
