@@ -11,3 +11,5 @@
 **Fix:** None. A guest cannot reset the service's statics apart from the SDK's and the heap's, so the host would have to run two instances. The second run stays, since without it the answers were wrong.
 
 **Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` is expected to fail.
+
+**Cost:** None.

@@ -11,3 +11,5 @@
 **Fix:** None was tried. Any two runs can cancel out, so it takes one for each combination of roundings, and a plan that carries them all. Refusing two fine times whenever `partition` gets them would refuse the many right services that take the whole `Args`.
 
 **Test:** `test_two_fine_times_count_no_row_outside_them` is expected to fail.
+
+**Cost:** None.
