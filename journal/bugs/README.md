@@ -6,16 +6,30 @@ models, and none had written the code that it tested. A tester is named by the p
 ## Open
 
 - [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
+- [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
+- [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
+- [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
+- [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [The repeat of a keyed write of b4b186c still gets a final `400` for three kinds of body](repeat-of-an-old-key-meets-three-refusals.md)
+- [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
+- [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
+- [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
+- [A rescued partition never learns of a table whose job was still running at the `declare-lost`](running-table-job-skips-a-rescued-partition.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
+- [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
+- [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
+- [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 
 ## Fixed in part
 
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A null turned a filter off if the reducer checked its value](checked-null-turns-filter-off.md)
+- [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
@@ -54,6 +68,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
+- [A backup could save a table's definition from after its rows](backup-saves-a-later-catalog.md)
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
@@ -86,6 +101,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
 - [A dead node was never replaced while the catalog's leader changed now and then](dead-node-never-replaced.md)
 - [Requests were refused long after their deadline, or never](deadlines-are-overrun-at-the-door.md)
+- [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Python's `delete_rows` passed over the rows that `insert` had stored](deletion-by-content-passes-over-keyed-rows.md)
 - [Deleting one file took another's rows if they agreed for 8,192 rows](deletion-misses-a-late-fork.md)
 - [`table delete --rows` misses the rows that the same file loaded](deletion-misses-numbered-rows.md)
@@ -155,6 +171,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
+- [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)

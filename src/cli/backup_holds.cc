@@ -14,10 +14,11 @@ constexpr std::chrono::seconds kLease = 90s;
 constexpr Duration kRenewalInterval = 10s;
 constexpr Duration kTakeTimeout = 2 * kRequestTimeout;
 
-std::optional<std::string> find_dropped_table(const Catalog& before, const Catalog& after) {
+std::optional<std::string> find_changed_table(const Catalog& before, const Catalog& after) {
   for (const auto& [name, table] : before.tables) {
     const auto found = after.tables.find(name);
-    if (found == after.tables.end() || found->second.id != table.id) return name;
+    if (found == after.tables.end() || found->second.id != table.id || found->second.version != table.version)
+      return name;
   }
   return std::nullopt;
 }
@@ -38,7 +39,8 @@ Result<Holds::Start> Holds::take() {
 }
 
 // Partitions do not take their holds at one instant. If rows move to another table and their first is dropped in that
-// time, the holds may have them in neither. So holds count only if no table was dropped while they were taken.
+// time, the holds may have them in neither. And a write after a hold may have met an earlier definition of its table
+// than is saved. So holds count only if no table was dropped or altered while they were taken.
 Result<> Holds::attempt() {
   if (!before_) begin_anew();
   const HttpRequest request{.method = "POST", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
@@ -46,9 +48,9 @@ Result<> Holds::attempt() {
   if (!before_) before_ = std::move(held.before);
   if (held.after.cluster != before_->cluster)
     return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
-  if (const auto dropped = find_dropped_table(*before_, held.after)) {
+  if (const auto changed = find_changed_table(*before_, held.after)) {
     before_.reset();
-    return fail(Code::unavailable, "tables_dropped", "tables are dropped without a moment's pause, last {}", *dropped);
+    return fail(Code::unavailable, "tables_changed", "tables are changed without a moment's pause, last {}", *changed);
   }
   start_.held_at.resize(held.held_at.size());
   Result<> outcome;

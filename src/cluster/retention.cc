@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::int64_t kMicrosASecond = 1'000'000;
 
+// A job that only repeats the table's present version, as after a rescue, changes nothing.
+bool is_changing(const Catalog& catalog, const std::string& name) {
+  const auto job = catalog.table_jobs.find(name);
+  return job != catalog.table_jobs.end() &&
+         (job->second.drop || job->second.table.version != catalog.tables.at(name).version);
+}
+
 }  // namespace
 
 Retention::Retention(Context context, const Steward& steward)
@@ -30,7 +37,7 @@ void Retention::expire() {
   for (const auto& [name, table] : context_.catalog->tables) {
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;
-    if (table.schema.retention_s <= 0 || context_.catalog->table_jobs.contains(name) ||
+    if (table.schema.retention_s <= 0 || is_changing(*context_.catalog, name) ||
         __builtin_sub_overflow(now_s, table.schema.retention_s, &before_s) ||
         __builtin_mul_overflow(before_s, kMicrosASecond, &before_us)) {
       continue;

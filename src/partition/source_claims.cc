@@ -76,7 +76,7 @@ Result<> SourceClaims::prolong(const rows::Shape& owner, const EncodedRows& rows
     const std::vector<rows::Match> claims = TH_TRY(rows::find_rows(table_.version(), *table_.locators(), keys));
     for (std::uint32_t row = 0; row < slice.rows(); ++row) {
       const auto* order = std::get_if<std::int64_t>(&slice.row(row)[position]);
-      if (order == nullptr || !claims[row].stored) continue;
+      if (order == nullptr || !claims[claims[row].first].stored) continue;
       const SourceKey key = source_key(owner.schema, slice.row(row));
       if (TH_TRY(find_order(key)).value_or(INT64_MAX) >= *order) continue;
       if (const std::optional<SourceClaim> claim = TH_TRY(find(key))) TH_TRY(put(key, *order, *claim));

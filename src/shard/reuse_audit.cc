@@ -193,6 +193,7 @@ void ReuseAudit::run_unproved(std::shared_ptr<WholeAudit> whole, WholeAudit::Wis
     // What only the shortcut added to is no work of the rows, and their check must not vouch for it.
     if (!wish.newer)
       wish.members = (outcome.disclosure ? whole->untried_in(*outcome.disclosure) : std::nullopt).value_or(Members());
+    wish.even_if_proved = !outcome.disclosure;
     if (!capped && !trapped) whole->prove(std::move(wish));
     done(std::move(outcome));
   });

@@ -124,7 +124,8 @@ void WholeAudit::start(Lane& lane, Wish wish) {
   const bool awaited = static_cast<bool>(wish.done);
   if (!awaited) wish.done = [](bool /*passed*/) {};
   if (slipped_) return wish.done(false);
-  if (tried_.covers(wish.members) && standing_of(wish.setup) == Proofs::Standing::proved) return wish.done(true);
+  if (!wish.even_if_proved && tried_.covers(wish.members) && standing_of(wish.setup) == Proofs::Standing::proved)
+    return wish.done(true);
   auto question = question_of(wish.setup);
   const std::uint64_t name = checksum(question ? question->name : wish.setup.job.args);
   const auto failed = failed_.find(name);

@@ -32,11 +32,12 @@ class WholeAudit : public std::enable_shared_from_this<WholeAudit> {
 
   struct Wish {
     Setup setup;
-    bool dear = false;    // It runs in Scheduler::Place::dear, as its order did, or so as to leave the cores to calls.
-    bool ahead = false;   // No call has asked for it.
-    Members members;      // They are to be tried.
-    bool newer = false;   // The outcome that added to them may have had rows which the setup lacks.
-    Fn<void(bool)> done;  // Hears, perhaps at once, whether the rows have passed.
+    bool dear = false;   // It runs in Scheduler::Place::dear, as its order did, or so as to leave the cores to calls.
+    bool ahead = false;  // No call has asked for it.
+    Members members;     // They are to be tried.
+    bool even_if_proved = false;  // The members are not known, and the check notes those that its rows add to.
+    bool newer = false;           // The outcome that added to them may have had rows which the setup lacks.
+    Fn<void(bool)> done;          // Hears, perhaps at once, whether the rows have passed.
   };
   // Checks the order's rows unless they are proved. One check runs at a time, and one dear one. A wish without `done`
   // is dropped if it would have to wait for its turn.

@@ -36,6 +36,7 @@ inline std::vector<std::string> take_names(std::vector<std::string>& names, cons
   if (!plan->has_stage() && !unsure.empty()) fail_null_filter();
   if (!plan->has_stage() || (unsure.empty() && !plan->call()->doubts.may_be_absent)) return decision;
 
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the next run changes the list.
   const std::vector<std::string> absent = empty_optionals.absent_names();
   std::vector<std::string>& doubted = plan->call()->doubts.members;
   std::vector<std::string> trusted = doubted;

@@ -1,0 +1,18 @@
+# A grown file that conflicts only in an empty text still takes the claim
+
+**Status:** Open.
+
+**Found by:** the tester of the rows' mends.
+
+**How it showed:** A small file was loaded, and a column without a value was updated to `""` (or the other way round). The grown file got `409 row_conflict`. The deletion of the stored file then answered `{"deleted": 0, "shared": 2}`, though no other file
+is stored. With any other new value it deletes both rows.
+
+No fix caused it: [the fix](refused-file-takes-the-claim.md) misses it, and the README names only conflicts after the first 8 MiB.
+
+**Cause:** `check_growth` finds a changed row by `RowHashes::check`, to which neither no value nor the empty text adds anything. The partition tells the two apart, after the claim has moved.
+
+**Fix:** None was tried.
+
+**Test:** `test_a_grown_file_that_conflicts_in_an_empty_text_leaves_the_claim` in `tests/test_claims_and_empty_texts.py` is expected to fail for the empty text.
+
+**Cost:** None.

@@ -1,0 +1,16 @@
+# A crash loop with pauses between its runs is replaced far too late
+
+**Status:** Open.
+
+**Found by:** the tester of the rescue's mends, at 19dbda9. The second fix for [crash loops](crash-loop-is-never-replaced.md), e3112f0, caused it, by the code. 0.3.0 never replaces such a node.
+
+**How it showed:** With `replace_absent_after` at 12 s, a node ran for 1.2 s after each pause of 5 s. After 30 s and five starts it was still `active`. Without the pauses it became `dead`.
+operations.md says that a node is dead after "restarting for as long with no run of a fifth of that" (V2). With the defaults, runs of under a second and a supervisor that waits a minute, it takes 300 starts, or five hours, in which its groups have two working replicas.
+
+**Cause:** `Restarts` counts only the seconds that its runs have begun, and each run's answer to a sweep ends the silence. The time between runs is counted by nobody.
+
+**Fix:** None was attempted. Boot memory lasts as long as the boot's monotonic clock, which could time the streak. Otherwise the manual should say that only running time counts.
+
+**Test:** `test_a_crash_loop_with_pauses_is_replaced[5]` in `tests/test_slow_crash_loop.py` is expected to fail.
+
+**Cost:** None.
