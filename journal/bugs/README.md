@@ -5,23 +5,31 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
 - [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
+- [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
 - [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
 - [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [The repeat of a keyed write of b4b186c still gets a final `400` for three kinds of body](repeat-of-an-old-key-meets-three-refusals.md)
 - [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
+- [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
+- [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
 - [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
 - [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
 - [A rescued partition never learns of a table whose job was still running at the `declare-lost`](running-table-job-skips-a-rescued-partition.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
+- [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
+- [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
+- [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 

@@ -11,6 +11,6 @@ operations.md says that a node is dead after "restarting for as long with no run
 
 **Fix:** None was attempted. Boot memory lasts as long as the boot's monotonic clock, which could time the streak. Otherwise the manual should say that only running time counts.
 
-**Test:** `test_a_crash_loop_with_pauses_is_replaced[5]` in `tests/test_slow_crash_loop.py` is expected to fail.
+**Test:** `test_a_crash_loop_with_pauses_is_replaced` in `tests/test_slow_crash_loop.py` is expected to fail.
 
 **Cost:** None.

@@ -1,0 +1,15 @@
+# The trial still takes a tie for a wrong join if the inputs have unlike columns
+
+**Status:** Open
+
+**Found by:** the tester of the calls' mends, at 19dbda9. No fix caused it: 1d4f14f left it, as [its cost](join-trial-refuses-a-tie.md) supposes. 0.3.0 answers the call, and the README does not list it.
+
+**How it showed:** A stage finds the row with the least value in `Rows<shop_id, kind>` and then `Rows<card, shop, amount>`, and joins nothing. Every call gets `500 wrong_join`. With the loops swapped, or without the unused `shop`, it is answered.
+
+**Cause:** The value is another column of each input, so the same table has the first 0 in every deal, and the tie goes the other way when the tables lie apart.
+
+**Fix:** None yet.
+
+**Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered` is expected to fail. The controls are `least_of_*` in `tests/test_unseen_slips.py`.
+
+**Cost:** None.

@@ -1,0 +1,37 @@
+"""The rescue from one disk and a copy of another, which is from when the cluster had one node."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import eventually
+
+SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
+SET_ASIDE = pytest.mark.xfail(reason="the copy's reign is forgotten", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("starts", [0, pytest.param(20, marks=SET_ASIDE)])
+def test_one_disk_goes_on_with_a_copy_from_many_starts_ago(
+    start_cluster: StartCluster, tmp_path: Path, starts: int
+) -> None:
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    cluster.stop(1)
+    shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
+    cluster.start(1)
+    for _ in range(starts):
+        cluster.stop(1)
+        cluster.start(1)
+        cluster.insert("t", [{"id": 0}])
+    cluster.up(nodes=3)
+    eventually(lambda: len(cluster.await_healthy()["partitions"][0]["sound"]) == 3, "three replicas")
+
+    cluster.kill(1, 2, 3)
+    cluster.wipe(1)
+    cluster.wipe(2)
+    shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
+    cluster.start(3)
+    cluster.start(1)
+    assert cluster.request("POST", "/v1/nodes/2/lost", node=3).status == 200
+    cluster.insert("t", [{"id": 1}])
