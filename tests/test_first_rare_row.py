@@ -37,6 +37,7 @@ ROWS = 120_000
 LIMITS = {"slice_rows": 4096, "audited_rows": 2000, "block_rows": 4096, "memory_table_rows": 1024}
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize("disputed", [0, 1])
 def test_a_long_window_is_answered_after_the_first_rare_row(
     start_cluster: StartCluster, tmp_path: Path, disputed: int

@@ -17,3 +17,4 @@ order that lacks a check gets the plain run, and the check follows it.
 
 **What failed:** The test ran beside other clusters at first. On a machine with 1.5 to 3.5 busy threads for each core it failed four times of four: once with one `504` after the deploy, and three
 times with a `504` in every round for one of the eight questions before it, whose check was probably still waiting. It judges deadlines, so it now runs with the serial tests.
+The tester of the calls' mends saw that it still fails without the fix, and that its warm-up ended while up to five questions ran plainly. On that tester's advice it now warms until none does.
