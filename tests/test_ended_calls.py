@@ -52,6 +52,7 @@ def ask(cluster: Cluster, spin: int, most: int = 1000) -> Response:
     return cluster.request("POST", "/services/payments/slow", body, headers=headers, node=1)
 
 
+@pytest.mark.serial
 def test_calls_that_have_failed_leave_no_work_on_the_hosts(start_cluster: StartCluster, wasm: Path) -> None:
     """One client, one call at a time. Each fails at once on one host, and takes a tenth of a second on the others."""
     cluster = serve(start_cluster, wasm)

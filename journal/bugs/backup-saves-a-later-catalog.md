@@ -14,3 +14,5 @@ Sent again after the restore, the replace counted as stale. One paused node was 
 **Test:** `tests/test_backup_saves_a_later_catalog.py`
 
 **Cost:** Tables that are altered without a moment's pause make a backup fail, as drops do.
+
+**What failed:** The first fix compared only finished alterations, and the test failed once when the alteration was still under way.

@@ -14,10 +14,17 @@ constexpr std::chrono::seconds kLease = 90s;
 constexpr Duration kRenewalInterval = 10s;
 constexpr Duration kTakeTimeout = 2 * kRequestTimeout;
 
+// A restore finishes an alteration that is under way.
+std::uint64_t coming_version(const Catalog& catalog, const std::string& name) {
+  const auto job = catalog.table_jobs.find(name);
+  return (job != catalog.table_jobs.end() ? job->second.table : catalog.tables.at(name)).version;
+}
+
 std::optional<std::string> find_changed_table(const Catalog& before, const Catalog& after) {
   for (const auto& [name, table] : before.tables) {
     const auto found = after.tables.find(name);
-    if (found == after.tables.end() || found->second.id != table.id || found->second.version != table.version)
+    if (found == after.tables.end() || found->second.id != table.id ||
+        coming_version(after, name) != coming_version(before, name))
       return name;
   }
   return std::nullopt;
