@@ -152,6 +152,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
+- [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)

@@ -43,7 +43,11 @@ void fuzz(std::string_view bytes) {
     const GivenColumns given{1, Bytes(bytes.substr(0, batch->rows()))};
     TH_CHECK(replica.try_apply(UpdateRows{{}, kTable, Bytes(bytes), given, 1_KiB}).has_value());
   }
-  if (const auto command = decode<PartitionCommand>(bytes)) TH_CHECK(replica.try_apply(*command).has_value());
+  // No command may cause a local fault. Their outcomes are of several types.
+  if (decode<PartitionCommand>(bytes)) {
+    const Command entry{replica.partition().version()->index().next(), bytes};
+    TH_CHECK(replica.partition().apply({&entry, 1}).has_value());
+  }
   // A peer's snapshot may describe anything.
   Checkpoint forged = replica.stored();
   forged.meta = bytes;
