@@ -6,10 +6,9 @@ import pytest
 from conftest import StartCluster
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-NOT_REPEATED = pytest.mark.xfail(reason="a running job is not begun again", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("job", ["ended", pytest.param("running", marks=NOT_REPEATED)])
+@pytest.mark.parametrize("job", ["ended", "running"])
 def test_a_rescued_partition_learns_of_an_unfinished_creation(start_cluster: StartCluster, job: str) -> None:
     cluster = start_cluster(nodes=7, partitions=14, limits={"catalog_change_deadline": "4s"})
     status = cluster.await_healthy()

@@ -3,9 +3,9 @@
 import shutil
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import eventually
+from test_erasure import holders
 
 COLUMNS = [{"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
 SCHEMA = {"columns": COLUMNS, "partition_by": "id", "primary_key": ["id"]}
@@ -40,14 +40,16 @@ def test_a_rescued_partition_learns_of_a_creation_and_a_drop(start_cluster: Star
     assert all(one["rows"] for one in kept if one["partition"] not in rescued)
     cluster.cli("table", "purge", "dropped")
     cluster.down()
-    assert [path for path in cluster.dir.rglob("*") if path.is_file() and b"SECRETxyzzy" in path.read_bytes()] == []
+    assert holders(cluster.dir, ["SECRETxyzzy"]) == []
 
 
-@pytest.mark.xfail(reason="only a declaration of several nodes repeats the jobs", raises=AssertionError, strict=True)
-def test_a_partition_that_goes_on_with_an_old_copy_learns_of_a_creation(
+def test_a_partition_that_goes_on_with_an_old_copy_learns_of_the_changes_of_tables(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
+    cluster.create_table("dropped", SCHEMA)
+    cluster.insert("dropped", [{"id": key, "text": "SECRETxyzzy123"} for key in range(100)])
+    cluster.create_table("altered", SCHEMA)
     status = cluster.await_healthy()
     copied, lost = set(cluster.ids) - set(status["catalog"]["replicas"])
     partition = next(each for each in status["partitions"] if {copied, lost} < set(each["replicas"]))
@@ -59,10 +61,26 @@ def test_a_partition_that_goes_on_with_an_old_copy_learns_of_a_creation(
 
     cluster.kill(third)
     cluster.create_table("made", SCHEMA)
+    cluster.create_table(
+        "altered", {**SCHEMA, "columns": [*COLUMNS, {"name": "fee", "type": "int64", "nullable": True}]}
+    )
+    cluster.retrying("DELETE", "/v1/tables/dropped").ok()
     cluster.kill(copied, lost)
+    cluster.wipe(lost)
     cluster.wipe(copied)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(copied))
     cluster.start(third)
     cluster.start(copied)
     cluster.cli("declare-lost", lost, "--yes")
+    for key in range(100):
+        assert cluster.retrying("GET", f"/v1/tables/made/rows?key={key}").ok()["rows"] == []
     assert cluster.insert("made", [{"id": key, "text": ""} for key in range(100)])["inserted"] == 100
+    assert cluster.insert("altered", [{"id": key, "text": "", "fee": 1} for key in range(100)])["inserted"] == 100
+
+    cluster.start(lost)  # A purge needs every node.
+
+    def is_erased() -> bool:
+        cluster.cli("table", "purge", "dropped", check=False)
+        return not holders(cluster.dir, ["SECRETxyzzy"])
+
+    eventually(is_erased, "the end of the dropped table's rows")

@@ -4,10 +4,9 @@ import pytest
 from conftest import StartCluster
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-TOO_EARLY = pytest.mark.xfail(reason="the partition serves before it is told", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("when", ["later", pytest.param("at_once", marks=TOO_EARLY)])
+@pytest.mark.parametrize("when", ["later", "at_once"])
 def test_a_rescued_partition_does_not_deny_a_listed_table(start_cluster: StartCluster, when: str) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
     status = cluster.await_healthy()

@@ -1,6 +1,6 @@
 # Right after a rescue, a write gets a final `404` for a table that the last disk had missed
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. No fix caused it; the one for [a rescued partition's tables](rescued-partition-lacks-a-table.md) leaves this window.
 
@@ -9,8 +9,8 @@ got `404 unknown_table` with `retryable: false`, in eight runs of eight. A clien
 
 **Cause:** The partition serves from its election, and a waiting write reaches it before the next attempt of `TableJobs::deliver`. Its "unknown table" is passed on as final, though the catalog lists the table and has a job for it.
 
-**Fix:** None was attempted. That answer could be a `503` while the table has a job, or unless the partition has the id among its dropped ones.
+**Fix:** A new leader [proposes the missing tables](rescued-partition-lacks-a-table.md) at its election, before the writes that have waited. A write that comes first all the same gets `503 table_pending`, unless the partition has the id among its dropped ones.
 
-**Test:** `test_a_rescued_partition_does_not_deny_a_listed_table[at_once]` in `tests/test_writes_right_after_a_rescue.py` is expected to fail. It is not strict, as it rests on a race.
+**Test:** `test_a_rescued_partition_does_not_deny_a_listed_table[at_once]` in `tests/test_writes_right_after_a_rescue.py`.
 
 **Cost:** None.

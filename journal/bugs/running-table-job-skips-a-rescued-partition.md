@@ -1,6 +1,6 @@
 # A rescued partition never learns of a table whose job was still running at the `declare-lost`
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. No fix caused it; the one for [a rescued partition's tables](rescued-partition-lacks-a-table.md) misses it.
 
@@ -9,8 +9,8 @@ the creation got `200`, but a write got a final `404 unknown_table` from the par
 
 **Cause:** `repeat_table_jobs` uses `try_emplace`, which leaves a pending job as it is. `TableJobs::deliver` remembers the partitions that have logged it, and retries only the others. The rescued one had logged it on the two lost disks.
 
-**Fix:** None was attempted. A job could carry a round that a declaration raises, and that `FinishTableJob` must match.
+**Fix:** The partition's leader [compares its tables with the catalog](rescued-partition-lacks-a-table.md), whichever way it came to miss a change.
 
-**Test:** `test_a_rescued_partition_learns_of_an_unfinished_creation[running]` in `tests/test_rescue_during_a_table_job.py` is expected to fail.
+**Test:** `test_a_rescued_partition_learns_of_an_unfinished_creation[running]` in `tests/test_rescue_during_a_table_job.py`.
 
 **Cost:** None.

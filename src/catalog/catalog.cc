@@ -33,6 +33,12 @@ bool Catalog::is_closing(std::string_view table) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; });
 }
 
+bool Catalog::has_dropped(TableId table) const {
+  return !restoring && table <= last_table &&
+         std::ranges::none_of(tables, [&](const auto& each) { return each.second.id == table; }) &&
+         std::ranges::none_of(table_jobs, [&](const auto& each) { return each.second.table.id == table; });
+}
+
 bool Catalog::demotes(const Digest& artifact, std::uint32_t stage) const {
   const auto stages = demoted.find(artifact);
   return stages != demoted.end() && stages->second.contains(stage);

@@ -207,19 +207,19 @@ Result<> run(Catalog& catalog, const DrainNode& drain) {
   return {};
 }
 
-// A partition may go on from a replica that has missed changes of tables. A job ends only once every partition has
-// logged it, and so after the rescue. The names of dropped tables are forgotten, so their jobs get names that no table
-// can have.
+// A partition may go on from a replica that has missed changes of tables. These jobs end only after the rescue, so that
+// `status` shows until when it may lack them. TableKeeper makes up for what they miss.
 void repeat_table_jobs(Catalog& catalog) {
   constexpr std::size_t kMostDrops = 256;
   for (const auto& [name, table] : catalog.tables) catalog.table_jobs.try_emplace(name, TableJob{table});
   std::set<TableId> covered;
-  for (const auto& [name, job] : catalog.table_jobs) covered.insert(job.table.id);
+  for (const auto& [name, job] : catalog.table_jobs) {
+    if (!name.starts_with('#')) covered.insert(job.table.id);
+  }
   std::size_t drops = 0;
   for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) {
-    const std::string name = fmt::format("#{}", id);
-    if (covered.contains(id) && !catalog.table_jobs.contains(name)) continue;
-    catalog.table_jobs.try_emplace(name, TableJob{.table = {id}, .drop = true});
+    if (covered.contains(id)) continue;
+    queue_drop_again(catalog, id);
     ++drops;
   }
 }

@@ -215,7 +215,18 @@ Result<> run(Catalog& catalog, const NoteUnheard& note) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
+  if (!catalog.has_dropped(repeat.table)) return {};
+  queue_drop_again(catalog, repeat.table);
+  ++catalog.version;
+  return {};
+}
+
 }  // namespace
+
+void queue_drop_again(Catalog& catalog, TableId table) {
+  catalog.table_jobs.try_emplace(fmt::format("#{}", table), TableJob{.table = {table}, .drop = true});
+}
 
 std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change) {
   std::optional<Intent> intent = intent_of(catalog, change);

@@ -86,8 +86,13 @@ struct NoteUnheard {
   std::vector<NodeId> nodes;
 };
 
+// A partition still has this table. If it has been dropped, every partition is told so again. See TableKeeper.
+struct RepeatDrop {
+  TableId table;
+};
+
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard>;
+                                    DemoteStage, NoteUnheard, RepeatDrop>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.
@@ -100,6 +105,9 @@ Result<> apply_change(Catalog& catalog, const CatalogChange& change);
 std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change);
 
 std::unexpected<Error> key_forgotten();
+
+// The names of dropped tables are forgotten, so the job gets a name that no table can have.
+void queue_drop_again(Catalog& catalog, TableId table);
 
 // For a command that is about to raise the version.
 void set_state(Catalog& catalog, NodeId node, NodeState state);

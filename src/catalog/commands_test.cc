@@ -48,6 +48,26 @@ TEST_F(Commands, ATableIsVisibleOnlyOnceItsJobHasFinished) {
   EXPECT_TRUE(catalog().table_jobs.empty());
 }
 
+TEST_F(Commands, OnlyTheDropOfADroppedTableIsRepeated) {
+  const auto repeats = [&](std::uint32_t id) {
+    run(RepeatDrop{TableId(id)});
+    return catalog().table_jobs.contains(fmt::format("#{}", id));
+  };
+  EXPECT_FALSE(repeats(1)) << "its creation is still to come";
+  ask(DefineTable{"t", schema_with()});
+  EXPECT_FALSE(repeats(1));
+  finish("t");
+  EXPECT_FALSE(repeats(1));
+  ask(RemoveTable{"t"});
+  finish("t");
+  ask(DefineTable{"t", schema_with()});
+  finish("t");
+  ASSERT_TRUE(repeats(1));
+  finish("#1");
+  EXPECT_EQ(catalog().tables.at("t").id, TableId(2));
+  EXPECT_TRUE(catalog().table_jobs.empty());
+}
+
 TEST_F(Commands, TableIdsAreNeverReusedAndALateFinishIsIgnored) {
   ask(DefineTable{"t", schema_with()});
   const FinishTableJob first{"t", catalog().table_jobs.at("t")};

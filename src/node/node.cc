@@ -5,6 +5,7 @@
 #include "call/relay.h"
 #include "node/caretaker.h"
 #include "node/door.h"
+#include "node/table_keeper.h"
 #include "partition/write_ager.h"
 #include "results/earlier_ranges.h"
 #include "results/eraser.h"
@@ -64,6 +65,7 @@ struct Node::Parts {
   ResultClock result_clock{env, replicas, [this](GroupId group) { return coordinator.oldest_running(group); }};
   ResultEraser result_eraser{env};
   WriteAger write_ager{env, replicas};
+  TableKeeper table_keeper{env, replicas, cluster};
   Caretaker caretaker{env, bus, replicas, cluster};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};

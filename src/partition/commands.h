@@ -114,8 +114,8 @@ struct HoldState {
   std::int64_t lease_us = 0;
 };
 
-// The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a table that is unknown
-// or dropped gives Code::not_found. A RestoreStep gives a RestoreOutcome.
+// The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a dropped table gives
+// Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
                                       UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource>;
 

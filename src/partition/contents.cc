@@ -17,6 +17,13 @@ Outcome unknown_table(TableId table) {
   return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", table);
 }
 
+// Nodes send rows only to tables that every partition has had. One that lacks the table has gone on from an older
+// replica, and is about to be told of it again.
+Bytes no_table_for_rows(const Contents& contents, TableId table) {
+  if (contents.dropped.contains(table)) return encode(unknown_table(table));
+  return encode(Outcome(fail(Code::unavailable, "table_pending", "the partition has yet to hear of table {}", table)));
+}
+
 // `required` says which columns must have a value.
 template <class Required>
 Result<EncodedRows> open_complete(const rows::Table& table, std::string_view bytes, Required required) {
@@ -109,7 +116,7 @@ template <class Write>
 Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index) {
   // A dropped table's counts are not repeated: the client may mean the table that has its name now.
   const auto table = contents.tables.find(write.table);
-  if (table == contents.tables.end()) return encode(unknown_table(write.table));
+  if (table == contents.tables.end()) return no_table_for_rows(contents, write.table);
   if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
   if (const Result<> open = check_floor(table->second, write); !open)
     return encode(Outcome(std::unexpected(open.error())));
@@ -123,7 +130,7 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
 }
 
 Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex index) {
-  if (!contents.tables.contains(claim.table)) return encode(unknown_table(claim.table));
+  if (!contents.tables.contains(claim.table)) return no_table_for_rows(contents, claim.table);
   if (auto earlier = TH_TRY(contents.writes.recall(claim.write))) return *std::move(earlier);
   Bytes encoded = encode(Result<Bytes>(claim.note));
   if (!claim.note.empty()) contents.writes.remember(claim.write, encoded, contents.restored.place_of(index));
@@ -133,7 +140,7 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
 Result<Bytes> ask_source(Contents& contents, const AskSource& ask) {
   using Claim = std::optional<SourceClaim>;
   const auto table = contents.tables.find(ask.table);
-  if (table == contents.tables.end()) return encode(unknown_table(ask.table));
+  if (table == contents.tables.end()) return no_table_for_rows(contents, ask.table);
   SourceClaims* const sources = table->second.sources.get();
   const Claim claim = sources != nullptr ? TH_TRY(sources->find(ask.key)) : Claim();
   if (claim && claim == ask.release) TH_TRY(sources->erase(ask.key));

@@ -86,6 +86,7 @@ void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
   for (const auto& [id, table] : contents_->tables) {
+    next->table_versions_.emplace_back(id, table.version);
     if (table.rows.unused()) {
       next->unused_tables_.emplace_back(id, table.rows.unused());
     } else {

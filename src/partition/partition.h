@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -37,6 +38,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   bool is_held() const { return is_held_; }
   // Null for a table that is unknown or dropped.
   const rows::TableVersion* find(TableId table) const;
+  // The version of each table's schema.
+  std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
 
  private:
   friend class Partition;
@@ -49,6 +52,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   bool is_held_ = false;
   const Limits* limits_ = nullptr;
   std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused_tables_;
+  absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> table_versions_;
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.

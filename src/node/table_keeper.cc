@@ -1,0 +1,48 @@
+#include "node/table_keeper.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/limits.h"
+#include "catalog/commands.h"
+#include "partition/commands.h"
+#include "partition/partition.h"
+
+namespace th {
+
+TableKeeper::TableKeeper(Env& env, Replicas& replicas, Cluster& cluster)
+    : env_(env), replicas_(replicas), cluster_(cluster), timer_(env.loop) {
+  // At once, so that the tables come before the writes that have waited for a leader.
+  replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) { compare(group); });
+  timer_.start(env.limits.sweep_interval, [this] { sweep(); });
+}
+
+void TableKeeper::sweep() {
+  for (const GroupId group : replicas_.groups()) compare(group);
+  std::vector<Proposal> drops;
+  for (const TableId table : std::exchange(strays_, {}))
+    drops.push_back({kCatalogGroup, encode(CatalogCommand(RepeatDrop{table}))});
+  const Duration interval = env_.limits.sweep_interval;
+  if (!drops.empty()) cluster_.proposer().submit(std::move(drops), interval, [](const std::vector<Result<Bytes>>&) {});
+  timer_.start(interval, [this] { sweep(); });
+}
+
+void TableKeeper::compare(GroupId group) {
+  const Catalog& catalog = *cluster_.catalog();
+  if (catalog.lost.empty() || kind_of(group) != GroupKind::partition || !replicas_.leads(group)) return;
+  const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
+  if (!partition) return;
+  std::map<TableId, std::uint64_t> versions = partition->version()->table_versions();
+  for (const auto& [name, table] : catalog.tables) {
+    const auto known = versions.extract(table.id);
+    if (known && known.mapped() >= table.version) continue;
+    TH_PROBE("node.table_put_again");
+    replicas_.propose(
+        group, encode<PartitionCommand>(PutTable{table.id, table.version, table.schema}),
+        [](const Result<Bytes>& /*the next sweep makes up for a failure*/) {}, /*from_reserve=*/true);
+  }
+  for (const auto& [id, version] : versions) {
+    if (catalog.has_dropped(id)) strays_.insert(id);
+  }
+}
+
+}  // namespace th

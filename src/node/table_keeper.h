@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/cluster.h"
+
+namespace th {
+
+// A change of a table reaches each partition once, but after `declare-lost` a partition may go on from a replica that
+// had missed it. So from then on, the partitions that this node leads are compared with the catalog. Loop thread only.
+//
+// Neither a copy of the catalog nor a replica need be current for that. A PutTable that is not needed changes nothing,
+// and whether a table is dropped is left to the catalog's group.
+class TableKeeper {
+ public:
+  // Every partition group of `replicas` has a Partition as its machine.
+  TableKeeper(Env& env, Replicas& replicas, Cluster& cluster);
+
+ private:
+  void sweep();
+  // Tells the partition of the tables that it lacks, and notes those that it should not have.
+  void compare(GroupId group);
+
+  Env& env_;
+  Replicas& replicas_;
+  Cluster& cluster_;
+  Timer timer_;
+  std::set<TableId> strays_;
+};
+
+}  // namespace th
