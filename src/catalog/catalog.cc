@@ -36,7 +36,8 @@ bool Catalog::is_closing(std::string_view table) const {
 bool Catalog::has_dropped(TableId table) const {
   return !restoring && table <= last_table &&
          std::ranges::none_of(tables, [&](const auto& each) { return each.second.id == table; }) &&
-         std::ranges::none_of(table_jobs, [&](const auto& each) { return each.second.table.id == table; });
+         std::ranges::none_of(table_jobs,
+                              [&](const auto& each) { return each.second.table.id == table && !each.second.drop; });
 }
 
 bool Catalog::demotes(const Digest& artifact, std::uint32_t stage) const {

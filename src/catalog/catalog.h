@@ -206,7 +206,7 @@ struct Catalog {
   // Whether an intent names the table, or the service.
   bool is_closing(std::string_view table) const;
   bool is_switching(std::string_view service) const;
-  // Whether the id has been used, and neither a table nor a job has it now.
+  // Whether a drop of the table has been recorded. It may not have reached every partition.
   bool has_dropped(TableId table) const;
   bool demotes(const Digest& artifact, std::uint32_t stage) const;
 

@@ -216,7 +216,8 @@ Result<> run(Catalog& catalog, const NoteUnheard& note) {
 }
 
 Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
-  if (!catalog.has_dropped(repeat.table)) return {};
+  const auto is_its_job = [&](const auto& each) { return each.second.table.id == repeat.table; };
+  if (!catalog.has_dropped(repeat.table) || std::ranges::any_of(catalog.table_jobs, is_its_job)) return {};
   queue_drop_again(catalog, repeat.table);
   ++catalog.version;
   return {};

@@ -59,6 +59,7 @@ TEST_F(Commands, OnlyTheDropOfADroppedTableIsRepeated) {
   finish("t");
   EXPECT_FALSE(repeats(1));
   ask(RemoveTable{"t"});
+  EXPECT_FALSE(repeats(1)) << "its drop is under way";
   finish("t");
   ask(DefineTable{"t", schema_with()});
   finish("t");
