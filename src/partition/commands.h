@@ -66,11 +66,18 @@ struct ClaimKey {
   Bytes note;     // An empty one is not kept, and so only asks for an earlier one.
 };
 
+// Takes or ends a deletion's hold on a file's first row. See source_holds.h.
+struct SourceHold {
+  WriteId deletion;
+  bool ends = false;
+};
+
 // Its outcome is an encoded Result<std::optional<SourceClaim>>: the claim on a file's first row, as it was before.
 struct AskSource {
   TableId table;
   SourceKey key;
   std::optional<SourceClaim> release;  // If this is the claim, it is erased.
+  std::optional<SourceHold> hold;
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.

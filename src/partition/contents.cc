@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
+#include "partition/source_holds.h"
 #include "rows/loose_name.h"
 #include "rows/scan_spec.h"
 
@@ -66,7 +67,7 @@ Result<> check_floor(const Contents::UserTable& table, const Write& write) {
 // It adds nothing that a drop could erase.
 Result<> check_floor(const Contents::UserTable& /*table*/, const DeleteRows& /*erase*/) { return {}; }
 
-Result<Outcome> change(const Contents& contents, Contents::UserTable& user, const WriteRows& write) {
+Result<Outcome> change(Contents& contents, Contents::UserTable& user, const WriteRows& write) {
   rows::Table& table = user.rows;
   const auto current =
       write.on_conflict == OnConflict::replace ? check_version_by(table, write.version_by) : Result<>();
@@ -75,7 +76,11 @@ Result<Outcome> change(const Contents& contents, Contents::UserTable& user, cons
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (write.source && batch->rows() > 0) {
     std::vector<Value> scratch;
-    if (!TH_TRY(contents.sources_of(user).swap(table.shape(), batch->row(0, scratch), *write.source)))
+    const std::span<const Value> first = batch->row(0, scratch);
+    const SourceKey key = source_key(table.shape().schema, first);
+    if (write.source->wanted && TH_TRY(is_source_held(contents.writes, write.table, key)))
+      return Outcome(fail(Code::unavailable, "being_deleted", "a file with the same first row is being deleted"));
+    if (!TH_TRY(contents.sources_of(user).swap(table, first, *write.source)))
       return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
   }
   if (user.sources && write.on_conflict == OnConflict::replace) TH_TRY(user.sources->prolong(table.shape(), *batch));
@@ -137,10 +142,12 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
   return encoded;
 }
 
-Result<Bytes> ask_source(Contents& contents, const AskSource& ask) {
+Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex index) {
   using Claim = std::optional<SourceClaim>;
   const auto table = contents.tables.find(ask.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, ask.table);
+  if (ask.hold)
+    TH_TRY(change_source_hold(contents.writes, ask.table, ask.key, *ask.hold, contents.restored.place_of(index)));
   SourceClaims* const sources = table->second.sources.get();
   const Claim claim = sources != nullptr ? TH_TRY(sources->find(ask.key)) : Claim();
   if (claim && claim == ask.release) TH_TRY(sources->erase(ask.key));
@@ -200,7 +207,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
-                        [&](const AskSource& ask) -> Applied { return ask_source(*this, ask); },
+                        [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },

@@ -28,6 +28,9 @@ struct SourceClaim {
 struct SourceSwap {
   std::optional<SourceClaim> expected;
   std::optional<SourceClaim> wanted;  // Nothing fails whatever is there.
+  // The claim then lasts as long as the stored first row, whose time may have been corrected. False in the entries of
+  // release 0.4.0, which keep their effect.
+  bool lasts_with_row = false;
 };
 
 // The reason of the outcome of a write whose swap has failed. It stores nothing.

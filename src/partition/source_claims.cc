@@ -17,6 +17,22 @@ std::vector<Value> row_of(SourceKey key, std::int64_t order = 0, const SourceCla
   return row;
 }
 
+// Of the stored row with the primary key of `row`.
+Result<std::optional<rows::Place>> place_in(rows::Table& table, std::span<const Value> row) {
+  if (table.unused()) return std::nullopt;
+  return TH_TRY(rows::find_rows(table.version(), *table.locators(), {row.size(), {row.begin(), row.end()}}))[0].stored;
+}
+
+Result<std::optional<std::int64_t>> stored_number(rows::Table& table, std::span<const Value> row,
+                                                  std::uint32_t position) {
+  const auto stored = TH_TRY(place_in(table, row));
+  if (!stored) return std::nullopt;
+  rows::RowReader reader(table.version());
+  const Value cell = TH_TRY(reader.cell(*stored, position));
+  const auto* number = std::get_if<std::int64_t>(&cell);
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
+
 }  // namespace
 
 SourceKey source_key(const Schema& schema, std::span<const Value> row) {
@@ -36,20 +52,12 @@ std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
   return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max()), schema);
 }
 
-Result<std::optional<rows::Place>> SourceClaims::find_place(SourceKey key) {
-  if (table_.unused()) return std::nullopt;
-  return TH_TRY(rows::find_rows(table_.version(), *table_.locators(), {kNames.size(), row_of(key)}))[0].stored;
-}
-
 Result<std::optional<std::int64_t>> SourceClaims::find_order(SourceKey key) {
-  const auto stored = TH_TRY(find_place(key));
-  if (!stored) return std::nullopt;
-  rows::RowReader reader(table_.version());
-  return std::get<std::int64_t>(TH_TRY(reader.cell(*stored, kFirstOfClaim - 1)));
+  return stored_number(table_, row_of(key), kFirstOfClaim - 1);
 }
 
 Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
-  const auto stored = TH_TRY(find_place(key));
+  const auto stored = TH_TRY(place_in(table_, row_of(key)));
   if (!stored) return std::nullopt;
   rows::RowReader reader(table_.version());
   ClaimWords words{};
@@ -58,12 +66,16 @@ Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
   return std::bit_cast<SourceClaim>(words);
 }
 
-Result<bool> SourceClaims::swap(const rows::Shape& owner, std::span<const Value> row, const SourceSwap& swap) {
-  const SourceKey key = source_key(owner.schema, row);
+Result<bool> SourceClaims::swap(rows::Table& owner, std::span<const Value> row, const SourceSwap& swap) {
+  const SourceKey key = source_key(owner.shape().schema, row);
   const std::optional<SourceClaim> present = TH_TRY(find(key));
   if (!swap.wanted || (present != swap.expected && present != swap.wanted)) return false;
-  const auto* order = owner.order ? std::get_if<std::int64_t>(&row[*owner.order]) : nullptr;
-  TH_TRY(put(key, std::max(order != nullptr ? *order : 0, TH_TRY(find_order(key)).value_or(INT64_MIN)), *swap.wanted));
+  const auto position = owner.shape().order;
+  const auto* given = position ? std::get_if<std::int64_t>(&row[*position]) : nullptr;
+  std::int64_t order = std::max(given != nullptr ? *given : 0, TH_TRY(find_order(key)).value_or(INT64_MIN));
+  if (position && swap.lasts_with_row)
+    order = std::max(order, TH_TRY(stored_number(owner, row, *position)).value_or(order));
+  TH_TRY(put(key, order, *swap.wanted));
   return true;
 }
 

@@ -14,8 +14,8 @@ class SourceClaims {
   explicit SourceClaims(rows::Table table) : table_(std::move(table)) {}
 
   Result<std::optional<SourceClaim>> find(SourceKey key);
-  // For this row of a table of the shape `owner`. False if another claim is there than the expected or the wanted one.
-  Result<bool> swap(const rows::Shape& owner, std::span<const Value> row, const SourceSwap& swap);
+  // For this row of the table `owner`. False if another claim is there than the expected or the wanted one.
+  Result<bool> swap(rows::Table& owner, std::span<const Value> row, const SourceSwap& swap);
   // For rows that are about to change. A claim on one of them then expires no earlier than the changed row would.
   Result<> prolong(const rows::Shape& owner, const EncodedRows& rows);
   Result<> erase(SourceKey key);
@@ -26,7 +26,6 @@ class SourceClaims {
   rows::Table& table() { return table_; }
 
  private:
-  Result<std::optional<rows::Place>> find_place(SourceKey key);
   Result<std::optional<std::int64_t>> find_order(SourceKey key);
   Result<> put(SourceKey key, std::int64_t order, const SourceClaim& claim);
   Result<> erase(std::vector<std::int64_t> partition_tokens, RowBatchBuilder keys);

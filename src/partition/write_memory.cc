@@ -103,6 +103,14 @@ void WriteMemory::remember(const WriteId& write, std::string_view outcome, std::
     (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, date_of(write, clock_us_), outcome, place));
 }
 
+Result<> WriteMemory::put(const WriteId& id, std::string_view note, std::int64_t date_us, std::int64_t place) {
+  return replace_row(id.keyed ? keyed_ : unkeyed_, row_of(id, date_us, note, place));
+}
+
+std::int64_t WriteMemory::end_of_resends(const WriteId& write) const {
+  return date_of(write, clock_us_) + kLongestStep.count();
+}
+
 Result<> WriteMemory::age(const AgeWrites& step) {
   clock_us_ += std::clamp(step.elapsed_us, std::int64_t{0}, kLongestStep.count());
   const auto oldest_kept = [&](std::int64_t keep_us) {

@@ -33,6 +33,10 @@ class WriteMemory {
   Result<std::optional<Bytes>> recall(const WriteId& write);
   // recall() has just found nothing. `place` rises with the log, also across a restore.
   void remember(const WriteId& write, std::string_view outcome, std::int64_t place);
+  // Stores a note in the place of an outcome, or replaces it. Its retention starts at `date_us`.
+  Result<> put(const WriteId& id, std::string_view note, std::int64_t date_us, std::int64_t place);
+  // By then the node of a write that arrives now has stopped sending it.
+  std::int64_t end_of_resends(const WriteId& write) const;
   Result<> age(const AgeWrites& step);
 
   bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }
