@@ -112,6 +112,16 @@ def _encode(value: object) -> bytes:
     return text.replace(f'"{mark}', "").replace(f'{mark}"', "").encode()
 
 
+def _spell_key(key: object) -> object:
+    """As a row spells it. `str` gives another text for a member of an enum, or a datetime."""
+    if key is None:
+        raise ValueError("a partition key cannot be None")
+    if not isinstance(key, str | int | Decimal | datetime.date):
+        return key
+    text = _encode(key).decode()
+    return json.loads(text) if text.startswith('"') else text
+
+
 def _table(name: str, rest: str = "", **query: object) -> str:
     return f"/v1/tables/{quote(name, safe='')}{rest}" + (f"?{urlencode(query)}" if query else "")
 
@@ -303,12 +313,12 @@ class Client:
 
     def delete_key(self, table: str, partition_key: int | str, *, key: str | None = None) -> int:
         """Deletes every row that has this value of the partition column."""
-        path = _table(table, "/rows", key=partition_key)
+        path = _table(table, "/rows", key=_spell_key(partition_key))
         return int(self._request("DELETE", path, "deleted", None, _key_or_new(key)).json()["deleted"])
 
     def rows(self, table: str, partition_key: int | str, *, limit: int = 100_000) -> list[Row]:
         """All rows of one partition key. It is an error if there are more than `limit`."""
-        found = self._request("GET", _table(table, "/rows", key=partition_key, limit=limit), "rows").json()
+        found = self._request("GET", _table(table, "/rows", key=_spell_key(partition_key), limit=limit), "rows").json()
         if found["more"]:
             raise TallyhostError(f"{partition_key!r} has more than {len(found['rows'])} rows")
         return list(found["rows"])
@@ -384,11 +394,14 @@ class Client:
         node = self._node
         untrusted = attempts = 0
         stays = False
+        # A frozen node must leave time for another. A write that was only slow goes on there, under its key.
+        hurried = len(self._urls) > 1 and 2 * _GRACE_S <= self._patience_s <= timeout_s == _WRITE_TIMEOUT_S
         while True:
             asked_s = 0.0
             attempts += 1
             try:
-                answer = self._attempt(node, method, path, body, headers, timeout_s)
+                silence_s = self._patience_s / 2 if hurried and attempts == 1 else timeout_s
+                answer = self._attempt(node, method, path, body, headers, silence_s)
                 if _is_final(answer, field):
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
@@ -403,6 +416,7 @@ class Client:
                 raise
             except (OSError, http.client.HTTPException) as error:
                 cause = repr(error)
+                self.close()  # What ended this connection has mostly ended the idle ones, and each would cost a try.
             # An overloaded node may keep room for a large body for a few seconds, so it gets a second try.
             stays = not stays and asked_s > 0 and len(body or b"") > _LARGE_BODY_BYTES
             if not stays:
