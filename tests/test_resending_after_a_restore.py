@@ -24,6 +24,7 @@ EXPIRING = {
     "order_by": "at",
     "retention_s": RETENTION_S,
 }
+DUE_AFTER_S = 10
 QUICK_EXPIRY = {"expire_rows_interval": "200ms"}
 
 
@@ -120,12 +121,21 @@ def test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_th
     assert rows_of(target) == rows_of(source) and [row["cents"] for row in rows_of(target)] == [900]
 
 
-@pytest.mark.xfail(reason="expiry goes on while writes are sent again", raises=AssertionError, strict=True)
 def test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_the_restore(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    source, target = restore_after_an_expiry(start_cluster, tmp_path / "backup")
-    set_time(target, ago_s=900)  # The resending takes a quarter of an hour to come to this update.
+    """Row 2 is due some seconds after the backup, and the resending takes longer to come to the update."""
+    source, target = (start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY) for _ in range(2))
+    source.create_table("notes", EXPIRING)
+    set_time(source, ago_s=1800)
+    due_s = time.time() - 1800 + DUE_AFTER_S
+    times = [time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(at_s)) for at_s in (time.time(), due_s - RETENTION_S)]
+    source.insert("notes", [{"key": 1, "n": n, "version": 0, "cents": 100, "at": at} for n, at in enumerate(times, 1)])
+    source.cli("backup", tmp_path / "backup")
+    target.cli("restore", tmp_path / "backup")
+    time.sleep(DUE_AFTER_S + 2)
     await_expiry(target)
-    update_both(target)
-    assert rows_of(target) == rows_of(source)
+    assert update_both(target) == 200
+    target.cli("accept-time")
+    await_expiry(target)
+    assert [row["cents"] for row in rows_of(target)] == [900]

@@ -1,6 +1,6 @@
 # An insert that is sent again after a restore meets a row that had expired, and is lost
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -12,8 +12,8 @@
 **Cause:** The time goes on from the backup's, so every row that expired between the backup and the loss lives again during the resending. Step 6 promises that the writes "find the rows that they found at first", but these had found none. Running
 `accept-time` first brings back the failed update that the fix was for. Neither order suits a table that has both.
 
-**Fix:** None was tried. It would take the time moving on with the writes. `POST /v1/cluster/time` can do that, if a round of expiry is awaited each time.
+**Fix:** Under the [one rule for the time after a restore](../time-after-a-restore.md), a row that has expired by today keeps out no row with a later time.
 
-**Test:** `test_a_key_that_was_used_again_after_its_row_expired_keeps_its_new_row` in `tests/test_time_of_a_restore.py` is expected to fail for `skip` and `reject`.
+**Test:** `test_a_key_that_was_used_again_after_its_row_expired_keeps_its_new_row` and `test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does` in `tests/test_time_of_a_restore.py`.
 
-**Cost:** None.
+**Cost:** See that entry.

@@ -1,6 +1,6 @@
 # An update that was sent again after a restore failed if one of its rows had expired
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the tables tester, at c1e4fcb, as a lead. It was confirmed while [its sibling](resent-writes-meet-a-later-state.md) was tested.
 
@@ -8,12 +8,10 @@
 
 **Cause:** The new cluster expired rows by today's time, before the writes that needed them had been sent again.
 
-**Fix:** If a restored table has a retention, the cluster's time goes on from the backup's, as after a stop of the whole cluster. The operator
-runs `accept-time` after sending the writes again, and `status` asks for that once the time lags by an hour.
+**Fix:** Under the [one rule for the time after a restore](../time-after-a-restore.md), expiry stands at the backup's time until `accept-time`, or for seven days.
 
-**What is left:** That time still advances. An update gets the `409` if it comes later after the restore than its row expired after the backup. No
-node knows when the resending has ended, and to stop expiry until a command would keep rows for ever where that is forgotten.
+**What failed:** In 0.4.0 the cluster's time went on from the backup's. It still advanced past rows that updates needed, and it [lost inserts](resent-insert-meets-a-row-that-had-expired.md).
 
-**Test:** `test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_the_backup`. Its sibling `..._since_the_restore` is expected to fail.
+**Test:** `test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_the_backup`, and its sibling `..._since_the_restore`. That one used to imitate a slow resending by setting the time, which now ends the hold, so it lets the time pass instead.
 
-**Cost:** Until `accept-time`, a restored cluster keeps rows longer by the backup's age.
+**Cost:** See that entry.

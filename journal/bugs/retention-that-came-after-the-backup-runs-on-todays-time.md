@@ -1,6 +1,6 @@
 # A retention that was set after the backup expires rows by today's time while writes are sent again
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -11,8 +11,8 @@ No fix caused it: [the fix](resent-update-meets-an-expired-row.md) misses it, an
 
 **Cause:** `FinishRestore` takes the backup's time only if one of the backup's own tables has a retention, but step 5 also sends later changes of tables again.
 
-**Fix:** None was tried.
+**Fix:** The [one rule for the time after a restore](../time-after-a-restore.md) applies to every restore.
 
-**Test:** `test_an_update_is_sent_again_to_a_table_that_got_its_retention_after_the_backup[after]` in `tests/test_time_of_a_restore.py` is expected to fail.
+**Test:** `test_an_update_is_sent_again_to_a_table_that_got_its_retention_after_the_backup[after]` in `tests/test_time_of_a_restore.py`.
 
-**Cost:** None.
+**Cost:** If `accept-time` is forgotten, a retention that is set within seven days of any restore keeps rows until then.

@@ -154,6 +154,13 @@ struct Restoring {
   std::map<std::string, ServiceInfo> services;  // Compiled so far.
 };
 
+// After a restore, rows expire only by the backup's time, so that writes can be sent again. It ends with AcceptTime, or
+// when the catalog's time reaches `until_us`.
+struct ExpiryHold {
+  std::int64_t at_us = 0;
+  std::int64_t until_us = 0;
+};
+
 using Placement = std::vector<std::vector<NodeId>>;
 
 // One version of the catalog. Every node keeps a copy, which may be a little behind.
@@ -199,8 +206,11 @@ struct Catalog {
   // The parts of `lost` that single commands have named. None lies within another. Format 4 and earlier noted none.
   std::vector<std::vector<Member>> declarations;
   std::int64_t last_edit_us = 0;  // When `last_edit` was asked for, or else just after the edit before it.
+  ExpiryHold expiry_hold;
 
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
+  bool holds_expiry() const { return time_us < expiry_hold.until_us; }
+  std::int64_t expiry_time_us() const { return holds_expiry() ? std::min(time_us, expiry_hold.at_us) : time_us; }
   // Whether this catalog is known to be that version, or to come from it.
   bool includes(Stamp stamp) const;
   // Whether an intent names the table, or the service.

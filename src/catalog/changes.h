@@ -78,7 +78,8 @@ struct RestoreVersion {
 struct FinishRestore {
   std::string backup;
   Catalog saved;
-  Term newest_term;  // Of all the restored call ids.
+  Term newest_term;                // Of all the restored call ids.
+  std::int64_t hold_until_us = 0;  // See ExpiryHold. Zero in the entries of earlier releases.
 };
 
 // An operator's word on what time it is, which lets the expiry of rows jump there.

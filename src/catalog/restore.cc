@@ -87,9 +87,8 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   const Catalog& saved = finish.saved;
   catalog.tables = saved.tables;
   catalog.table_jobs = saved.table_jobs;
-  // Writes that are sent again must find the rows that they found at first. So time has stood still, as in a stop.
-  const auto expires = [](const auto& table) { return table.second.schema.retention_s > 0; };
-  if (saved.time_us != 0 && std::ranges::any_of(saved.tables, expires)) catalog.time_us = saved.time_us;
+  // Also if no table has a retention yet, since changes of tables are sent again too.
+  if (saved.time_us != 0) catalog.expiry_hold = {saved.expiry_time_us(), finish.hold_until_us};
   catalog.last_table = saved.last_table;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;

@@ -16,6 +16,8 @@ constexpr Duration kRequestTimeout = 25s;
 constexpr Duration kCompileTimeout = 5min;
 // A request gets more time for its body, as if it moved at this rate.
 constexpr std::size_t kSlowBytesPerS = 128_KiB;
+// Time to send writes again, also over a holiday. If nobody then runs accept-time, rows are still not kept for good.
+constexpr std::chrono::days kExpiryHold(7);
 constexpr std::size_t kSealBytes = 256;  // At most.
 
 struct Arguments {
@@ -154,8 +156,10 @@ Result<> send_all(Client& client, const Arguments& arguments, const std::string&
       std::ignore = TH_TRY(put(client, fmt::format("{}/services/{}", path, name), encode(saved), kCompileTimeout));
     }
   }
-  const FinishRestore finish{.saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
-                             .newest_term = source.newest_term()};
+  const FinishRestore finish{
+      .saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
+      .newest_term = source.newest_term(),
+      .hold_until_us = (std::chrono::system_clock::now() + kExpiryHold).time_since_epoch() / 1us};
   std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
   return {};
 }
@@ -189,6 +193,10 @@ Result<> restore(const Arguments& arguments) {
              index.catalog.services.size(), index.catalog.principals.size());
   if (!arguments.keep_tokens)
     fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");
+  fmt::print(
+      "Rows expire only by the backup's time, for up to {} days. Send again what was written since, and then run: "
+      "tallyhost accept-time\n",
+      kExpiryHold.count());
   return {};
 }
 

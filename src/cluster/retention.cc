@@ -33,7 +33,7 @@ void Retention::expire() {
   if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0)
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
-  const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
+  const std::int64_t now_s = std::min(context_.catalog->expiry_time_us(), *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;
@@ -46,7 +46,8 @@ void Retention::expire() {
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
       // The next round makes up for a failure.
-      context_.replicas.propose(group, command, [](const Result<Bytes>& /*outcome*/) {}, /*from_reserve=*/true);
+      context_.replicas.propose(
+          group, command, [](const Result<Bytes>& /*outcome*/) {}, /*from_reserve=*/true);
     }
   }
 }

@@ -158,7 +158,7 @@ void Ingest::look_up(const JobPtr& job) {
   job->note_seen = false;
   job->write.forget_checks();
   job->catalog = cluster_.catalog();
-  job->write.go_by(job->catalog->version);
+  job->write.go_by(*job->catalog);
   const std::string& name = job->write.request().table;
   const auto table = job->catalog->tables.find(name);
   if (table == job->catalog->tables.end()) return finish_if_current(job, no_such_table(name));

@@ -339,10 +339,12 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
                            schema.version_by,
                            known_columns(),
-                           catalog_version_};
+                           catalog_version_,
+                           today_us_};
     } else if (request_.kind == WriteKind::insert) {
       command = WriteRows{
-          id_, table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns(), catalog_version_};
+          id_,          table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns(), catalog_version_,
+          std::nullopt, today_us_};
     } else {
       command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows), known_columns()};
     }

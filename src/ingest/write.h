@@ -67,8 +67,11 @@ class Write {
     trusted_ = false;
     numbered_columns_ = 0;
   }
-  // Names the version of the catalog in which the table was found open. See RaiseTableFloor.
-  void go_by(std::uint64_t catalog_version) { catalog_version_ = catalog_version; }
+  // Names the catalog in which the table was found open. See RaiseTableFloor.
+  void go_by(const Catalog& catalog) {
+    catalog_version_ = catalog.version;
+    today_us_ = catalog.holds_expiry() ? catalog.time_us : 0;
+  }
   // Whether the first of split()'s commands changes its file's claim, and so must commit before the others are sent.
   bool swaps_claim() const { return swap_.has_value(); }
   // Adds that change to the command. If the claim has changed since the check, its outcome is kSourceChanged.
@@ -131,6 +134,7 @@ class Write {
   const TableInfo* table_ = nullptr;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
+  std::int64_t today_us_ = 0;
   std::uint32_t numbered_columns_ = 0;  // Zero for all.
   Lineage lineage_;
   std::optional<SourceVerdict> found_;  // By this try,

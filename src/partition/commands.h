@@ -36,6 +36,7 @@ struct WriteRows {
   std::uint32_t known_columns = 0;
   std::uint64_t catalog_version = 0;  // In which that node saw the table open. See RaiseTableFloor.
   std::optional<SourceSwap> source;   // Of the claim on the first of these rows. If it fails, none is stored.
+  std::int64_t today_us = 0;          // The catalog's time if it holds expiry back, or else zero. See rows::Overdue.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -48,6 +49,7 @@ struct UpdateRows {
   std::optional<ColumnId> version_by;  // As in WriteRows,
   std::uint32_t known_columns = 0;     // and so are these.
   std::uint64_t catalog_version = 0;
+  std::int64_t today_us = 0;
 };
 
 struct DeleteRows {

@@ -84,7 +84,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
       return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
   }
   if (user.sources && write.on_conflict == OnConflict::replace) TH_TRY(user.sources->prolong(table.shape(), *batch));
-  return Outcome(TH_TRY(table.write(*batch, write.on_conflict)));
+  return Outcome(TH_TRY(table.write(*batch, write.on_conflict, write.today_us)));
 }
 
 Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes) {
@@ -101,7 +101,7 @@ Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, 
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.sources) TH_TRY(user.sources->prolong(table.shape(), *batch));
-  return table.update(*batch, update.given, update.most_bytes);
+  return table.update(*batch, update.given, update.most_bytes, update.today_us);
 }
 
 Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, const DeleteRows& erase) {

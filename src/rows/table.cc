@@ -145,9 +145,9 @@ Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
   return EncodedRows::open(shape().schema, bytes, std::size_t{2} * home_->env.limits.block_rows);
 }
 
-Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict) {
+Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us) {
   use();
-  WritePlan plan = TH_TRY(plan_write(state_->version, state_->locators, rows, on_conflict));
+  WritePlan plan = TH_TRY(plan_write(state_->version, state_->locators, rows, on_conflict, today_us));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
   auto rows_to_come = static_cast<std::uint32_t>(plan.winners.size());
@@ -158,10 +158,10 @@ Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflic
   return std::move(plan.outcome);
 }
 
-Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given,
-                                           std::uint64_t most_bytes) {
+Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
+                                           std::int64_t today_us) {
   use();
-  UpdatePlan plan = TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes));
+  UpdatePlan plan = TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes, today_us));
   const EncodedRows whole = TH_TRY(open_rows(plan.rows));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;

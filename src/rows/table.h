@@ -28,10 +28,11 @@ class Table {
 
   // Opens the rows of a write or a delete. A slice has twice Limits::block_rows cells, which is 6 MiB by default.
   Result<EncodedRows> open_rows(std::string_view bytes) const;
-  // Nulls are in nullable columns only.
-  Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict);
+  // Nulls are in nullable columns only. `today_us` is that of Overdue.
+  Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us = 0);
   // As plan_update() describes it. The inner error is a refusal, which leaves the table as it was too.
-  Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes);
+  Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
+                                      std::int64_t today_us = 0);
   // Adds a row whose primary key is known to be new.
   void add_new(std::span<const Value> row);
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and

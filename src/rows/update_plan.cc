@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "rows/overdue.h"
 
 namespace th::rows {
 namespace {
@@ -19,12 +20,14 @@ struct Chain {
 // between replicas, so nothing in the outcome may depend on it.
 class Planner {
  public:
-  Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, const GivenColumns& given)
+  Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, const GivenColumns& given,
+          std::int64_t today_us)
       : version_(version),
         locators_(locators),
         shape_(*version.layout->shape),
         rows_(rows),
         given_(given),
+        overdue_(shape_, today_us),
         next_(rows.rows(), kNoRow),
         chains_by_key_(rows.rows()) {}
 
@@ -77,6 +80,7 @@ class Planner {
     bool changes = false;
     for (std::uint32_t index = chain.first; index != kNoRow; index = next_[index]) {
       const std::span<const Value> row = rows_.row(index, scratch_);
+      if (chain.stored && !changes && TH_TRY(starts_anew(*chain.stored, index, row))) current_.clear();
       changes |= current_.empty() ? insert(index, row) : update(index, row);
     }
     return changes;
@@ -90,11 +94,25 @@ class Planner {
     return {};
   }
 
-  bool insert(std::uint32_t index, std::span<const Value> row) {
+  // In doubt the overdue row's other values are kept, unless that would make the update stale.
+  Result<bool> starts_anew(Place stored, std::uint32_t index, std::span<const Value> row) {
+    const Overdue::Standing standing = TH_TRY(overdue_.judge(reader_, stored, row));
+    if (standing == Overdue::Standing::present || !is_whole(index, row)) return false;
+    return standing == Overdue::Standing::gone ||
+           (shape_.version && !is_newer(row[*shape_.version], current_[*shape_.version]));
+  }
+
+  bool is_whole(std::uint32_t index, std::span<const Value> row) const {
     for (std::uint32_t position = 0; position < row.size(); ++position) {
       // A column of the key that does not count as given finds a row, but makes none.
-      if ((row[position] != Value() && given_.has(index, position)) || shape_.schema.columns[position].nullable)
-        continue;
+      if ((row[position] == Value() || !given_.has(index, position)) && !shape_.schema.columns[position].nullable)
+        return false;
+    }
+    return true;
+  }
+
+  bool insert(std::uint32_t index, std::span<const Value> row) {
+    if (!is_whole(index, row)) {
       missing_.push_back(index);
       return false;
     }
@@ -127,6 +145,7 @@ class Planner {
   const Shape& shape_;
   const EncodedRows& rows_;
   const GivenColumns& given_;
+  const Overdue overdue_;
   RowReader reader_{version_};
   std::vector<Chain> chains_;
   std::vector<std::uint32_t> next_;  // For each row, the next with its key.
@@ -141,9 +160,9 @@ class Planner {
 }  // namespace
 
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                               const GivenColumns& given, std::uint64_t most_bytes) {
+                               const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us) {
   TH_CHECK(given.fits(rows.rows()));
-  return Planner(version, locators, rows, given).run(most_bytes);
+  return Planner(version, locators, rows, given, today_us).run(most_bytes);
 }
 
 }  // namespace th::rows

@@ -1,6 +1,7 @@
 #include "rows/write_plan.h"
 
 #include "base/check.h"
+#include "rows/overdue.h"
 
 namespace th::rows {
 namespace {
@@ -11,20 +12,23 @@ struct Rival {
   std::uint32_t row = 0;
   bool compared = false;  // Whether the next is known.
   bool equal = false;
-  bool newer = false;  // By the table's version_by, for a replace.
+  bool newer = false;   // By the table's version_by, for a replace.
+  bool yields = false;  // See Overdue.
 };
 
 // It finds the stored rows of all slices first, and then compares in the order of those rows. So it reads each page of
 // a block once, in whatever order the write has its rows.
 class Planner {
  public:
-  Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict)
+  Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict,
+          std::int64_t today_us)
       : version_(version),
         shape_(*version.layout->shape),
         locators_(locators),
         rows_(rows),
         on_conflict_(on_conflict),
         versioned_(on_conflict == OnConflict::replace && shape_.version),
+        overdue_(shape_, today_us),
         winners_by_key_(rows.rows()) {}
 
   Result<WritePlan> run() && {
@@ -61,6 +65,7 @@ class Planner {
     for (Rival& rival : rivals_) {
       const std::span<const Value> row = rows_.row(rival.row, scratch_);
       if (!rival.compared) rival.equal = TH_TRY(reader.equals(rival.stored, row));
+      rival.yields = TH_TRY(overdue_.judge(reader, rival.stored, row)) != Overdue::Standing::present;
       if (versioned_ && !rival.equal)
         rival.newer = is_newer(row[*shape_.version], TH_TRY(reader.cell(rival.stored, *shape_.version)));
     }
@@ -82,7 +87,7 @@ class Planner {
     const Winner winner =
         winners_by_key_.find(hash, [&](std::uint32_t earlier) { return same_key(shape_, row_of(earlier), row); });
     WriteOutcome& outcome = plan_.outcome;
-    if (!winner && rival == nullptr) {
+    if (!winner && (rival == nullptr || rival->yields)) {
       ++outcome.inserted;
       crown(index, hash, rival, winner);
     } else if (winner ? std::ranges::equal(row_of(*winner), row, same_value) : rival->equal) {
@@ -113,6 +118,7 @@ class Planner {
   const EncodedRows& rows_;
   const OnConflict on_conflict_;
   const bool versioned_;
+  const Overdue overdue_;
   std::vector<Rival> rivals_;  // In the order of the write.
   WritePlan plan_;
   HashIndex winners_by_key_;
@@ -123,8 +129,8 @@ class Planner {
 }  // namespace
 
 Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                             OnConflict on_conflict) {
-  return Planner(version, locators, rows, on_conflict).run();
+                             OnConflict on_conflict, std::int64_t today_us) {
+  return Planner(version, locators, rows, on_conflict, today_us).run();
 }
 
 }  // namespace th::rows

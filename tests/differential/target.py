@@ -95,6 +95,7 @@ class Target:
         shutil.rmtree(self.cluster.dir)
         self.form(random)
         self.cluster.cli("restore", backup)
+        self.cluster.cli("accept-time")
         shutil.rmtree(backup)
 
     def grow(self) -> None:
