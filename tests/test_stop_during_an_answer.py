@@ -11,10 +11,9 @@ from harness import connect
 
 COLUMNS = [{"name": "account", "type": "int64"}, {"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
 SCHEMA = {"columns": COLUMNS, "partition_by": "account", "primary_key": ["account", "id"]}
-CUT = pytest.mark.xfail(reason="the stop does not wait for unsent bytes", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("node", ["runs", pytest.param("stops", marks=CUT)])
+@pytest.mark.parametrize("node", ["runs", "stops"])
 def test_a_stop_does_not_cut_a_large_answer(start_cluster: StartCluster, node: str) -> None:
     cluster = start_cluster(partitions=2)
     cluster.create_table("t", SCHEMA)

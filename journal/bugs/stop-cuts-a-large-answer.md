@@ -1,6 +1,6 @@
 # `SIGTERM` cuts an answer that is still being sent
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. No fix caused it; the one for [a stop](stop-cuts-calls-after-two-seconds.md) misses it.
 
@@ -9,8 +9,8 @@ configuration.md says that a node answers the requests that it has taken, for up
 
 **Cause:** `Door` counts a request as answered when `respond` is called. `drain` then ends at its first idle poll, 20 ms later, and only what the kernel has buffered arrives.
 
-**Fix:** None was attempted. The stop could also wait for the HTTP server's unsent bytes.
+**Fix:** Once the node has given its answers, the HTTP server waits until the large ones among them have gone to the kernel, up to 17 s after the signal. Later answers do not count.
 
-**Test:** `test_a_stop_does_not_cut_a_large_answer[stops]` in `tests/test_stop_during_an_answer.py` is expected to fail. It is not strict, as it rests on the size of the socket's buffers.
+**Test:** `test_a_stop_does_not_cut_a_large_answer[stops]` in `tests/test_stop_during_an_answer.py`.
 
-**Cost:** None.
+**Cost:** A slow reader can draw a stop out to 17 s.

@@ -207,8 +207,12 @@ void HttpConnection::dispatch() {
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
     share.release();
-    home_.main.hand_to(home_.loop, [self, response = std::move(response)]() mutable {
-      if (self->state_ != State::closed) self->respond(std::move(response));
+    Quota::Share unsent(home_.unsent_answers);
+    if (!home_.closing && response.body.size() > kSmallBodyBytes) unsent.grow_to(1, UINT64_MAX);
+    home_.main.hand_to(home_.loop, [self, unsent = std::move(unsent), response = std::move(response)]() mutable {
+      if (self->state_ == State::closed) return;
+      self->unsent_.emplace(std::move(unsent));
+      self->respond(std::move(response));
     });
   };
   home_.loop.hand_to(home_.main,
@@ -258,6 +262,7 @@ void HttpConnection::on_drained() {
 
 void HttpConnection::responded() {
   answer_share_.release();
+  unsent_.reset();
   timer_.cancel();
   if (input_ended_ && !(keep_alive_ && input_held_)) return close();
   if (!keep_alive_) {
@@ -305,6 +310,7 @@ void HttpConnection::close() {
     parser_.reset();
     body_share_.release();
     answer_share_.release();
+    unsent_.reset();
     seat_.release();
     home_.open.erase(self);
   });

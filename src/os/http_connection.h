@@ -23,6 +23,8 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     Metrics& metrics;
     Quota& body_bytes;
     Quota& answer_bytes;
+    Quota& unsent_answers;
+    const bool& closing;  // From then on no answer is added to those. Main loop only.
     std::unordered_set<std::shared_ptr<HttpConnection>> open;
   };
 
@@ -68,6 +70,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Quota::Share seat_;
   Quota::Share body_share_;
   Quota::Share answer_share_;
+  std::optional<Quota::Share> unsent_;
   Timer timer_;
   State state_ = State::idle;
   bool welcome_ = true;

@@ -11,6 +11,7 @@ std::uint64_t most_refused_connections(const Limits& limits) {
 
 // OpenSSL takes up to 140 KiB for a handshake that a few bytes have begun.
 constexpr std::size_t kMostHandshakes = 1024;
+constexpr Duration kUnsentPoll = 20ms;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, st
       connections_(metrics.gauge("http_connections", "Open connections from clients.")),
       body_bytes_(metrics.gauge("http_body_bytes", "Memory held by large request bodies.")),
       answer_bytes_(metrics.gauge("http_answer_bytes", "Memory held by large answers that are being sent.")),
+      unsent_answers_(metrics.gauge("http_unsent_answers", "Large answers that are being sent.")),
       listener_(std::move(listener)) {
   if (!tls) return;
   for (EventLoop* const loop : io.handshake_loops())
@@ -30,9 +32,17 @@ HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, st
 
 void HttpServer::start(HttpHandler& handler) {
   for (EventLoop* const loop : io_.loops()) {
-    homes_.push_back({*loop, io_.main(), handler, limits_, metrics_, body_bytes_, answer_bytes_, {}});
+    homes_.push_back(
+        {*loop, io_.main(), handler, limits_, metrics_, body_bytes_, answer_bytes_, unsent_answers_, closing_, {}});
   }
   listener_->start([this](Descriptor socket) { accept(std::move(socket)); });
+}
+
+void HttpServer::finish_answers(Instant deadline, Task done) {
+  closing_ = true;
+  if (unsent_answers_.used() == 0 || io_.main().now() >= deadline) return done();
+  io_.main().start_timer(
+      kUnsentPoll, [this, deadline, done = std::move(done)]() mutable { finish_answers(deadline, std::move(done)); });
 }
 
 void HttpServer::accept(Descriptor socket) {

@@ -17,6 +17,9 @@ class HttpServer {
              const std::optional<TlsContext>& tls);
 
   void start(HttpHandler& handler);
+  // Calls `done` once the answers that have been given so far are sent, or at the deadline. Later ones do not count, or
+  // busy clients could keep a node from stopping.
+  void finish_answers(Instant deadline, Task done);
 
  private:
   void accept(Descriptor socket);
@@ -27,6 +30,8 @@ class HttpServer {
   Quota connections_;
   Quota body_bytes_;
   Quota answer_bytes_;
+  Quota unsent_answers_;
+  bool closing_ = false;
   std::deque<HttpConnection::Home> homes_;
   std::deque<TlsDoor> doors_;
   std::size_t accepted_ = 0;

@@ -28,6 +28,7 @@ namespace {
 
 // If the hand-over has not finished by then, stopping is no worse than a crash.
 constexpr Duration kLongestStop = 20s;
+constexpr Duration kLongestSending = kLongestStop - 3s;  // The rest is for closing the stores.
 
 // All that can be refused, gathered before any thread starts.
 struct Resources {
@@ -159,7 +160,9 @@ class Runtime {
   void stop() {
     log::info("stopping");
     watchdog_.start(kLongestStop);
-    node_->prepare_to_stop([this] { loop_.stop(); });
+    node_->prepare_to_stop([this, deadline = loop_.now() + kLongestSending] {
+      server_.finish_answers(deadline, [this] { loop_.stop(); });
+    });
   }
 
   StopWatchdog watchdog_;  // It outlasts the threads that it waits for.
