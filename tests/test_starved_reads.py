@@ -8,10 +8,9 @@ from conftest import StartCluster
 from small_tables import create_with
 
 READERS = 64
-STARVED = pytest.mark.xfail(reason="it needs seven places to be free at once", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("limit", [10_000, pytest.param(10_001, marks=STARVED)])
+@pytest.mark.parametrize("limit", [10_000, 10_001])
 def test_steady_reads_starve_no_read_with_a_high_limit(start_cluster: StartCluster, limit: int) -> None:
     def keep_reading() -> None:
         while not over.is_set():

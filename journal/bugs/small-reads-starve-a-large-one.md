@@ -1,6 +1,6 @@
 # Steady reads of rows starve one whose limit is above 10,000
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -11,8 +11,8 @@
 
 **Cause:** A large read needs seven of the sixteen places to be free at the moment when it asks, and nothing keeps them for it. Each freed place goes to a small read.
 
-**Fix:** None was tried. Large reads could have two places of their own.
+**Fix:** Large reads have two places of their own, beside the sixteen of small ones.
 
-**Test:** `test_steady_reads_starve_no_read_with_a_high_limit[10001]` in `tests/test_starved_reads.py`. It rests on a race, and failed in one of two runs.
+**Test:** `test_steady_reads_starve_no_read_with_a_high_limit[10001]` in `tests/test_starved_reads.py`. Without the fix it fails only in some runs.
 
-**Cost:** None.
+**Cost:** Beside two large reads a leader now serves sixteen small ones, and not two (not measured).

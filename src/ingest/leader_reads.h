@@ -33,9 +33,9 @@ class LeaderReads {
   }
 
  private:
-  static constexpr unsigned kPlaces = 16;
+  static constexpr unsigned kPlacesForSmallReads = 16;
   // The loop copies each reply, and many large ones together would keep it from its heartbeats.
-  static constexpr unsigned kPlacesOfALargeRead = 7;
+  static constexpr unsigned kPlacesForLargeReads = 2;
   static constexpr Duration kRetryGap = 25ms;
 
   void ask(Request request, Instant deadline, Duration patience, Done<Reply> done) {
@@ -58,12 +58,12 @@ class LeaderReads {
   }
 
   void serve(Request request, Done<Reply> done) {
-    const unsigned places = request.is_large() ? kPlacesOfALargeRead : 1;
-    if (serving_ + places > kPlaces) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
-    serving_ += places;
+    unsigned& free_places = request.is_large() ? free_for_large_ : free_for_small_;
+    if (free_places == 0) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
+    --free_places;
     const GroupId group = group_of(request.partition());
-    Done<Reply> answer = [this, places, done = std::move(done)](Result<Reply> reply) mutable {
-      serving_ -= places;
+    Done<Reply> answer = [&free_places, done = std::move(done)](Result<Reply> reply) mutable {
+      ++free_places;
       done(std::move(reply));
     };
     replicas_.fence(
@@ -92,7 +92,8 @@ class LeaderReads {
   Cluster& cluster_;
   Duration patience_;
   Read read_;
-  unsigned serving_ = 0;
+  unsigned free_for_small_ = kPlacesForSmallReads;
+  unsigned free_for_large_ = kPlacesForLargeReads;
 };
 
 }  // namespace th
