@@ -8,11 +8,19 @@ namespace {
 
 constexpr std::int64_t kMicrosASecond = 1'000'000;
 
-// A job that only repeats the table's present version, as after a rescue, changes nothing.
-bool is_changing(const Catalog& catalog, const std::string& name) {
+struct Rule {
+  std::uint64_t version = 0;
+  std::int64_t retention_s = 0;  // Zero keeps the rows.
+};
+
+// A job lasts for as long as any partition has no leader. The others have its version, and go by the longer retention.
+Rule rule_of(const Catalog& catalog, const std::string& name) {
+  const TableInfo& table = catalog.tables.at(name);
   const auto job = catalog.table_jobs.find(name);
-  return job != catalog.table_jobs.end() &&
-         (job->second.drop || job->second.table.version != catalog.tables.at(name).version);
+  if (job == catalog.table_jobs.end()) return {table.version, table.schema.retention_s};
+  const TableInfo& coming = job->second.table;
+  const auto [shorter_s, longer_s] = std::minmax(table.schema.retention_s, coming.schema.retention_s);
+  return {coming.version, job->second.drop || shorter_s <= 0 ? 0 : longer_s};
 }
 
 }  // namespace
@@ -35,14 +43,14 @@ void Retention::expire() {
   schedule(context_.env.limits.expire_rows_interval);
   const std::int64_t now_s = std::min(context_.catalog->expiry_time_us(), *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
+    const Rule rule = rule_of(*context_.catalog, name);
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;
-    if (table.schema.retention_s <= 0 || is_changing(*context_.catalog, name) ||
-        __builtin_sub_overflow(now_s, table.schema.retention_s, &before_s) ||
+    if (rule.retention_s <= 0 || __builtin_sub_overflow(now_s, rule.retention_s, &before_s) ||
         __builtin_mul_overflow(before_s, kMicrosASecond, &before_us)) {
       continue;
     }
-    const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us, table.version}));
+    const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us, rule.version}));
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
       // The next round makes up for a failure.
