@@ -244,16 +244,24 @@ def test_a_backup_under_load_outlives_a_node_and_holds_every_row_acknowledged_be
 
 
 def test_a_backup_takes_nothing_from_a_damaged_replica(start_cluster, tmp_path):
-    source = start_cluster()
+    def noting_bad_files(_, path, __):
+        if "bad_file=" in path:
+            reports.append(path)
+        return True
+
+    source, reports = start_cluster(), []
     Ledger(source).write(1000)
-    source.cli("backup", tmp_path / "first")  # It puts the leaders' rows into files.
-    source.pause(2)  # The checkpoints that follow a backup replace some blocks.
+    source.retrying("POST", "/v1/tables/activity/purge").ok()  # It puts every replica's rows into files.
+    eventually(lambda: any(one["leader"] == 2 for one in source.status()["partitions"]), "node 2 to lead a partition")
+    source.pause(2)  # A checkpoint may replace some blocks.
     blocks = list(source.data_dir(2).rglob("*.block"))
     assert blocks
     for block in blocks:
         block.write_bytes(bytes(block.stat().st_size))
     source.resume(2)
-    source.cli("backup", tmp_path / "second")
+    with relay(source, noting_bad_files) as url:
+        tallyhost("backup", tmp_path / "second", "--url", url, "--token", source.token)
+    assert reports and "is damaged here" in source.log(2)
     target = start_cluster(nodes=1)
     target.cli("restore", tmp_path / "second")
     assert target.call("risk/summary", ALL_TIME).ok()["sum"] == 500500

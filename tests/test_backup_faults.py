@@ -32,6 +32,8 @@ def proxy(answer):
                 self.send_response(response.status)
                 self.send_header("Content-Type", response.headers.get("content-type", "text/plain"))
                 self.send_header("Content-Length", str(len(response.body)))
+                if "tallyhost-api" in response.headers:
+                    self.send_header("Tallyhost-Api", response.headers["tallyhost-api"])
                 self.end_headers()
                 self.wfile.write(response.body)
 

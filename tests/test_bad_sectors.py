@@ -25,6 +25,12 @@ def calls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> FailingCalls:
     return FailingCalls(tmp_path, monkeypatch)
 
 
+def await_verdicts(cluster: Cluster, *nodes: int) -> None:
+    """Waits until each node has found its bad sector and weighed giving its store up, and for some more such rounds."""
+    eventually(lambda: all("has a bad sector, and stays" in cluster.log(node) for node in nodes), "each node's verdict")
+    time.sleep(4)
+
+
 def note(cluster: Cluster, key: int) -> object:
     return cluster.retrying("GET", f"/v1/tables/notes/rows?key={key}").ok()["rows"]
 
@@ -51,7 +57,7 @@ def test_a_result_store_stays_while_a_peer_is_away(
     cluster.stop(2)
     with calls.failing("read", errno.EIO, cluster.data_dir(1) / "results" / "*.sst"):
         cluster.start(1)
-        time.sleep(8)  # It has asked several times by then.
+        await_verdicts(cluster, 1)
         assert not set_aside(cluster)
         cluster.start(2)
         eventually((cluster.data_dir(1) / "results.damaged").exists, "the store to be set aside")
@@ -59,16 +65,18 @@ def test_a_result_store_stays_while_a_peer_is_away(
     assert ask(cluster, 0).body == first.body
 
 
-def test_no_result_store_is_set_aside_while_all_have_bad_sectors(
-    noise: Path, calls: FailingCalls, start_cluster: StartCluster
+@pytest.mark.parametrize("unreadable", ["123", "12"])
+def test_no_result_store_is_set_aside_while_most_have_bad_sectors(
+    noise: Path, calls: FailingCalls, start_cluster: StartCluster, unreadable: str
 ) -> None:
     cluster = start_cluster(partitions=1)
     first = with_a_result_in_files(cluster, noise)
     cluster.down()
-    with calls.failing("read", errno.EIO, "*/results/*.sst"):
+    with calls.failing("read", errno.EIO, f"*/node-[{unreadable}]/results/*.sst"):
         for node in cluster.ids:
             cluster.start(node)
-        time.sleep(8)
+        await_verdicts(cluster, *map(int, unreadable))
+        assert not set_aside(cluster)
     assert ask(cluster, 0).headers["tallyhost-call-id"] == first.headers["tallyhost-call-id"]
     assert not set_aside(cluster)
 
@@ -81,7 +89,8 @@ def test_no_log_is_set_aside_while_most_cannot_be_read(
     cluster.down()
     with calls.failing("read", errno.EIO, f"*/node-{unreadable}/log/*.log"):
         assert tallyhost("cluster", "up", "--dir", cluster.dir, check=False).returncode != 0
-    assert "asks whether the others hold" in cluster.log(1) and not set_aside(cluster)
+    assert all("asks whether the others hold" in cluster.log(int(node)) for node in unreadable.strip("[]"))
+    assert not set_aside(cluster)
     assert note(cluster.up(), 8) == [{"key": 8, "text": "note-8"}]
 
 

@@ -10,10 +10,9 @@ from harness import ROOT, eventually, tallyhost
 from test_disk_errors import NOTES, ask, checkpoint
 
 SCRUB_INTERVAL_S = 10
-UNTIL_A_PURGE = pytest.mark.xfail(reason="only a purge clears their ranges", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("log", ["kept", pytest.param("lost", marks=UNTIL_A_PURGE)])
+@pytest.mark.parametrize("log", ["kept", "lost"])
 def test_erased_results_go_unasked_from_a_node_that_lost_its_log(
     start_cluster: StartCluster, tmp_path: Path, log: str
 ) -> None:

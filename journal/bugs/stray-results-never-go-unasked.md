@@ -1,6 +1,6 @@
 # A node that had lost its log keeps erased results for good, unless someone purges
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -11,8 +11,8 @@ No fix caused it: [the fix](results-outlive-a-lost-log.md) covers only the purge
 
 **Cause:** Only `Purger::cut_log` calls `discard_stray_results`. What deletes `log.damaged` and the like once every replica is sound does not.
 
-**Fix:** None was tried.
+**Fix:** The `Caretaker` looks for results of groups that have no replica here, and treats them like what was set aside. Also, `ResultStore::discard` ignored a failure to erase its range, after which a purge succeeded. It now returns the error, and is tried again while the purge waits.
 
-**Test:** `test_erased_results_go_unasked_from_a_node_that_lost_its_log[lost]` in `tests/test_stray_results_unasked.py` is expected to fail. It has to wait out the intervals, and takes about a minute.
+**Test:** `test_erased_results_go_unasked_from_a_node_that_lost_its_log[lost]` in `tests/test_stray_results_unasked.py`, and `ResultTransfer.ADiscardSaysIfTheResultsStay`.
 
-**Cost:** None.
+**Cost:** One seek for each absent result group, twice a `scrub_interval`.

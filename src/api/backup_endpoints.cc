@@ -71,18 +71,13 @@ Proposal proposal_of(GroupId group, const HoldState& command) {
   return {group, encode(PartitionCommand(command)), /*from_reserve=*/true};
 }
 
-// Gives the outcomes by GroupId, as HeldCluster::held_at has them.
-void tell_partitions(ApiParts& parts, const HoldState& command, Fn<void(std::vector<LogIndex>)> done) {
+using Outcomes = std::vector<Result<Bytes>>;  // By PartitionId.
+
+void tell_partitions(ApiParts& parts, const HoldState& command, Fn<void(const Outcomes&)> done) {
   std::vector<Proposal> proposals;
   for (PartitionId partition(0); partition.value < parts.cluster.catalog()->partitions; ++partition.value)
     proposals.push_back(proposal_of(group_of(partition), command));
-  auto collect = [done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
-    std::vector<LogIndex> held_at(kFirstPartitionGroup);
-    for (const Result<Bytes>& outcome : outcomes)
-      held_at.push_back(outcome ? decode<LogIndex>(*outcome).value_or(LogIndex()) : LogIndex());
-    done(std::move(held_at));
-  };
-  parts.cluster.proposer().submit(std::move(proposals), kAskTimeout, std::move(collect));
+  parts.cluster.proposer().submit(std::move(proposals), kAskTimeout, std::move(done));
 }
 
 Result<HoldState> parse_hold(const Exchange& exchange, HoldState::Action action) {
@@ -118,8 +113,10 @@ Result<> take_holds(ApiParts& parts, Exchange& exchange) {
   with_latest_catalog(parts, [&parts, command, done = std::move(done)](Result<Catalog> before) mutable {
     if (!before) return done(std::unexpected(before.error()));
     auto conclude = [&parts, held = HeldCluster{*std::move(before)},
-                     done = std::move(done)](std::vector<LogIndex> held_at) mutable {
-      held.held_at = std::move(held_at);
+                     done = std::move(done)](const Outcomes& outcomes) mutable {
+      held.held_at.resize(kFirstPartitionGroup);
+      for (const Result<Bytes>& outcome : outcomes)
+        held.held_at.push_back(outcome ? decode<LogIndex>(*outcome).value_or(LogIndex()) : LogIndex());
       with_latest_catalog(parts, [held = std::move(held), done = std::move(done)](Result<Catalog> after) mutable {
         if (!after) return done(std::unexpected(after.error()));
         held.after = *std::move(after);
@@ -131,10 +128,13 @@ Result<> take_holds(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
-// A partition that misses it has another chance with the next.
+// It fails if any partition has missed it, so that the backup soon tries again, through another node.
 Result<> renew_holds(ApiParts& parts, Exchange& exchange) {
   const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::renew));
-  tell_partitions(parts, command, [done = exchange.acknowledge()](const auto& /*held_at*/) mutable { done({}); });
+  tell_partitions(parts, command, [done = exchange.acknowledge()](const Outcomes& outcomes) mutable {
+    const auto missed = std::ranges::find_if_not(outcomes, &Result<Bytes>::has_value);
+    done(missed == outcomes.end() ? Result<>() : try_again(missed->error()));
+  });
   return {};
 }
 

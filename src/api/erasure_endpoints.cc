@@ -131,7 +131,10 @@ class Purge : public std::enable_shared_from_this<Purge> {
 
   static Result<> all_answered(const std::map<NodeId, Result<CopyStamp>>& replies) {
     for (const auto& [node, reply] : replies) {
-      if (!reply) return fail(Code::unavailable, "not_everywhere", "node {}: {}", node, reply.error().detail);
+      if (reply) continue;
+      const bool held = reply.error().reason == "held_by_backup";
+      return fail(Code::unavailable, held ? "held_by_backup" : "not_everywhere", "node {}: {}", node,
+                  reply.error().detail);
     }
     return {};
   }

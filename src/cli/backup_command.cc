@@ -106,7 +106,10 @@ Result<> back_up(const Arguments& arguments) {
 
   const Catalog last = TH_TRY(fetch_catalog(client, /*at_start=*/false));
   TH_TRY(check_same_life(first, last));
-  // Results may be those of later principals. Whoever got one of their ids after a restore could read them.
+  // Results may be those of later principals. Whoever got one of their ids after a restore could read them. And such a
+  // principal must get its own id when it is made again, since the digests of its rows rest on that.
+  for (const auto& [name, principal] : last.principals)
+    index.catalog.principals.try_emplace(name, PrincipalInfo{principal.id});
   index.catalog.last_principal = last.last_principal;
   TH_TRY(backup::write_index(disk, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,

@@ -9,7 +9,7 @@
 namespace th::backup {
 namespace {
 
-// It outlasts the minute for which a backup bears failures, and ends within the time for which a purge waits.
+// It outlasts the minute for which a backup bears failures.
 constexpr std::chrono::seconds kLease = 90s;
 constexpr Duration kRenewalInterval = 10s;
 constexpr Duration kTakeTimeout = 2 * kRequestTimeout;
@@ -25,6 +25,16 @@ std::optional<std::string> find_changed_table(const Catalog& before, const Catal
     const auto found = after.tables.find(name);
     if (found == after.tables.end() || found->second.id != table.id ||
         coming_version(after, name) != coming_version(before, name))
+      return name;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_narrowed_principal(const Catalog& before, const Catalog& after) {
+  for (const auto& [name, principal] : before.principals) {
+    const auto found = after.principals.find(name);
+    if (found == after.principals.end() || found->second.id != principal.id ||
+        found->second.narrowed_at != principal.narrowed_at)
       return name;
   }
   return std::nullopt;
@@ -47,7 +57,8 @@ Result<Holds::Start> Holds::take() {
 
 // Partitions do not take their holds at one instant. If rows move to another table and their first is dropped in that
 // time, the holds may have them in neither. And a write after a hold may have met an earlier definition of its table
-// than is saved. So holds count only if no table was dropped or altered while they were taken.
+// than is saved, or have had a right that is not. So holds count only if no table was dropped or altered, and no right
+// taken away, while they were taken.
 Result<> Holds::attempt() {
   if (!before_) begin_anew();
   const HttpRequest request{.method = "POST", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
@@ -58,6 +69,11 @@ Result<> Holds::attempt() {
   if (const auto changed = find_changed_table(*before_, held.after)) {
     before_.reset();
     return fail(Code::unavailable, "tables_changed", "tables are changed without a moment's pause, last {}", *changed);
+  }
+  if (const auto narrowed = find_narrowed_principal(*before_, held.after)) {
+    before_.reset();
+    return fail(Code::unavailable, "rights_changed", "rights are taken away without a moment's pause, last from {}",
+                *narrowed);
   }
   start_.held_at.resize(held.held_at.size());
   Result<> outcome;

@@ -66,15 +66,23 @@ Result<> drop(const TableOptions& options) {
   return {};
 }
 
-// One attempt may take as long as rewriting a node's blocks does.
+// One attempt may take as long as rewriting a node's blocks does. To wait for a backup is no failure.
 Result<> purge(const TableOptions& options) {
+  constexpr Duration kLongestPurge = 7h;
   Client client = TH_TRY(Client::open(options.client));
   Json answer;
   std::string told;
-  TH_TRY(backup::persist([&]() -> Result<> {
-    const auto response = client.send({"POST", options.path() + "/purge"}, 7h);
+  const auto ask = [&] {
+    auto response = client.send({"POST", options.path() + "/purge"}, kLongestPurge);
     if (!response && response.error().retryable() && std::exchange(told, response.error().detail) != told)
       fmt::print(stderr, "Retrying, as {}.\n", told);
+    return response;
+  };
+  const auto give_up = std::chrono::steady_clock::now() + kLongestPurge;
+  TH_TRY(backup::persist([&]() -> Result<> {
+    auto response = ask();
+    while (!response && response.error().reason == "held_by_backup" && std::chrono::steady_clock::now() < give_up)
+      response = ask();
     answer = Json::parse(TH_TRY(response).body);
     TH_TRY(check_change(*response));
     return {};

@@ -25,6 +25,17 @@ std::size_t count_sound(const ClusterReport& report, GroupId group, NodeId excep
 // A look at what was set aside and the next one lie within the time that docs/erasure.md gives for deleted rows.
 Duration between_looks(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s) / 2; }
 
+// Blocks.
+bool has_results(KeyValueStore& store, GroupId group) {
+  const results::Keys keys(group);
+  bool found = false;
+  std::ignore = store.scan(keys.begin(), keys.end(), [&](std::string_view /*key*/, std::string_view /*value*/) {
+    found = true;
+    return false;
+  });
+  return found;
+}
+
 }  // namespace
 
 bool others_hold(const ClusterReport& report, NodeId node, GroupId first, GroupId end) {
@@ -60,6 +71,8 @@ void Caretaker::judge_results(bool unreadable) {
   giving_up_ = true;
   cluster_.report([this](const ClusterReport& report) {
     if (others_hold(report, env_.self, result_group(0), group_of(PartitionId(0)))) return give_up_results();
+    if (failed_reads_ == kReadsBeforeGivingUp)
+      log::warn("the result store has a bad sector, and stays until the peers hold every group without it");
     giving_up_ = false;
     results_timer_.start(kReadInterval, [this] { watch_results(); });
   });
@@ -90,30 +103,37 @@ Task Caretaker::roll_call() const {
 }
 
 void Caretaker::watch_set_aside() {
+  std::vector<GroupId> absent;
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
+    if (!replicas_.machine(result_group(ordinal))) absent.push_back(result_group(ordinal));
+  }
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, roll_call = roll_call()]() mutable {
-        std::vector<std::string> names = replica::list_set_aside(disk).value_or(std::vector<std::string>());
-        if (!names.empty()) roll_call();
-        return names;
+      [&env = env_, roll_call = roll_call(), absent = std::move(absent)]() mutable {
+        Leftovers found{replica::list_set_aside(env.disk).value_or(std::vector<std::string>()),
+                        std::ranges::any_of(absent, std::bind_front(has_results, std::ref(env.key_values)))};
+        if (found != Leftovers()) roll_call();
+        return found;
       },
-      [this](std::vector<std::string> names) { judge_set_aside(std::move(names)); });
+      [this](Leftovers found) { judge_set_aside(std::move(found)); });
 }
 
 // It takes two looks in a row, which leaves a fault that was unknown at the first some time to show.
-void Caretaker::judge_set_aside(std::vector<std::string> names) {
+void Caretaker::judge_set_aside(Leftovers found) {
   const auto look_again = [this] { set_aside_timer_.start(between_looks(env_.limits), [this] { watch_set_aside(); }); };
-  const bool needless_before = std::exchange(needless_, {}) == names;
-  if (names.empty() || contains(names, replica::kForkMark)) return look_again();
-  cluster_.report([this, names = std::move(names), needless_before, look_again](const ClusterReport& report) {
+  const bool needless_before = std::exchange(needless_, {}) == found;
+  if (found == Leftovers() || contains(found.names, replica::kForkMark)) return look_again();
+  cluster_.report([this, found = std::move(found), needless_before, look_again](const ClusterReport& report) {
     if (!needs_nothing_set_aside(report)) return look_again();
     if (!needless_before) {
-      needless_ = names;
+      needless_ = found;
       return look_again();
     }
     log::info("every group is whole, so what this node had set aside is deleted");
+    if (found.stray_results) replicas_.discard_stray_results();
     offload(
-        env_, Pool::storage, [&disk = env_.disk, names] { return replica::remove_set_aside(disk, names); },
+        env_, Pool::storage,
+        [&disk = env_.disk, names = found.names] { return replica::remove_set_aside(disk, names); },
         [look_again](const Result<>& removed) {
           if (!removed) log::warn("it stays for now: {}", removed.error().detail);
           look_again();

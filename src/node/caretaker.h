@@ -17,7 +17,8 @@ bool others_hold(const ClusterReport& report, NodeId node, GroupId first, GroupI
 // may pass, and may strike all nodes at once, so it is never reason enough. Loop thread only.
 //
 // It sets aside a result store with a bad sector, whose groups then copy from their peers. It deletes what was set
-// aside. And it answers AskIfSpare for a node that cannot read its log.
+// aside, and the results of groups that have left while the log was lost. And it answers AskIfSpare for a node that
+// cannot read its log.
 class Caretaker {
  public:
   Caretaker(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
@@ -26,6 +27,12 @@ class Caretaker {
   bool doubts_results() const { return giving_up_ || env_.key_values.is_suspect(); }
 
  private:
+  struct Leftovers {
+    std::vector<std::string> names;  // Of what was set aside.
+    bool stray_results = false;
+    bool operator==(const Leftovers&) const = default;
+  };
+
   void watch_results();
   void judge_results(bool unreadable);
   void give_up_results();
@@ -33,7 +40,7 @@ class Caretaker {
   Task roll_call() const;
 
   void watch_set_aside();
-  void judge_set_aside(std::vector<std::string> names);
+  void judge_set_aside(Leftovers found);
   bool needs_nothing_set_aside(const ClusterReport& report) const;
 
   Env& env_;
@@ -43,7 +50,7 @@ class Caretaker {
   Timer set_aside_timer_;
   unsigned failed_reads_ = 0;  // In a row.
   bool giving_up_ = false;
-  std::vector<std::string> needless_;  // At the last look.
+  Leftovers needless_;  // At the last look.
 };
 
 }  // namespace th

@@ -126,7 +126,7 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   return {};
 }
 
-void Partition::discard() { TH_CHECK(restore({}).has_value()); }
+Result<> Partition::discard() { return restore({}); }
 
 Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
   std::vector<Bytes> outcomes;
@@ -335,6 +335,13 @@ std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {
     for (const rows::Segment& segment : table.version().layout->segments) all.emplace_back(segment.block);
   });
   return all;
+}
+
+bool Partition::only_holds(const std::string& file_name) const {
+  return file_name.ends_with(".block") && std::ranges::none_of(blocks(), [&](const auto& weak) {
+           const auto block = weak.lock();
+           return block && block->file_name() == file_name;
+         });
 }
 
 PartitionStore::PartitionStore(Env& env)

@@ -109,7 +109,8 @@ class Partition final : public StateMachine {
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   Fn<Result<bool>()> shed() override;
   bool is_held() const override { return version()->is_held(); }
-  void discard() override;
+  bool only_holds(const std::string& file_name) const override;
+  Result<> discard() override;
   Bytes heat() const override;
   void warm(std::string_view heat) override;
 

@@ -81,7 +81,8 @@ Result<> Machines::open() {
   for (const std::string& name : TH_TRY(env_.disk.list("groups"))) {
     GroupId group;
     if (!absl::SimpleAtoi(name, &group.value) || groups_.find(group)) continue;
-    make(group, {})->discard();
+    // If that fails, the results are stray ones.
+    std::ignore = make(group, {})->discard();
     TH_TRY(env_.disk.remove(folder_of(group)));
   }
   for (const auto& [id, replica] : groups_.all()) {
@@ -216,14 +217,14 @@ void Machines::discard(std::shared_ptr<Replica> replica) {
 void Machines::remove_files(GroupId group, const std::shared_ptr<StateMachine>& machine) {
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, group, machine] {
-        if (machine) machine->discard();
+      [&disk = env_.disk, group, machine]() -> Result<> {
+        if (machine) TH_TRY(machine->discard());
         return disk.remove(folder_of(group));
       },
-      [this, group](const Result<>& removed) {
+      [this, group, machine](const Result<>& removed) {
         if (removed) return void(discarding_.erase(group));
         log::warn("the files of group {} stay for now: {}", group, removed.error().detail);
-        env_.loop.start_timer(kFirstRecheck, [this, group] { remove_files(group, nullptr); });
+        env_.loop.start_timer(kFirstRecheck, [this, group, machine] { remove_files(group, machine); });
       });
 }
 

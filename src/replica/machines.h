@@ -68,7 +68,6 @@ class Machines {
   void finish_restore(Replica& replica, const Result<>& restored);
   void retry_restore(const std::shared_ptr<Replica>& replica);
   void recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause);
-  // `machine` is null once it has been discarded.
   void discard_if_absent(GroupId group);
   void remove_files(GroupId group, const std::shared_ptr<StateMachine>& machine);
   void fail_proposals(Replica& replica, LogIndex after);

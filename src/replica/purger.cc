@@ -99,8 +99,10 @@ void Purger::await_backups(const std::shared_ptr<Shedding>& shedding) {
   const auto released = [replica = shedding->replica] {
     return replica->health == Health::leaving || !replica->machine->is_held();
   };
-  await(fmt::format("a backup to finish with group {}", shedding->replica->id), released,
-        [shedding](Result<> waited) { shedding->done(std::move(waited)); });
+  await(fmt::format("a backup to finish with group {}", shedding->replica->id), released, [shedding](Result<> waited) {
+    if (!waited) waited.error().reason = "held_by_backup";
+    shedding->done(std::move(waited));
+  });
 }
 
 void Purger::purge(std::vector<LogIndex> through, Done<> done) {
@@ -144,7 +146,8 @@ void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
     if (!waited) return purge->done(std::move(waited));
     // The files go with the batch that records the drop.
     store_.after_sync([this, purge] {
-      offload(env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
+      offload(
+          env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
     });
   });
 }

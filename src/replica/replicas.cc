@@ -90,6 +90,8 @@ void Replicas::purge(std::vector<LogIndex> through, Done<> done) {
   parts_->purger.purge(std::move(through), std::move(done));
 }
 
+void Replicas::discard_stray_results() { parts_->machines.discard_stray_results(); }
+
 std::uint64_t Replicas::restores() const { return parts_->machines.restores(); }
 
 bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }

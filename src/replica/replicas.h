@@ -93,6 +93,8 @@ class Replicas {
 
   // Succeeds once no file of this node holds what was deleted up to these entries, which are by GroupId.
   void purge(std::vector<LogIndex> through, Done<> done);
+  // Erases the results of every group that has no replica here. Call it only while every group has a majority.
+  void discard_stray_results();
   // It rises whenever a replica here is made or takes a copy, which may hold what was purged.
   std::uint64_t restores() const;
 

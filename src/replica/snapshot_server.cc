@@ -1,6 +1,7 @@
 #include "replica/snapshot_server.h"
 
 #include "base/limits.h"
+#include "base/log.h"
 #include "replica/snapshot_files.h"
 
 namespace th::replica {
@@ -124,10 +125,18 @@ void SnapshotServer::close(CloseSnapshot request) {
   auto entry = loans_.extract(request.handle);
   if (!entry || !request.bad_file || *request.bad_file >= entry.mapped().offer.files.size()) return;
   const Loan& loan = entry.mapped();
+  const Replica& lender = *loan.replica;
+  if (lender.health != Health::ready) return;
+  const bool alone = lender.raft.log().configuration_at(lender.applied).members.voters.size() == 1;
   offload(
       env_, Pool::storage,
-      [file = loan.offer.files[*request.bad_file], described = loan.offer.base.checkpoint.files[*request.bad_file]] {
-        return verify(*file, described);
+      [file = loan.offer.files[*request.bad_file], described = loan.offer.base.checkpoint.files[*request.bad_file],
+       alone, machine = lender.machine]() -> Result<> {
+        Result<> sound = verify(*file, described);
+        // No peer could repair an only replica, and it serves as well without such a file.
+        if (sound || !alone || !machine->only_holds(described.name)) return sound;
+        log::error("a block that only a backup needs is damaged: {}", sound.error().detail);
+        return {};
       },
       [this, replica = loan.replica](const Result<>& sound) {
         if (!sound && replica->health == Health::ready) machines_.report_damage(*replica, sound.error());

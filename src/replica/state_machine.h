@@ -88,6 +88,8 @@ class StateMachine {
   }
   // Whether it keeps an earlier state for a backup, which shed() does not touch. Quick, and safe from any thread.
   virtual bool is_held() const { return false; }
+  // Whether it has no use for this file of a checkpoint, unless for a backup. It blocks, and runs beside anything.
+  virtual bool only_holds(const std::string& /*file_name*/) const { return false; }
 
   // What its reads have cached, in a few bytes. Quick, and safe from any thread.
   virtual Bytes heat() const { return {}; }
@@ -99,8 +101,8 @@ class StateMachine {
   // It may say no without looking if the disk has plenty of room.
   virtual bool keeps_more_than(std::uint64_t /*size_bytes*/) const { return false; }
 
-  // The replica has left this node for good. Frees what lies outside the folder.
-  virtual void discard() {}
+  // The replica has left this node for good. Frees what lies outside the folder. After a failure it is called again.
+  virtual Result<> discard() { return {}; }
 };
 
 }  // namespace th

@@ -433,10 +433,12 @@ bool ResultStore::keeps_more_than(std::uint64_t size_bytes) const {
   return seen_bytes > size_bytes;
 }
 
-void ResultStore::discard() {
+Result<> ResultStore::discard() {
   show({});
-  // What a failure leaves is cleared if the group ever comes back, and rewritten by the next purge.
-  if (clear() && !disk_is_short().value_or(true)) std::ignore = replica::forget_cleared_ranges(env_.key_values);
+  TH_TRY(clear());
+  // The range is marked, so what a failure leaves in the files goes with the next purge or cut of the log.
+  if (!disk_is_short().value_or(true)) std::ignore = replica::forget_cleared_ranges(env_.key_values);
+  return {};
 }
 
 Result<std::vector<Bytes>> ResultStore::apply(std::span<const Command> commands) {

@@ -43,7 +43,7 @@ class ResultStore final : public StateMachine {
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   bool keeps_more_than(std::uint64_t size_bytes) const override;
   Fn<Result<bool>()> shed() override;
-  void discard() override;
+  Result<> discard() override;
 
  private:
   class Batch;

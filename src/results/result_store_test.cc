@@ -324,7 +324,22 @@ TEST_F(ResultTransfer, R4_ACopyFromAPeerReplacesADamagedStore) {
   EXPECT_EQ(b.host.disk().copy().pairs, a.host.disk().copy().pairs);
   EXPECT_EQ(b.find(key("1")), "result_expired");
   EXPECT_EQ(b.find(key("20")), "x");
-  b.store->discard();
+  ASSERT_TRUE(b.store->discard());
+  EXPECT_EQ(b.pairs(), 0);
+}
+
+TEST_F(ResultTransfer, ADiscardSaysIfTheResultsStay) {
+  ASSERT_TRUE(b.boot(checkpoint));
+  bool writable = false;
+  const auto key_values = b.host.disk().mount_key_values([&] { return writable; });
+  Env& e = *b.env;
+  Env env{e.self,        e.limits,    e.loop,     e.executor, e.network, e.disk,
+          e.boot_memory, *key_values, e.compiler, e.metrics,  {}};
+  ResultStore store(env, kGroup, "group", b.reports);
+  EXPECT_FALSE(store.discard());
+  EXPECT_GT(b.pairs(), 0);
+  writable = true;
+  EXPECT_TRUE(store.discard());
   EXPECT_EQ(b.pairs(), 0);
 }
 

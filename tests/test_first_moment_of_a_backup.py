@@ -1,0 +1,47 @@
+"""What a backup caught in its first moment can be sent again, even if a table was replaced in that moment."""
+
+import pytest
+from harness import tallyhost
+from relay import relay
+
+PRICES = {
+    "columns": [{"name": "shop", "type": "int64"}, {"name": "item", "type": "string"}],
+    "partition_by": "shop",
+    "primary_key": ["shop", "item"],
+}
+WORK = [
+    ("POST", "/v1/tables/prices/rows", [{"shop": 1, "item": "dropped"}]),
+    ("DELETE", "/v1/tables/prices", None),
+    ("PUT", "/v1/tables/prices", PRICES),
+    ("POST", "/v1/tables/prices/rows", [{"shop": 1, "item": "kept"}]),
+]
+REVIVES = pytest.mark.xfail(reason="the insert runs again and the drop replays", raises=AssertionError, strict=True)
+
+
+def work(cluster):
+    for number, request in enumerate(WORK):
+        cluster.retrying(*request, headers={"Idempotency-Key": f"step-{number}"}).ok()
+
+
+def items(cluster):
+    return [row["item"] for row in cluster.retrying("GET", "/v1/tables/prices/rows?key=1").ok()["rows"]]
+
+
+@pytest.mark.parametrize("before", [pytest.param("holds", marks=REVIVES), "groups"])
+def test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone(start_cluster, tmp_path, before):
+    def admit(_verb, path, _body):
+        while f"/{before}/" in path and due:
+            due.pop()(old)
+        return True
+
+    old, due = start_cluster(nodes=1, partitions=2), [work]
+    old.create_table("prices", PRICES)
+    with relay(old, admit) as url:
+        tallyhost("backup", tmp_path / "backup", "--url", url, "--token", old.token)
+    assert items(old) == ["kept"]
+    old.down()
+
+    new = start_cluster(nodes=1, partitions=2)
+    new.cli("restore", tmp_path / "backup")
+    work(new)
+    assert items(new) == ["kept"]
