@@ -79,6 +79,7 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
   const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
   if (!id) return unknown_call();
   const std::optional<Duration> timeout = TH_TRY(exchange.deadline(parts.env.limits));
+  const PrincipalId reader = exchange.caller.principal->id;
   auto answer = [render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
     const Caller& caller = exchange.caller;
     if (!result)
@@ -90,7 +91,7 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
     audit_refusal(exchange.request, caller.name, refusal);
     exchange.respond(std::move(refusal));
   };
-  parts.calls.read(*id, std::move(answer), timeout);
+  parts.calls.read(reader, *id, std::move(answer), timeout);
   return {};
 }
 

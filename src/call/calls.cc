@@ -184,19 +184,21 @@ void Calls::announce_refusals() {
   }
 }
 
-void Calls::read(const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {
+void Calls::read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {
   const Instant deadline = env_.loop.now() + timeout.value_or(env_.limits.default_deadline);
   const Number number = ++last_number_;
   auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
-  enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then), State::waiting});
-  reads_[id.group].line.insert(number);
+  enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then), State::waiting}).reader = reader;
+  reads_[id.group].line.emplace(reader, number);
   move_reads(id.group);
 }
 
 void Calls::move_reads(GroupId group) {
   Reads& reads = reads_[group];
   while (reads.running < kMostReadsOfAGroup && !reads.line.empty()) {
-    const Number number = reads.line.extract(reads.line.begin()).value();
+    const auto next = reads.line.upper_bound({reads.last_served, last_number_});
+    const auto [reader, number] = reads.line.extract(next == reads.line.end() ? reads.line.begin() : next).value();
+    reads.last_served = reader;
     Pending& pending = pending_.at(number);
     ++reads.running;
     pending.state = State::forwarded;
@@ -369,7 +371,7 @@ void Calls::finish(Number number, CallOutcome outcome) {
   const Pending& pending = pending_.at(number);
   if (pending.flow) {
     admission_.leave(*pending.flow, number, ending_of(outcome));
-  } else if (Reads& reads = reads_[pending.message.group]; reads.line.erase(number) == 0) {
+  } else if (Reads& reads = reads_[pending.message.group]; reads.line.erase({pending.reader, number}) == 0) {
     --reads.running;
     move_reads(pending.message.group);
   }

@@ -27,7 +27,7 @@ class Calls {
   // Calls `done` by the deadline. The caller has checked that the principal may call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
   // The caller checks that the reader may see it, and only then whether it is a tombstone.
-  void read(const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
+  void read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
 
   bool idle() const { return pending_.empty() && held_count_ == 0 && unsent_refusals_.empty(); }
 
@@ -47,6 +47,7 @@ class Calls {
     State state = State::forwarded;
     std::optional<Admission::Key> flow;  // None for the read of a result.
     std::string route;
+    PrincipalId reader;  // Of a result.
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
     Instant asked_at;
@@ -55,10 +56,11 @@ class Calls {
     std::unique_ptr<Assembly> assembly;
   };
 
-  // Of stored results, in one group.
+  // Of stored results, in one group. The principals that wait take turns.
   struct Reads {
     std::size_t running = 0;
-    std::set<Number> line;
+    std::set<std::pair<PrincipalId, Number>> line;
+    PrincipalId last_served;
   };
 
   // A call as it came.
