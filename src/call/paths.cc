@@ -64,6 +64,11 @@ void Paths::shun(NodeId node, Instant now) {
   hosts_[rank_of(node)].shunned_until = now + limits_.peer_silence + limits_.suspect_after;
 }
 
+bool Paths::is_shunned(NodeId node, Instant now) const {
+  const auto found = ranks_.find(node);
+  return found != ranks_.end() && now < hosts_[found->second].shunned_until;
+}
+
 // None if no member will do. A host that leads is preferred, since the dead lose their partitions long before they
 // count as absent, and a cell may hold a dozen of them in a row. Who leads is judged as of the last split, as a
 // wave may leave long after that.
@@ -102,10 +107,14 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
                          [&](const Wanted& one) { return rank_of(one.host, targets.partitions[one.position]); });
   std::vector<std::uint32_t> starts(hosts_.size() + 1);
   Split split;
-  for (const std::uint32_t rank : ranks) {
-    if (starts[rank]++ > 0) continue;
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (starts[ranks[i]]++ > 0) continue;
     ++split.hosts;
-    hosts_[rank].leads_until = now + limits_.heartbeat_interval;
+    Host& host = hosts_[ranks[i]];
+    host.leads_until = now + limits_.heartbeat_interval;
+    // The router keeps trying the direct link, so no call has to.
+    host.via = now < host.shunned_until ? wanted[i].via : NodeId{};
+    if (host.via) shun(host.id, now);
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<std::uint32_t> sorted(wanted.size());
@@ -122,12 +131,15 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
     const Host& host = hosts_[rank];
     end = rank + 1;
     if (starts[rank] == starts[end]) continue;
-    const NodeId relay =
-        host.cell != nullptr && (wide || now < host.shunned_until) ? relay_of(*host.cell, now) : NodeId{};
+    const bool shunned = now < host.shunned_until;
+    NodeId relay = host.cell != nullptr && (wide || shunned) ? relay_of(*host.cell, now) : NodeId{};
     split.lacks_a_relay |= wide && host.cell != nullptr && !relay;
-    if (relay && wide) end = host.cell->end;
+    const bool for_its_cell = relay && wide;
+    if (for_its_cell) end = host.cell->end;
+    if (!for_its_cell && host.via && !is_shunned(host.via, now)) relay = host.via;
     Share& share = split.shares.emplace_back(relay ? relay : host.id, targets_of(rank, end));
     if (!relay) continue;
+    share.is_detour = !for_its_cell;
     share.legs.reserve(end - rank);
     for (std::uint32_t leg = rank; leg < end; ++leg) {
       if (starts[leg] < starts[leg + 1]) share.legs.push_back({hosts_[leg].id, starts[leg + 1] - starts[rank]});

@@ -16,8 +16,8 @@ namespace th {
 // Hosts are cut into cells of about the square root of their number, zone by zone. In a large cluster, one order goes
 // to a relay in each cell, so 1,000 hosts cost the coordinator 32 messages. The members take turns as the relay, of one
 // wave each: relaying for longer would starve a small host's own scans. In a cluster of any size, a host that the
-// coordinator has just failed to reach is asked through its cell's relay, since only the link between the two may be at
-// fault.
+// coordinator has just failed to reach is asked through another, since only the link between the two may be at fault.
+// That is a follower which is known to reach both, if there is one, and else its cell's relay.
 class Paths {
  public:
   // What one node is sent.
@@ -25,16 +25,18 @@ class Paths {
     NodeId node;
     Targets targets;
     std::vector<Leg> legs;  // Empty unless the node is to relay.
+    bool is_detour = false;  // The node relays for one host, which has been shunned.
   };
   struct Split {
     std::vector<Share> shares;
     std::uint32_t hosts = 0;
-    bool lacks_a_relay = false;  // The hosts of a cell are asked directly, since all of them are shunned.
+    bool lacks_a_relay = false;  // The hosts of a cell are asked one by one, since all of them are shunned.
   };
   // A position in a plan's targets, and where that partition's leader is thought to be.
   struct Wanted {
     std::uint32_t position = 0;
     NodeId host;
+    NodeId via;  // As in Router::way().
   };
   enum class Prefer : std::uint8_t { relays, direct };
 
@@ -65,6 +67,7 @@ class Paths {
     bool absent = false;
     Instant leads_until;  // An order has lately been for it.
     Instant shunned_until;
+    NodeId via;  // As of the last split that was for it.
   };
   struct Ranked {
     NodeId host;
@@ -74,6 +77,7 @@ class Paths {
   void cut_cells(std::vector<NodeId> members);
   std::uint32_t rank_of(NodeId node);
   std::uint32_t rank_of(NodeId host, PartitionId led);
+  bool is_shunned(NodeId node, Instant now) const;
   NodeId relay_of(Cell& cell, Instant now);
 
   const Limits& limits_;

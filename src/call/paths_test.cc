@@ -129,6 +129,19 @@ TEST_F(PathsTest, AShunnedHostIsReachedThroughAnotherForAWhile) {
   EXPECT_EQ(split().at(NodeId(2)), NodeId(2));
 }
 
+TEST_F(PathsTest, AShunnedHostIsReachedThroughItsFollowerForAsLongAsTheRouterNamesOne) {
+  form(6);
+  for (Paths::Wanted& one : wanted) one.via = one.host == NodeId(2) ? NodeId(5) : NodeId();
+  EXPECT_EQ(split().at(NodeId(2)), NodeId(2));
+  paths.shun(NodeId(2), now);
+  for (int turn = 0; turn < 8; ++turn, now += 1s) EXPECT_EQ(split().at(NodeId(2)), NodeId(5));
+  paths.shun(NodeId(5), now);
+  EXPECT_NE(split().at(NodeId(2)), NodeId(5));
+  for (Paths::Wanted& one : wanted) one.via = {};
+  now += 2s;
+  EXPECT_EQ(split().at(NodeId(2)), NodeId(2));
+}
+
 TEST_F(PathsTest, AnAbsentHostIsReachedThroughARelayButIsNone) {
   form(4);
   catalog.nodes[NodeId(2)].state = NodeState::absent;

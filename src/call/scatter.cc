@@ -128,7 +128,8 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   if (positions.empty()) return;
   std::vector<Paths::Wanted> wanted(positions.size());
   std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
-    return Paths::Wanted{position, router_.leader(group_of(plan_.targets.partitions[position]))};
+    const Way way = router_.way(group_of(plan_.targets.partitions[position]));
+    return Paths::Wanted{position, way.to, way.via};
   });
   for (const std::uint32_t position : positions) {
     const NodeId preferred = preferred_leader(partitions()[position]);
@@ -138,7 +139,9 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
   sources_ = std::max(sources_, split.hosts);
   lacked_a_relay_ |= split.lacks_a_relay;
-  for (auto& [node, targets, legs] : split.shares) {
+  for (auto& [node, targets, legs, is_detour] : split.shares) {
+    // If this relay fails too, the router then knows a follower that will do.
+    if (is_detour) router_.doubt(group_of(targets.partitions.front()));
     const auto tag = static_cast<std::uint32_t>(parts_.size());
     Part& part = parts_.emplace_back(node, targets.partitions, legs);
     Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};

@@ -4,11 +4,18 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "cluster/detour.h"
 
 namespace th {
+namespace {
+
+// Trying the direct link again costs a call half of its time, and a detour only some of the coordinator's bandwidth.
+constexpr Duration kDetourLasts = 1min;
+
+}  // namespace
 
 KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.loop.random() >> 1) {
-  bus.serve<FetchSlice>([this](NodeId, FetchSlice fetch, Done<Bytes> done) {
+  detour::serve<FetchSlice>(bus, [this](NodeId, FetchSlice fetch, Done<Bytes> done) {
     answer_locally(fetch.kept, std::move(fetch.question), std::move(done));
   });
   // The owner has died, or its releases may be lost. If it still wants the tallies, it orders them again.
@@ -59,9 +66,9 @@ void KeptStore::release(KeptId id) {
   if (holding.on_release) holding.on_release();
 }
 
-void KeptStore::answer(Question question, Done<Bytes> done) {
+void KeptStore::answer(NodeId asker, Question question, Done<Bytes> done) {
   if (question.slice_of.empty()) return answer_locally(question.kept, std::move(question.bytes), std::move(done));
-  answer_slice(std::move(question), std::move(done));
+  answer_slice(asker, std::move(question), std::move(done));
 }
 
 void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
@@ -73,7 +80,25 @@ void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
   entry->second.holding.answer(std::move(question), std::move(done));
 }
 
-void KeptStore::answer_slice(Question question, Done<Bytes> done) {
+// The asker has heard from every source. So if the link between two of them is cut, the slice goes through it.
+void KeptStore::fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done) {
+  const bool has_detour = asker != host && asker != env_.self && host != env_.self;
+  if (!has_detour) return void(bus_.ask(host, request, patience, std::move(done)));
+  if (env_.loop.now() < cut_until_[host]) {
+    detour::ask(bus_, {host, asker}, request, patience, [this, host, done = std::move(done)](auto slice) mutable {
+      if (!slice) cut_until_.erase(host);
+      done(std::move(slice));
+    });
+    return;
+  }
+  bus_.ask(host, request, patience, [=, this, done = std::move(done)](Result<Bytes> slice) mutable {
+    if (slice || !slice.error().retryable()) return done(std::move(slice));
+    cut_until_[host] = env_.loop.now() + kDetourLasts;
+    fetch(host, asker, request, patience, std::move(done));
+  });
+}
+
+void KeptStore::answer_slice(NodeId asker, Question question, Done<Bytes> done) {
   struct Gathering {
     Question question;
     Done<Bytes> done;  // Null once it has failed.
@@ -82,7 +107,7 @@ void KeptStore::answer_slice(Question question, Done<Bytes> done) {
   const auto all = std::make_shared<Gathering>(std::move(question), std::move(done));
   const Duration patience = std::max(env_.limits.give_up_host_after, Duration(all->question.time_left_us / 2));
   for (const KeptSource& source : all->question.slice_of) {
-    bus_.ask(source.host, FetchSlice{source.kept, all->question.bytes}, patience, [this, all](Result<Bytes> slice) {
+    fetch(source.host, asker, {source.kept, all->question.bytes}, patience, [this, all](Result<Bytes> slice) {
       if (!all->done) return;
       if (!slice) return std::exchange(all->done, nullptr)(std::move(slice));
       all->answers.push_back(*std::move(slice));

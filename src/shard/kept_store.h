@@ -25,7 +25,7 @@ class KeptStore {
   Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline);
   Result<KeptId> keep(Holding holding, NodeId owner, Instant deadline);
   void release(KeptId id);
-  void answer(Question question, Done<Bytes> done);
+  void answer(NodeId asker, Question question, Done<Bytes> done);
   bool crowded() const;
 
  private:
@@ -37,13 +37,15 @@ class KeptStore {
   };
 
   void answer_locally(KeptId id, Bytes question, Done<Bytes> done);
-  void answer_slice(Question question, Done<Bytes> done);
+  void answer_slice(NodeId asker, Question question, Done<Bytes> done);
+  void fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done);
 
   Env& env_;
   Bus& bus_;
   KeptId last_id_;  // Starts at random, so that an id from an earlier run names nothing.
   std::map<KeptId, Kept> kept_;
   std::uint64_t kept_bytes_ = 0;
+  std::map<NodeId, Instant> cut_until_;  // Of hosts that failed to give a slice directly.
 };
 
 }  // namespace th

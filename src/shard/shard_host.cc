@@ -124,7 +124,7 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
   for (Question& question : wave.questions) {
     const AskId id = question.id;
     const Instant deadline = env_.loop.now() + Duration(question.time_left_us);
-    kept_.answer(std::move(question), [&replies, id, deadline](Result<Bytes> bytes) {
+    kept_.answer(from, std::move(question), [&replies, id, deadline](Result<Bytes> bytes) {
       replies.add(Answer{id, std::move(bytes)}, deadline);
     });
   }
