@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kWarmAhead = 2s;
 constexpr int kMostPatience = 8;
-constexpr Duration kForgivenAfter = 2min;
 
 }  // namespace
 
@@ -62,7 +61,9 @@ void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
 void Reclaimer::stumble() {
   const Instant now = context_.env.loop.now();
   const Duration steady_after = context_.env.limits.steady_after;
-  if (!stumbled_at_ || now - *stumbled_at_ > kForgivenAfter) {
+  // A longer wait spares a failover only if the next mishap falls within it. So it is of no use for a node that has led
+  // for longer than the longest wait, and would only keep the stand-ins overloaded.
+  if (!stumbled_at_ || now - *stumbled_at_ > (patience_ + kMostPatience) * steady_after) {
     patience_ = 1;
   } else if (now - *stumbled_at_ >= steady_after) {  // Sooner than that, it is the same mishap.
     TH_PROBE("cluster.reclaim_backed_off");

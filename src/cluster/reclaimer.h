@@ -7,8 +7,8 @@
 namespace th::cluster {
 
 // Asks for the leaderships that the placement gives to this node, all at once, once it has been steady for a
-// while and has warmed its caches. Each time it loses them again, the wait doubles. Nodes that started together do not
-// wait. Loop thread only.
+// while and has warmed its caches. Each time it soon loses them again, the wait doubles. Nodes that started together do
+// not wait. Loop thread only.
 class Reclaimer {
  public:
   Reclaimer(Context context, Warmer& warmer);

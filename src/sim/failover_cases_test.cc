@@ -60,6 +60,26 @@ TEST_P(Failover, ANodeThatWasCutOffLeadsAgainOnlyOnceItHasBeenBackForAWhile) {
   EXPECT_TRUE(world.run_until(leads_again, 3s));
 }
 
+TEST_P(Failover, ANodeWaitsLongerToLeadAgainOnlyIfItHasLatelyFailedBefore) {
+  lift("reclaim");
+  const Duration steady_after = world.limits().steady_after;
+  world.run_for(2 * steady_after);
+  const NodeId node = bed.leader(kGroup);
+  const auto leads_again = [&] { return bed.leader(kGroup) == node; };
+  const auto leads_soon_after_a_pause = [&] {
+    bed.host(node).pause();
+    world.run_for(2s);
+    bed.host(node).resume();
+    world.run_for(1s);
+    return world.run_until(leads_again, steady_after + 2s);
+  };
+  EXPECT_TRUE(leads_soon_after_a_pause());
+  world.run_for(9 * steady_after);
+  EXPECT_TRUE(leads_soon_after_a_pause());
+  EXPECT_FALSE(leads_soon_after_a_pause());
+  EXPECT_TRUE(world.run_until(leads_again, steady_after));
+}
+
 using Repair = Script;
 
 TEST_P(Repair, LosingTheDiskOfOneNodeAgainAndAgainLeavesEveryGroupAMajority) {
