@@ -64,7 +64,7 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
                       std::shared_ptr<const std::atomic<bool>> given_up) {
   const Limits& limits = context_.env.limits;
   const Instant now = context_.env.loop.now();
-  const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, deadline,
+  const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now, deadline,
                                              patience_for(proposals, limits), std::move(done), std::move(given_up));
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
@@ -83,6 +83,7 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
     }
   }
   if (batch->open == 0) return context_.env.loop.post([batch] { batch->done(std::move(batch->outcomes)); });
+  commands_of_open_batches_ += proposals.size();
   schedule_flush();
   if (!tick_timer_.pending()) tick_timer_.start(kTick, [this] { tick(); });
 }
@@ -180,8 +181,10 @@ void Proposer::finish(Items::iterator position, Result<Bytes> outcome) {
   leave_host(item);
   held_bytes_ -= item.proposal.command.size();
   if (--open_by_group_[item.proposal.group] == 0) open_by_group_.erase(item.proposal.group);
+  if (item.overdue && --overdue_by_group_[item.proposal.group] == 0) overdue_by_group_.erase(item.proposal.group);
   item.batch->outcomes[item.slot] = std::move(outcome);
   if (--item.batch->open == 0) {
+    commands_of_open_batches_ -= item.batch->outcomes.size();
     context_.env.loop.at_end_of_turn([batch = item.batch] { batch->done(std::move(batch->outcomes)); });
   }
   items_.erase(position);
@@ -237,6 +240,8 @@ void Proposer::tick() {
   for (auto next = items_.begin(); next != items_.end();) {
     const auto position = next++;
     Item& item = position->second;
+    if (now >= item.batch->submitted + item.batch->patience && !std::exchange(item.overdue, true))
+      ++overdue_by_group_[item.proposal.group];
     if (item.batch->is_over(now)) {
       finish(position, timed_out(item.proposal.group, item.overloaded));
     } else if (now >= item.due && item.stage == Stage::resting) {

@@ -44,11 +44,16 @@ class Proposer {
   std::size_t open_commands() const { return items_.size(); }
   std::size_t busy_groups() const { return open_by_group_.size(); }
   bool is_busy(GroupId group) const { return open_by_group_.contains(group); }
+  // The commands of the submissions that have not ended, whether or not they have an outcome.
+  std::size_t commands_of_open_batches() const { return commands_of_open_batches_; }
+  // Whether one of the group's open commands has waited for longer than its patience.
+  bool is_overdue(GroupId group) const { return overdue_by_group_.contains(group); }
 
  private:
   struct Batch {
     std::vector<Result<Bytes>> outcomes;
     std::size_t open = 0;
+    Instant submitted;
     Instant deadline;
     Duration patience;  // With a host, before it is suspected.
     Fn<void(std::vector<Result<Bytes>>)> done;
@@ -70,6 +75,7 @@ class Proposer {
     unsigned failures = 0;
     unsigned lapses = 0;      // Attempts that reached their host too late.
     bool overloaded = false;  // The last refusal was for that.
+    bool overdue = false;
   };
   using Items = std::map<std::uint64_t, Item>;  // By attempt.
 
@@ -98,6 +104,8 @@ class Proposer {
   Router& router_;
   Items items_;
   std::map<GroupId, std::uint32_t> open_by_group_;
+  std::map<GroupId, std::uint32_t> overdue_by_group_;
+  std::size_t commands_of_open_batches_ = 0;
   std::uint64_t last_attempt_;
   std::uint64_t held_bytes_ = 0;
   std::vector<std::uint64_t> queued_;

@@ -135,6 +135,12 @@ void Ingest::release(Job& job) {
 // Shares that wait for a few partitions which are down must not shut out the writes for all others.
 Result<> Ingest::admit(std::span<const Proposal> proposals) const {
   const Proposer& proposer = cluster_.proposer();
+  // A write ends with its slowest share. While one host is behind, the others finish theirs, so the open shares alone
+  // would let in writes that can only time out, and whose work keeps that host behind.
+  if (proposer.commands_of_open_batches() + promised_shares_ >= kMostOpenShares &&
+      std::ranges::any_of(proposals, [&](const auto& one) { return proposer.is_overdue(one.group); })) {
+    return fail(Code::unavailable, "overloaded", "a partition of this write has yet to store earlier ones");
+  }
   const std::size_t open = proposer.open_commands() + promised_shares_;
   if (open < kMostOpenShares) return {};
   const bool busy = proposals.empty()
