@@ -1,4 +1,4 @@
-"""A right reducer is not failed by a value that the SDK makes up for an argument which the caller left out."""
+"""A right reducer never sees a value for an argument which the caller left out."""
 
 from pathlib import Path
 
@@ -16,7 +16,6 @@ REDUCERS = {
     "looks_up": TESTS_A_NULL + LOOKS_UP,
     "checks": TESTS_A_NULL + CHECKS,
 }
-MADE_UP = pytest.mark.xfail(reason='the reducer runs again with "1" for `where`', raises=AssertionError, strict=True)
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +26,7 @@ def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return write_service(tmp_path_factory.mktemp("made_up"), stages)
 
 
-@pytest.mark.parametrize("name", ["only_looks_up", *(pytest.param(n, marks=MADE_UP) for n in ("looks_up", "checks"))])
+@pytest.mark.parametrize("name", REDUCERS)
 def test_a_reducer_that_uses_an_argument_only_if_it_is_given_is_answered(service: Path, name: str) -> None:
     done = call(service, name)
     assert done.stdout.strip() == "2", done.stderr

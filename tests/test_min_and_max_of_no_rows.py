@@ -10,7 +10,6 @@ REDUCERS = {
     "both": "if (all.low.value() && all.high.value()) return json(*all.high.value() - *all.low.value());" + NEXT,
     "one": "if (all.low.value()) return json(*all.high.value() - *all.low.value());" + NEXT,
 }
-ALONE = pytest.mark.xfail(reason="the Min gets a stand-in, and the Max none", raises=AssertionError, strict=True)
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +26,7 @@ def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return write_service(tmp_path_factory.mktemp("spread"), stages)
 
 
-@pytest.mark.parametrize("name", ["both", pytest.param("one", marks=ALONE), pytest.param("kept", marks=ALONE)])
+@pytest.mark.parametrize("name", ["both", "one", "kept"])
 def test_a_reducer_that_tests_only_one_of_a_min_and_a_max_is_answered(service: Path, name: str) -> None:
     done = call(service, name)
     assert done.stdout.strip() == "2", done.stderr

@@ -1,6 +1,6 @@
 # A right reducer fails on the value that the SDK makes up for an absent argument
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the tester of the calls' mends, at 19dbda9. A fix caused it: 07518f0, for [checked nulls](checked-null-turns-filter-off.md). f1ed709 and 0.3.0 answer all of these.
 
@@ -14,8 +14,8 @@ The documents speak of made-up values only "in the place of nulls". The last for
 
 **Cause:** If the run with stand-ins for nulls goes another way, `decide_beside_nulls` runs the reducer with `for_absent`, in which every absent argument is 1 or "1". Such a value never passed `handle`, which would have refused it. All get one at once, so one checked argument leaves the others in doubt.
 
-**Fix:** None yet.
+**Fix:** Reducers no longer run on made-up values: [absent arguments are marked](../absent-arguments.md).
 
-**Test:** The cases `looks_up` and `checks` in `tests/test_made_up_arguments.py` are expected to fail. `only_looks_up` is the control.
+**Test:** `tests/test_made_up_arguments.py`
 
-**Cost:** None.
+**Cost:** Services must be built again.

@@ -8,10 +8,10 @@
 
 **Cause:** Each check was wider than the slip that it is for.
 
-**Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen. Since 0.4.0 a second run of the reducer, with a value for each null, tells a copy of an absent argument from a null key. Two sums over unlike tables are still refused.
+**Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen. [A mark](../absent-arguments.md) tells a copy of an absent argument from a null key. Two sums over unlike tables are still refused.
 
 **Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/test_right_services.py`; `test_the_right_service_is_answered` in `tests/test_unseen_slips.py`. `test_two_sums_over_unlike_tables_are_answered` is expected to fail.
 
 **Cost:** The speed of the smaller blocks was not measured.
 
-**What failed:** In 0.3.0 two refusals stayed, since simply undoing them would have brought back wrong answers. Leaving unlike tables to the trial on made-up rows alone was rejected for the same reason. Taking them if no container outlasts the loop over one input [let joins through a variable pass](unlike-tables-join-through-a-variable.md), and was undone.
+**What failed:** In 0.3.0 two refusals stayed, since simply undoing them would have brought back wrong answers. Leaving unlike tables to the trial on made-up rows alone was rejected for the same reason. Taking them if no container outlasts the loop over one input [let joins through a variable pass](unlike-tables-join-through-a-variable.md), and was undone. The trial is better now, but it is still no proof, and the refusal comes at the deploy and names a change of two lines.

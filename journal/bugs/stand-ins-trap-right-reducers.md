@@ -1,6 +1,6 @@
 # The runs with stand-ins failed right reducers
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,10 @@
 
 **Cause:** Nulls were numbered by each reading, so one measure had a value at the test and none at the use. Past 16, every doubt stayed. And a stand-in fills a `Max` while the count beside it stays 0.
 
-**Fix:** All readings of one measure get a value together, as do all keys, and a run with values for the absent arguments gives evidence for any number of nulls. The division is left: no count is known to belong to a measure, and a guest cannot survive a trap. Without the second run, a null would turn a filter off again, which is worse.
+**Fix:** Reducers no longer run on made-up values: [absent arguments are marked](../absent-arguments.md).
 
-**Test:** The cases `measure_read_twice` and `many_tested_nulls` in `tests/test_unseen_slips.py`. `test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered` is expected to fail.
+**Test:** The cases `measure_read_twice` and `many_tested_nulls`, and `test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered`, in `tests/test_unseen_slips.py`.
 
-**Cost:** One more run of a reducer that tests a null and passes an absent argument on. It was not measured.
+**Cost:** Services must be built again.
+
+**What failed:** Release 0.4.0 gave all readings of one measure a value together. That left the division, since no count is known to belong to a measure.

@@ -1,6 +1,6 @@
 # The roundings of two fine times cancel out
 
-**Status:** Open
+**Status:** Fixed in part
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,10 @@
 
 **Cause:** [The check](times-finer-than-a-microsecond.md) rounds all times up, and then all down. Each run is wrong at another edge, by the same amount.
 
-**Fix:** None was tried. Any two runs can cancel out, so it takes one for each combination of roundings, and a plan that carries them all. Refusing two fine times whenever `partition` gets them would refuse the many right services that take the whole `Args`.
+**Fix:** Each comparison of times or of microseconds must come out the same in both runs, which the SDK's own overloads of the operators note. One that does so for both roundings does so for the time between them, however many times there are. That also ends the same slip with one time that starts a closed window, and in a reducer. Comparisons of the integers from `count()` are not seen, and there only the outcomes are compared.
 
-**Test:** `test_two_fine_times_count_no_row_outside_them` is expected to fail.
+**Test:** `test_two_fine_times_count_no_row_outside_them` and `test_one_fine_time_counts_no_row_outside_a_window_that_it_starts`. `test_fine_times_that_are_compared_as_numbers_count_no_row_outside_them` is expected to fail.
 
-**Cost:** None.
+**Cost:** Services must be built again. Each comparison of times in a service tests one flag; that was not measured. A call with a fine time gets its `400` in a few more cases: if a row on the very edge adds nothing anyway, or equals the rounded time in a comparison by `<=>`, which optionals and tuples use.
+
+**What failed:** A run for each combination of roundings was weighed. It takes a plan that carries them all, and still misses one time that is used at both edges. No code can see a comparison of two integers without slowing every loop. Refusing whenever a function gets two fine times would refuse the many right services that take the whole `Args`.

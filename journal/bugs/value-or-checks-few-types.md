@@ -1,6 +1,6 @@
 # `value_or` still cut integers, and its check breaks a header that comes first
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,8 @@
 
 **Cause:** [The check](library-cuts-long.md) specialised five pairs of signed types, and a specialisation must come before any use.
 
-**Fix:** Every narrower integer type is checked against operands of 64 bits or more. Operands of 32 bits are not, since `value_or(0)` is in many headers. The error of compilation is left, as it is loud and the cut number was not.
+**Fix:** `sdk/flags.txt` includes the checks before each source file, so no use comes first. That lets them cover every wider integer, also of 32 bits, and `double`. `atoi`, which cut numbers as `atol` once did, is checked too.
 
-**Test:** The cases `size_or`, `unsigned_or` and `short_or` in `tests/test_unseen_slips.py`. `test_a_header_before_the_sdk_may_use_value_or` is expected to fail.
+**Test:** The cases `size_or`, `unsigned_or`, `short_or`, `short_or_int`, `whole_or_half`, `atoi` and `small_ints`, and `test_a_header_before_the_sdk_may_use_value_or`, in `tests/test_unseen_slips.py`.
 
-**Cost:** Such a header must now follow the SDK's.
+**Cost:** Services must be built again. `value_or(-1)` of an `optional<uint16_t>` now ends the call, as an implicit conversion does.

@@ -270,10 +270,34 @@ struct MissesInherited : Relisted {
   bool more;
   TH_FIELDS(x, y, more)
 };
+struct Made {
+  explicit Made(std::int64_t given = 0) : x(given) {}
+  std::int64_t x;
+};
+struct OnMade : Made {
+  std::int32_t y;
+  TH_FIELDS(x, y)
+};
+struct MissesOnMade : Made {
+  std::int32_t y;
+  bool z;
+  TH_FIELDS(x, y)
+};
+struct Nested {
+  Whole inner;
+  std::string name;
+  TH_FIELDS(inner, name)
+};
+struct Refers {
+  const bool& flag;
+  const std::string& name;
+  TH_FIELDS(flag, name)
+};
 template <class T>
 constexpr bool kCovered = detail::covers<T>(std::type_identity<decltype(std::declval<T&>().th_fields())>{});
 static_assert(kCovered<Whole> && kCovered<Listed> && kCovered<Same> && kCovered<NoArgs>);
 static_assert(kCovered<Relisted> && !kCovered<HalfRelisted> && !kCovered<MissesInherited>);
+static_assert(kCovered<OnMade> && !kCovered<MissesOnMade> && kCovered<Nested> && kCovered<Refers>);
 static_assert(!kCovered<Short> && !kCovered<Grown> && !kCovered<HalfListed>);
 
 }  // namespace

@@ -97,15 +97,11 @@ abi::Values to_values(const Range& range) {
 // Conditions that a row must all pass. One made from an absent optional passes every row.
 struct [[nodiscard]] Filter {
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
-  std::vector<std::string> unsure = {};  // Comparisons that were left out for an empty optional which may be a null.
-
-  [[gnu::noinline]] static Filter left_out(std::string_view column, abi::Compare compare) {
-    return {{}, {std::string(column) + static_cast<char>('0' + static_cast<int>(compare))}};
-  }
+  bool unsure = false;  // A comparison was left out for an empty optional which may be a null.
 
   [[gnu::noinline]] friend Filter operator&&(Filter left, const Filter& right) {
     left.conditions.insert(left.conditions.end(), right.conditions.begin(), right.conditions.end());
-    left.unsure.insert(left.unsure.end(), right.unsure.begin(), right.unsure.end());
+    left.unsure = left.unsure || right.unsure;
     return left;
   }
 };
@@ -159,8 +155,7 @@ struct Column {
     }
     Filter filter(abi::Compare compare) const {
       if (passes_none_) return make(abi::Compare::in, {});
-      if (may_be_null_) return Filter::left_out(Name.view(), compare);
-      return values_.empty() ? Filter{} : make(compare, values_);
+      return values_.empty() ? Filter{{}, may_be_null_} : make(compare, values_);
     }
 
    private:

@@ -172,7 +172,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  Measured<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : no_value<T>(this); }
+  Measured<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : empty_optionals.null<T>(); }
 
   template <Fits<T> Given>
   void add_one(const Given& value) {

@@ -18,7 +18,7 @@ struct StageCall {
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
   std::string state;
-  Doubts doubts = {};
+  std::string doubts = {};  // See EmptyOptionals::doubt().
   // The same, if a time between two microseconds is rounded down. Each is empty if that makes no difference.
   std::string lower_args = {};
   std::string lower_state = {};
@@ -26,7 +26,7 @@ struct StageCall {
   std::string all_args() const { return args + lower_args; }
   [[gnu::noinline]] std::string all_state() const {
     std::string all;
-    put_sortable<std::vector<std::string>>(all, doubts.members);
+    put_sortable<std::string>(all, doubts);
     put_sortable<std::size_t>(all, state.size());
     return all.append(state).append(lower_state);
   }
@@ -140,25 +140,5 @@ Plan scan(const Filters&... filters) {
 
 // What a handler or reducer returns: the answer, or rows to read first.
 using Decision = std::variant<Response, Plan>;
-
-namespace detail {
-
-// Runs a handler or reducer in some way. It only refers to its function, so each module has one copy of the code that
-// calls it.
-template <class Way>
-class Decider {
- public:
-  template <class Function>
-  Decider(const Function& function)
-      : function_(&function),
-        call_([](const void* given, Way way) -> Decision { return (*static_cast<const Function*>(given))(way); }) {}
-  Decision operator()(Way way) const { return call_(function_, way); }
-
- private:
-  const void* function_;
-  Decision (*call_)(const void*, Way);
-};
-
-}  // namespace detail
 
 }  // namespace tallyhost

@@ -7,6 +7,8 @@
 #include <chrono>
 #include <numeric>
 
+#include "tallyhost/detail/library.h"
+
 // The SDK's own loops wrap on purpose or have proved their bounds, and its doors check by exactly().
 #ifdef __wasm__
 #pragma clang attribute push(__attribute__((no_sanitize("integer", "float-cast-overflow"))), apply_to = function)

@@ -6,10 +6,10 @@
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
-#include <optional>
 #include <string>
 
 #include "tallyhost/detail/exactly.h"
+#include "tallyhost/detail/value_or.h"
 
 #ifdef __wasm__
 
@@ -46,12 +46,9 @@ long checked_long(Whole whole) {
   return static_cast<long>(whole);
 }
 
-template <Integer T>
-constexpr T value_or_operand(Integer auto given) {
-  if (!fits<T>(given)) {
-    fail("the operand of value_or() does not fit the optional's type; a long has 32 bits here", abi::Failure::overflow);
-  }
-  return static_cast<T>(given);
+// Weak, so that each source file of a service may define it.
+__attribute__((weak)) void fail_value_or() {  // NOLINT(misc-definitions-in-headers)
+  fail("the operand of value_or() does not fit the optional's type; a long has 32 bits here", abi::Failure::overflow);
 }
 
 }  // namespace tallyhost::detail
@@ -94,6 +91,7 @@ extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::d
 extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
 extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
+extern "C" __attribute__((weak)) int atoi(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
 // The library defines these beside strtoll(), so flags.txt has the linker send their callers here.
 extern "C" __attribute__((weak)) long __wrap_strtol(const char* text, char** end, int base) {
   return tallyhost::detail::checked_long(strtoll(text, end, base));
@@ -104,33 +102,6 @@ extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, 
   if (whole > UINT32_MAX && -whole > UINT32_MAX) tallyhost::detail::checked_long(whole);
   return static_cast<unsigned long>(whole);
 }
-
-// value_or() converts its operand by a cast, which no sanitizer looks at.
-#define TH_CHECK_VALUE_OR_ON(T, Given, self)                                                     \
-  template <>                                                                                    \
-  template <>                                                                                    \
-  constexpr T std::optional<T>::value_or<Given>(std::add_rvalue_reference_t<Given> other) self { \
-    return has_value() ? **this : tallyhost::detail::value_or_operand<T>(other);                 \
-  }
-#define TH_CHECK_VALUE_OR_OF(T, Given) TH_CHECK_VALUE_OR_ON(T, Given, const&) TH_CHECK_VALUE_OR_ON(T, Given, &&)
-#define TH_CHECK_VALUE_OR(T, Wider) \
-  TH_CHECK_VALUE_OR_OF(T, Wider) TH_CHECK_VALUE_OR_OF(T, Wider&) TH_CHECK_VALUE_OR_OF(T, const Wider&)
-#define TH_CHECK_NARROW(T) \
-  TH_CHECK_VALUE_OR(T, long long) TH_CHECK_VALUE_OR(T, unsigned long long) TH_CHECK_VALUE_OR(T, __int128)
-TH_CHECK_NARROW(signed char)
-TH_CHECK_NARROW(unsigned char)
-TH_CHECK_NARROW(short)
-TH_CHECK_NARROW(unsigned short)
-TH_CHECK_NARROW(int)
-TH_CHECK_NARROW(unsigned)
-TH_CHECK_NARROW(long)
-TH_CHECK_NARROW(unsigned long)
-TH_CHECK_VALUE_OR(long long, __int128)
-TH_CHECK_VALUE_OR(unsigned long long, __int128)
-#undef TH_CHECK_NARROW
-#undef TH_CHECK_VALUE_OR
-#undef TH_CHECK_VALUE_OR_OF
-#undef TH_CHECK_VALUE_OR_ON
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
 #endif

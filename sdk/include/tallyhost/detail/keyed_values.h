@@ -60,11 +60,6 @@ class KeyedValues {
   template <class Given>
   const Value* find(const Given& key) const {
     const std::optional<std::uint32_t> row = index_.find(encode(key));
-    if constexpr (!kIntegerKey && !std::is_same_v<Key, std::string>) {
-      if (!row && empty_optionals.standing_in()) [[unlikely]] {
-        return find_stood_in();
-      }
-    }
     return row ? &values_[*row] : nullptr;
   }
 
@@ -166,13 +161,6 @@ class KeyedValues {
   StableVector<Value> values_;
 
  private:
-  // The value whose key was listed with stand-ins for its nulls, if that is the key that was last encoded.
-  [[gnu::noinline]] const Value* find_stood_in() const {
-    const std::optional<std::uint32_t> row =
-        index_.find(encode(empty_optionals.without_stand_ins(from_sortable<Key>(scratch_))));
-    return row ? &values_[*row] : nullptr;
-  }
-
   const value_type& entry(std::size_t row) const {
     if (row >= size()) fail("an iterator over a tally or a Map is past its end");
     entries_.reserve(size());

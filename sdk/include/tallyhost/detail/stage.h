@@ -11,7 +11,6 @@
 #include "tallyhost/detail/fine_times.h"
 #include "tallyhost/detail/show.h"
 #include "tallyhost/detail/sortable.h"
-#include "tallyhost/detail/stand_ins.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/plan.h"
 #include "tallyhost/rows.h"
@@ -69,11 +68,11 @@ struct TwoPartials {
   [[gnu::noinline]] ~TwoPartials() = default;
 
   // Outputs the higher one, which `out` has written, and says whether they differ.
-  [[gnu::noinline]] void finish(Writer out) {
+  [[gnu::noinline]] void finish(Writer out, bool compared_otherwise) {
     higher_output.flush();
     lower_output.flush();
     IntIndex<> differ;
-    if (higher != lower) differ.insert(0);
+    if (compared_otherwise || higher != lower) differ.insert(0);
     write_set(out, kRounding, differ);
     higher_output.flush();
     output(higher);
@@ -251,22 +250,24 @@ bool read_partial(std::string_view bytes, Partial& partial) {
   return tally == tallies->end() || tally->size() == 0;
 }
 
-using ReduceOnce = Decision(std::string_view args, const std::vector<std::string>& doubted, StandIns stand_ins,
-                            std::string_view merged);
+using ReduceOnce = Decision(std::string_view args, std::string_view doubts, std::string_view merged);
 
-// Runs a reducer as often as it takes to trust its decision. The state is as StageCall::all_state() made it.
+// Runs a reducer, and refuses a decision that cannot be trusted. The state is as StageCall::all_state() made it.
 [[gnu::noinline]] inline Decision reduce_exactly(ReduceOnce* once, std::string_view state, std::string_view merged) {
-  std::vector<std::string> doubted;
+  std::string doubts;
   std::size_t higher_bytes = 0;
-  get_sortable(state, doubted);
+  get_sortable(state, doubts);
   get_sortable(state, higher_bytes);
   const std::string_view higher = state.substr(0, higher_bytes);
   const std::string_view lower = state.substr(higher_bytes);
-  const auto decide = [&](bool down) {
-    const std::string_view args = down && !lower.empty() ? lower : higher;
-    return decide_beside_nulls([&](StandIns stand_ins) { return once(args, doubted, stand_ins, merged); });
-  };
-  return decide_exactly(decide, !lower.empty(), false);
+  const auto decide = [&](bool down) { return once(down && !lower.empty() ? lower : higher, doubts, merged); };
+  Decision decision = decide_exactly(decide, !lower.empty(), false);
+  if (const Plan* const plan = std::get_if<Plan>(&decision); plan != nullptr && plan->filter().unsure) {
+    fail(
+        "a filter got an empty optional that may be a null key or a measure of no values, and would pass every row: "
+        "test it first, and use is_null() to select nulls. To pass every row, write `x ? column >= *x : Filter{}`");
+  }
+  return decision;
 }
 
 template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
@@ -377,16 +378,21 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static void partition_twice(Run& up, Run& down) {
     Tape chunks(sizeof...(Inputs));
     tape = &chunks;
+    bool compared_otherwise = false;
     do {
+      time_comparisons.begin();
       up.add_partition();
+      const std::uint64_t compared_up = time_comparisons.end();
       chunks.rewind();
+      time_comparisons.begin();
       down.add_partition();
+      if (time_comparisons.end() != compared_up) compared_otherwise = true;
       chunks.erase();
     } while (host::next_partition() != 0);
     tape = nullptr;
     TwoPartials both;
     down.write(both.lower_output, 1);
-    both.finish(up.write(both.higher_output, 1));
+    both.finish(up.write(both.higher_output, 1), compared_otherwise);
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
@@ -400,12 +406,11 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     return reduce_exactly(reduce_once, state, merged);
   }
 
-  static Decision reduce_once(std::string_view encoded, const std::vector<std::string>& doubted, StandIns stand_ins,
-                              std::string_view merged) {
+  static Decision reduce_once(std::string_view encoded, std::string_view doubts, std::string_view merged) {
     const auto partial = std::make_unique<Partial>();
     if (!read_partial(merged, *partial)) return refuse_fine_time();
     auto args = from_sortable<Args>(encoded);
-    empty_optionals.begin_reducing(args, doubted, stand_ins);
+    empty_optionals.begin_reducing(args, doubts);
     Decision decision = Stage::reduce(std::as_const(args), std::as_const(*partial));
     empty_optionals.end_reducing();
     return decision;

@@ -1,0 +1,51 @@
+"""In a reducer, an absent argument turns a filter off however it was copied, and a null never does."""
+
+from pathlib import Path
+
+import pytest
+from test_right_services import NULL_KEY, call, stage, write_service
+
+NULLS = "auto m = Max<>().value(); auto key = all.n.keys()[0]; auto n = args.least; auto s = args.where;"
+BY_NUMBER = "return scan(amount >= n).run<Counting>({});"
+BY_STRING = "return scan(land == s).run<Counting>({});"
+CARRIED = "return scan().run<Replaced>({n, s});"
+ABSENT = {
+    "number": BY_NUMBER,
+    "string": BY_STRING,
+    "carried": CARRIED,
+    "moved": "auto other = std::move(s); s = key; s = std::move(other);" + BY_STRING,
+    "converted": "optional<int> narrow = n; n = m; n = narrow;" + BY_NUMBER,
+    "viewed": "optional<std::string_view> view = s; s = optional<std::string>(view);" + BY_STRING,
+    "listed": "std::vector all_of{key, s}; all_of.resize(99); s = all_of[1];" + BY_STRING,
+    "default_of_a_null": "n = m ? m : n;" + BY_NUMBER,
+    "tested": "return scan(m ? amount >= *m : Filter{}).run<Counting>({});",
+    "unused_filter": "const Filter unused = amount >= m;" + BY_NUMBER,
+}
+NULL = {
+    "assigned_number": "if (!n) n = m;" + BY_NUMBER,
+    "assigned_string": "if (!s) s = key;" + BY_STRING,
+    "assigned_narrower": "n = Max<int>().value();" + BY_NUMBER,
+    "assigned_and_carried": "if (!n) n = m;" + CARRIED,
+    "made_from_a_null": "n = m ? optional<int64_t>(*m + 1) : std::nullopt;" + BY_NUMBER,
+    "emptied": "if (m) n = *m; else n.reset();" + BY_NUMBER,
+    "checked_quantile": """auto q = ApproxQuantiles<>().quantile(0.5); if (q && *q < 5) return json(0);
+        if (!n) n = q;"""
+    + CARRIED,
+}
+
+
+@pytest.fixture(scope="module")
+def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    stages = {name: stage(NULLS + reduce, **NULL_KEY) for name, reduce in {**ABSENT, **NULL}.items()}
+    return write_service(tmp_path_factory.mktemp("absent"), stages)
+
+
+@pytest.mark.parametrize("name", ABSENT)
+def test_a_copy_of_an_absent_argument_turns_its_filter_off(service: Path, name: str) -> None:
+    done = call(service, name)
+    assert done.stdout.strip() == "2", done.stderr
+
+
+@pytest.mark.parametrize("name", NULL)
+def test_a_null_in_the_place_of_an_absent_argument_ends_the_call(service: Path, name: str) -> None:
+    assert "empty optional" in call(service, name).stderr
