@@ -182,9 +182,19 @@ void Deployer::compile_next() {
   });
 }
 
+// `status` asks for such a service to be deployed again, so that must not be refused for want of room.
+bool Deployer::needs_rebuild(const std::string& name) const {
+  const auto& services = cluster_.catalog()->services;
+  const auto service = services.find(name);
+  if (service == services.end() || service->second.versions.empty()) return false;
+  const auto program = artifacts_.find(service->second.versions.back().native);
+  return program != nullptr && program->needs_rebuild();
+}
+
 void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
   job->native = std::move(native);
-  const Tenure tenure = job->restored ? Tenure::deployed : Tenure::offered;
+  const bool is_owed = job->restored || needs_rebuild(job->service);
+  const Tenure tenure = is_owed ? Tenure::deployed : Tenure::offered;
   offload(
       env_, Pool::storage,
       [native = job->native, tenure] { return std::pair(sha256(*native), Program::load(*native, tenure)); },

@@ -36,6 +36,7 @@ class Deployer {
   using JobPtr = std::shared_ptr<Job>;
 
   JobPtr admit(Deployment deployment, Done<ServiceVersion> done);
+  bool needs_rebuild(const std::string& name) const;
   template <class T>
   Done<T> step(JobPtr job, Fn<void(const JobPtr&, T)> next);
   Done<> step(JobPtr job, Fn<void(const JobPtr&)> next);
