@@ -5,13 +5,16 @@ The SDK cannot see the keys of a standard container, and a wrong join has the sa
 - **The rows are made up,** because real ones show a wrong join only where some partition has both sides, and the coordinator has none. No two tables share a partition key, so a cluster could place them together or apart.
 - **It runs on the host,** because a right function may fail on such rows, and a guest cannot survive that. A trap in both placements, or a cap that is passed, shows nothing. Its caps are [small](bugs/join-trial-outlasts-the-deadline.md), so that the call keeps its time.
 - **It runs at each call,** because the arguments may choose the join. Nothing is cached, so a call has the same verdict on every node.
-- **Strings come from the module's own literals and the stage's arguments,** so that `category == "food"` is met. `-fno-builtin-memcmp` keeps short literals in memory. Numbers are in the code and are not collected, so only those below 32 are sure to be met. Drawing them at random missed `kind == 7`.
+- **The values come from the module and the stage's arguments** (`call/trial_values.cc`), since a join may count only rows that pass a test. Strings are the module's literals, which `-fno-builtin-memcmp` keeps in memory.
+  Numbers are those below 32, and those that the functions which read rows compare with; `tallyhost-compile` lists them. Drawing them at random missed `kind == 7`.
+- **There are up to four sets of rows:** small numbers, the arguments, the code's positive numbers, and its negative ones. A function that fails on one set is still tried on the others.
+- **A table that two inputs read is tried whole and in halves.** Both inputs get every row, as they would in a cluster.
 
 Four cases are let through, since their answers can be right:
 
 | Case | Why |
 |---|---|
 | One partition, or filters that leave one key | All rows meet |
-| The answer also changes when one table is split | It is meant to depend on the partitions, or it breaks ties by order |
+| The answer also changes when one table is split, or in a join with itself one input | It is meant to depend on the partitions, or it breaks ties by order |
 | Only the last digits of fractions differ | The service sums doubles itself |
-| A module of an earlier SDK | It may join by an id that its rows make unique. A rebuild asks it to add the partition key |
+| A module from before 0.4.0, or for a join with itself 0.5.0 | It may join by an id that its rows make unique. A rebuild asks it to add the partition key |

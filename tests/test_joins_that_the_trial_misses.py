@@ -1,7 +1,5 @@
 """A wrong join is refused also if it counts only recent rows, or sums the rows that an argument names."""
 
-from typing import Any
-
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
@@ -45,10 +43,6 @@ TH_ROUTE("POST /count", InLand<false>);
 """
 
 
-def missed(reason: str, *case: Any) -> Any:
-    return pytest.param(*case, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
-
-
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("missed")
@@ -62,20 +56,13 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     return cluster
 
 
-@pytest.mark.parametrize("year", [2024, missed("all made-up times lie before December 2025", 2026)])
+@pytest.mark.parametrize("year", [2024, 2026])
 def test_a_wrong_join_of_recent_rows_is_refused(served: Cluster, year: int) -> None:
     reply = served.call("s/new", {"since": f"{year}-01-01T00:00:00Z"})
     assert b"wrong_join" in reply.body or reply.ok() == 1000
 
 
-@pytest.mark.parametrize(
-    ("route", "limit", "right"),
-    [
-        ("count", 10, 100),
-        missed("the made-up rows with the first text have only zeros beside it", "sum", 10, 1000),
-        missed("the last byte of the number is taken for a part of the text", "count", 100, 100),
-    ],
-)
+@pytest.mark.parametrize(("route", "limit", "right"), [("count", 10, 100), ("sum", 10, 1000), ("count", 100, 100)])
 def test_a_wrong_join_under_a_text_argument_is_refused(served: Cluster, route: str, limit: int, right: int) -> None:
     reply = served.call(f"s/{route}", {"limit": limit, "where": "Utopia"})
     assert b"wrong_join" in reply.body or reply.ok() == right

@@ -3,11 +3,9 @@
 import json
 from pathlib import Path
 
-import pytest
 from test_right_services import call, stage, write_service
 
 
-@pytest.mark.xfail(reason="the made-up rows tie in every deal", raises=AssertionError, strict=True)
 def test_the_least_row_of_two_inputs_with_unlike_columns_is_answered(tmp_path: Path) -> None:
     keep = "if (!best || v < best->v) best = Row{v, id};"
     least = "struct Row { int64_t v, id; TH_FIELDS(v, id) };" + stage(

@@ -101,6 +101,9 @@ REFUSED = {
     "value_or": (stage("const int64_t n = 1LL << 40; optional<int> o; return json(o.value_or(n));"), "does not fit"),
     "size_or": (stage("return json(optional<std::size_t>().value_or(1LL << 40));"), "does not fit"),
     "unsigned_or": (stage("return json(optional<long>().value_or(1ULL << 40));"), "does not fit"),
+    "short_or_int": (stage("return json(optional<short>().value_or(100000));"), "does not fit"),
+    "whole_or_half": (stage("return json(optional<int64_t>().value_or(2.5));"), "does not fit"),
+    "atoi": (stage('return json(std::atoi("3200000000"));'), "32 bits"),
     "short_or": (stage("return json(optional<short>().value_or(1LL << 20));"), "does not fit"),
 }
 RIGHT = {
@@ -144,6 +147,11 @@ RIGHT = {
     ),
     "least_of_payments_first": (least("pay", "shops"), 7),
     "least_of_shops_first": (least("shops", "pay"), 7),
+    "small_ints": (
+        stage("""return json(std::tuple(std::atoi("-2147483648"), optional<short>().value_or(-7),
+            optional<int64_t>().value_or(1e9), optional<std::size_t>().value_or(-1)));"""),
+        [-(2**31), -7, 10**9, 2**32 - 1],
+    ),
     "small_longs": (
         stage("""return json(std::tuple(std::strtol("-2147483648", nullptr, 10), std::stoul("4294967295"),
             optional<long>().value_or(int64_t{-5}), optional<long>(1).value_or(1LL << 40)));"""),
@@ -189,7 +197,6 @@ def test_the_right_service_is_answered(service: Path, name: str) -> None:
     assert json.loads(done.stdout) == RIGHT[name][1]
 
 
-@pytest.mark.xfail(reason="no made-up row has the value that it asks for", raises=AssertionError, strict=True)
 def test_a_wrong_join_of_only_rare_values_is_refused(service: Path) -> None:
     assert JOINS in call(service, "missed").stderr
 
@@ -208,7 +215,6 @@ def test_a_join_of_unlike_tables_through_a_variable_is_refused(tmp_path: Path) -
     assert "partitioned" in call(write_service(tmp_path, {"rate": rate}), "rate").stderr
 
 
-@pytest.mark.xfail(reason="the SDK specialises value_or() after that use", raises=AssertionError, strict=True)
 def test_a_header_before_the_sdk_may_use_value_or(tmp_path: Path) -> None:
     early = "#include <optional>\ninline int first(std::optional<int> n) { return n.value_or(1LL); }\n"
     source = write_service(tmp_path, {"zero": stage()}) / "service.cc"
@@ -216,17 +222,14 @@ def test_a_header_before_the_sdk_may_use_value_or(tmp_path: Path) -> None:
     assert call(tmp_path, "zero").stdout.strip() == "0"
 
 
-@pytest.mark.xfail(reason="the trial takes two tables", raises=AssertionError, strict=True)
 def test_a_wrong_join_of_a_table_with_itself_is_refused(service: Path) -> None:
     assert JOINS in call(service, "with_itself").stderr
 
 
-@pytest.mark.xfail(reason="no stand-in passes the reducer's check", raises=AssertionError, strict=True)
 def test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off(service: Path) -> None:
     assert EMPTY in call(service, "checked_default").stderr
 
 
-@pytest.mark.xfail(reason="a measure gets a stand-in, and the sum beside it none", raises=AssertionError, strict=True)
 def test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered(service: Path) -> None:
     assert call(service, "mean").stdout.strip() == "2"
 
@@ -268,7 +271,31 @@ TIMES = """constexpr Column<"payments.ts", Time> ts;
       }
       static Response reduce(const Args&, const Partial& all) { return json(all.n); }
     };
-    TH_ROUTE("POST /between", Between);"""
+    TH_ROUTE("POST /between", Between);
+    struct Day : Window {
+      static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from - std::chrono::days(7)); }
+      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
+        constexpr auto kLength = std::chrono::days(1) - std::chrono::microseconds(1);
+        for (auto [at] : rows) if (at >= args.from && at - args.from <= kLength) ++out.n;
+      }
+    };
+    TH_ROUTE("POST /day", Day);
+    struct Reduced : Between {
+      struct Partial { Tally<Time, Count> n; TH_FIELDS(n) };
+      static void partition(Rows<ts> rows, Partial& out) { for (auto [at] : rows) ++out.n[at]; }
+      static Response reduce(const Args& args, const Partial& all) {
+        std::int64_t n = 0;
+        for (const auto& [at, count] : all.n) if (at >= args.from && at <= args.to) n += count.value();
+        return json(n);
+      }
+    };
+    TH_ROUTE("POST /reduced", Reduced);
+    struct Counted : Between {
+      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
+        for (auto [at] : rows) if ((at - args.from).count() >= 0 && (at - args.to).count() <= 0) ++out.n;
+      }
+    };
+    TH_ROUTE("POST /counted", Counted);"""
 
 
 @pytest.fixture(scope="module")
@@ -305,10 +332,21 @@ def test_a_fine_time_is_taken_by_a_function_with_a_static(times: Path) -> None:
     assert tallyhost("test", times, "first", body, "--partitions=2", check=False).stdout.strip() == "2"
 
 
-@pytest.mark.xfail(reason="both times are rounded the same way", raises=AssertionError, strict=True)
-def test_two_fine_times_count_no_row_outside_them(times: Path) -> None:
+@pytest.mark.parametrize("route", ["between", "reduced"])
+def test_two_fine_times_count_no_row_outside_them(times: Path, route: str) -> None:
     body = json.dumps({"from": "2026-02-01T00:00:00.0000001Z", "to": "2026-02-01T23:59:59.9999999Z"})
-    answer = tallyhost("test", times, "between", body, "--partitions=1", check=False).stdout.strip()
+    answer = tallyhost("test", times, route, body, "--partitions=1", check=False).stdout.strip()
+    assert answer == "0" or "at most six digits" in answer
+
+
+@pytest.mark.xfail(reason="comparisons of integers are not noted", raises=AssertionError, strict=True)
+def test_fine_times_that_are_compared_as_numbers_count_no_row_outside_them(times: Path) -> None:
+    test_two_fine_times_count_no_row_outside_them(times, "counted")
+
+
+def test_one_fine_time_counts_no_row_outside_a_window_that_it_starts(times: Path) -> None:
+    body = json.dumps({"from": "2026-02-01T00:00:00.0000001Z", "strict": False})
+    answer = tallyhost("test", times, "day", body, "--partitions=1", check=False).stdout.strip()
     assert answer == "0" or "at most six digits" in answer
 
 

@@ -1,6 +1,6 @@
 # A wrong join of rows since a recent time is published
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the tester of the calls' mends, at 19dbda9. A fix caused it: 07518f0, for [the trial that outlasted the deadline](join-trial-outlasts-the-deadline.md).
 
@@ -9,8 +9,8 @@ The same goes for `ts >= args.since` on the payments. f1ed709 refuses all of the
 
 **Cause:** Made-up times were days apart, and reached the year 4700. They are now minutes apart from 2024-01-01, and end in November 2025, so no made-up row is recent.
 
-**Fix:** None yet. The times could lie around those in the stage's arguments, or be spread over some decades.
+**Fix:** [The trial's values](../join-trial.md) now come from the arguments, which are decoded, and from the code. They include each time in the arguments with its two neighbours, the times that the code compares with, and the year 2100.
 
-**Test:** `test_a_wrong_join_of_recent_rows_is_refused[2026]` in `tests/test_joins_that_the_trial_misses.py` is expected to fail. Case `[2024]` is the control.
+**Test:** `test_a_wrong_join_of_recent_rows_is_refused` in `tests/test_joins_that_the_trial_misses.py`
 
-**Cost:** None.
+**Cost:** The trial runs on up to four sets of rows in place of one; [its page](../join-trial.md) has the cost.

@@ -1,6 +1,6 @@
 # A table's join with itself, and one under a string argument, escaped the trial
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,8 @@
 
 **Cause:** The made-up rows had only the module's own strings, and the trial needs two tables.
 
-**Fix:** The rows also hold the texts within the stage's arguments. A join of a table with itself is left. The trial must let through any answer that changes when one table is split, since a function may mean that, or rely on related rows sharing a partition key. A wrong join with itself shows in just that way.
+**Fix:** The rows also hold the texts within the stage's arguments. A table that two inputs read is tried whole and in halves. An answer that also changes when only one input gets the rows is meant to depend on the partitions, and is let through.
 
-**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`. `test_a_wrong_join_of_a_table_with_itself_is_refused` is expected to fail.
+**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`, `test_a_wrong_join_of_a_table_with_itself_is_refused`, and the cases `one_table_*` in `tests/test_trial_values.py`.
 
-**Cost:** Up to 16 more strings in a trial.
+**Cost:** A stage that joins a table with itself by an id alone, because related rows share a partition key, must add that key when it is built again. Modules of earlier SDKs are not tried so.

@@ -1,6 +1,6 @@
 # The trial still takes a tie for a wrong join if the inputs have unlike columns
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the tester of the calls' mends, at 19dbda9. No fix caused it: 1d4f14f left it, as [its cost](join-trial-refuses-a-tie.md) supposes. 0.3.0 answers the call, and the README does not list it.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The value is another column of each input, so the same table has the first 0 in every deal, and the tie goes the other way when the tables lie apart.
 
-**Fix:** None yet.
+**Fix:** All keys of one table lie below those of the next, and each deal gives another table the lowest. So one deal breaks the tie by keys as the loops do, and a join shows in all.
 
-**Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered` is expected to fail. The controls are `least_of_*` in `tests/test_unseen_slips.py`.
+**Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered`, and `least_of_*` in `tests/test_unseen_slips.py`.
 
-**Cost:** None.
+**Cost:** None. A tie that `reduce` breaks by another column than the key can still be refused; its answer does depend on where the rows lie.

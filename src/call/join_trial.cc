@@ -5,17 +5,19 @@
 #include <cmath>
 
 #include "base/codec.h"
-#include "call/made_up_rows.h"
+#include "call/trial_values.h"
 #include "partial/settle.h"
-#include "sandbox/literals.h"
+#include "sandbox/watch.h"
 
 namespace th {
 namespace {
 
 // A service of an earlier SDK may rely on what its rows have in common, and must keep its right answers.
 constexpr std::uint32_t kFirstTriedRevision = 2;
+constexpr std::uint32_t kFirstRevisionTriedOnOneTable = 3;
 // A right function may loop for ever on made-up rows, and its call must still have time to run. So the trial gets a
-// share of the stage's CPU, and gives up on a partial that would take long to merge.
+// share of the stage's CPU for each run, tries no more values once it has used as much in all, and gives up on a
+// partial that would take long to merge.
 constexpr std::uint64_t kCpuShare = 10;
 constexpr std::uint64_t kLeastCpuMs = 50;
 constexpr std::size_t kMostPartialBytes = 2 << 20;
@@ -51,46 +53,67 @@ const Column& key_of(const CallScope& scope, const abi::Input& input) {
   return *schema.find(schema.partition_by);
 }
 
-// Those that the function may compare cells with: its literals, and the texts within its arguments.
-std::vector<std::string> strings_of(const CallScope& scope, const abi::Plan& plan) {
-  constexpr std::size_t kMostArguments = 16;
-  std::string args = plan.args;
-  std::ranges::replace_if(args, [](unsigned char byte) { return byte < ' '; }, '\0');
-  std::vector<std::string> strings = find_literals(args);
-  strings.resize(std::min(strings.size(), kMostArguments));
-  std::ranges::copy(scope.program->literals(), std::back_inserter(strings));
-  return strings;
+MadeUpRows::Columns columns_of(const CallScope& scope, const abi::Stage& stage) {
+  MadeUpRows::Columns columns;
+  for (const abi::Input& input : stage.inputs) {
+    std::vector<std::string>& names = columns[input.table];
+    for (const abi::ColumnUse& column : input.columns) {
+      if (column.name == key_of(scope, input).name || std::ranges::count(names, column.name) != 0) continue;
+      names.push_back(column.name);
+    }
+  }
+  return columns;
 }
 
 bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 
 class Trial {
  public:
-  // `tables` are those of the inputs that are not looked up.
-  Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> tables, const Allowance& allowance)
-      : scope_(scope), plan_(plan), tables_(std::move(tables)), allowance_(allowance) {
-    rows_.tables = static_cast<std::uint32_t>(tables_.size());
-    for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
-      std::vector<std::string>& names = rows_.columns[input.table];
-      for (const abi::ColumnUse& column : input.columns) {
-        if (column.name == key_of(scope, input).name || std::ranges::count(names, column.name) != 0) continue;
-        names.push_back(column.name);
-        if (column.type == abi::ColumnType::string && rows_.literals.empty()) rows_.literals = strings_of(scope, plan);
-      }
+  // `sides` are the tables that the rows are dealt to. One table twice stands for its join with itself.
+  Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> sides,
+        std::span<const Constant> constants, const Allowance& allowance)
+      : scope_(scope),
+        plan_(plan),
+        stage_(scope.program->manifest().stages[plan.stage]),
+        sides_(std::move(sides)),
+        allowance_(allowance),
+        rows_(static_cast<std::uint32_t>(sides_.size()), constants, columns_of(scope, stage_)) {}
+
+  // A join shows whichever side has the lowest keys, and whichever comes first. A tie between the sides, which the
+  // order of the rows breaks within a partition and their keys between partitions, does not.
+  Result<bool> shows_join() {
+    for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
+      if (!TH_TRY(depends_on_meeting())) return false;
+      std::ranges::rotate(sides_, sides_.begin() + 1);
+      backwards_ = is_of_one_table();
     }
+    return true;
   }
 
-  Result<bool> shows_join() const {
-    const std::size_t count = tables_.size();
+ private:
+  struct Placement {
+    std::vector<std::vector<std::uint32_t>> partitions;  // The rows of each.
+    const abi::Input* only = nullptr;                    // If it is set, the other inputs get no rows.
+  };
+  static constexpr std::size_t kNowhere = SIZE_MAX;
+
+  bool is_of_one_table() const { return sides_[0] == sides_[1]; }
+
+  Result<bool> depends_on_meeting() const {
+    const std::size_t count = sides_.size();
     if (TH_TRY(
             agree(place(count, [](auto /*row*/) { return 0; }), place(count, [&](auto row) { return row % count; }))))
       return false;
-    // An answer that depends on where the rows of one table lie, as a list of the partitions' sizes does, proves
+    // An answer that depends on where the rows of one side lie, as a list of the partitions' sizes does, proves
     // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show.
     for (const std::size_t stride : {1, 2, 3, 5, 7, 11, 13}) {
-      for (std::size_t table = 0; table < count; ++table) {
+      for (const abi::Input& input : stage_.inputs) {
+        const auto side = static_cast<std::size_t>(std::ranges::find(sides_, input.table) - sides_.begin());
+        if (input.looked_up || side == count) continue;
         const auto split = [&, step = count * stride](std::size_t parts) {
-          return place(2, [&](auto row) { return row % step == table ? row / step % parts : kNowhere; });
+          return place(
+              2, [&](auto row) { return row % step == side ? row / step % parts : kNowhere; },
+              is_of_one_table() ? &input : nullptr);
         };
         if (!TH_TRY(agree(split(1), split(2)))) return false;
       }
@@ -98,14 +121,13 @@ class Trial {
     return true;
   }
 
- private:
-  using Placement = std::vector<std::vector<std::uint32_t>>;  // The rows of each partition.
-  static constexpr std::size_t kNowhere = SIZE_MAX;
-
-  Placement place(std::size_t partitions, const auto& home_of) const {
-    Placement placement(partitions);
-    for (std::uint32_t row = 0; row < rows_.count(); ++row) {
-      if (const auto home = static_cast<std::size_t>(home_of(row)); home != kNowhere) placement[home].push_back(row);
+  Placement place(std::size_t partitions, const auto& home_of, const abi::Input* only = nullptr) const {
+    Placement placement{.partitions = decltype(Placement::partitions)(partitions), .only = only};
+    for (std::size_t side = 0; side < sides_.size(); ++side) {
+      for (auto row = static_cast<std::uint32_t>(side); row < rows_.count(); row += sides_.size()) {
+        const auto home = static_cast<std::size_t>(home_of(row));
+        if (home != kNowhere) placement.partitions[home].push_back(row);
+      }
     }
     return placement;
   }
@@ -130,8 +152,8 @@ class Trial {
 
   Result<Bytes> merged(const Placement& placement) const {
     Partial all;
-    for (const std::vector<std::uint32_t>& rows : placement) {
-      MadeUpPartition source = partition_of(rows);
+    for (const std::vector<std::uint32_t>& rows : placement.partitions) {
+      MadeUpPartition source = partition_of(rows, placement.only);
       Bytes partial = TH_TRY(scope_.program->run_partitions(plan_.stage, plan_.args, source, allowance_));
       if (partial.size() > kMostPartialBytes) return fail(Code::budget, "partial_bytes", "too large for a trial");
       TH_TRY(all.add(std::move(partial), allowance_.budget));
@@ -141,22 +163,26 @@ class Trial {
   }
 
   // A table that is only looked up has a row for every key.
-  MadeUpPartition partition_of(const std::vector<std::uint32_t>& rows) const {
+  MadeUpPartition partition_of(const std::vector<std::uint32_t>& rows, const abi::Input* only) const {
     std::vector<MadeUpPartition::Input> inputs;
-    for (const abi::Input& input : scope_.program->manifest().stages[plan_.stage].inputs) {
-      inputs.push_back({&input, {}});
-      const bool has_all = std::ranges::count(tables_, input.table) == 0;
-      std::ranges::copy_if(rows, std::back_inserter(inputs.back().rows),
-                           [&](std::uint32_t row) { return has_all || tables_[row % tables_.size()] == input.table; });
+    for (const abi::Input& input : stage_.inputs) {
+      std::vector<std::uint32_t>& own = inputs.emplace_back(&input).rows;
+      if (only != nullptr && only != &input && !input.looked_up) continue;
+      const bool has_all = input.looked_up && std::ranges::count(sides_, input.table) == 0;
+      std::ranges::copy_if(rows, std::back_inserter(own),
+                           [&](std::uint32_t row) { return has_all || sides_[row % sides_.size()] == input.table; });
+      if (backwards_ && !input.grouped) std::ranges::reverse(own);
     }
     return {rows_, std::move(inputs)};
   }
 
   const CallScope& scope_;
   const abi::Plan& plan_;
-  std::vector<std::string> tables_;
+  const abi::Stage& stage_;
+  std::vector<std::string> sides_;
   Allowance allowance_;
   MadeUpRows rows_;
+  bool backwards_ = false;
 };
 
 // Whether the filters leave only one partition key, so that all rows meet.
@@ -168,12 +194,12 @@ bool pins_key(std::span<const abi::Filter> filters, const Column& key) {
   });
 }
 
-}  // namespace
-
-Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Budget& budget,
-                   const Allowance& allowance) {
-  const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
-  if (stage.inputs.size() < 2 || scope.program->manifest().sdk_revision < kFirstTriedRevision) return {};
+// The sides of each trial: all tables, and each that two inputs read.
+std::vector<std::vector<std::string>> sides_to_try(const CallScope& scope, const abi::Plan& plan) {
+  const abi::Manifest& manifest = scope.program->manifest();
+  const abi::Stage& stage = manifest.stages[plan.stage];
+  if (stage.inputs.size() < 2 || manifest.sdk_revision < kFirstTriedRevision) return {};
+  std::vector<std::vector<std::string>> trials;
   std::vector<std::string> tables;
   bool all_pinned = true;
   for (std::size_t i = 0; i < stage.inputs.size(); ++i) {
@@ -181,33 +207,51 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
     if (input.looked_up) continue;  // The guest checks each search.
     const Column& key = key_of(scope, input);
     if (key.type == ColumnType::boolean) return {};  // It has too few keys to make up.
-    all_pinned = all_pinned && pins_key(plan.filters[i], key);
-    if (std::ranges::count(tables, input.table) == 0) tables.push_back(input.table);
+    const bool pinned = pins_key(plan.filters[i], key);
+    all_pinned = all_pinned && pinned;
+    const std::vector twice(2, input.table);
+    if (std::ranges::count(tables, input.table) == 0) {
+      tables.push_back(input.table);
+    } else if (!pinned && manifest.sdk_revision >= kFirstRevisionTriedOnOneTable &&
+               std::ranges::count(trials, twice) == 0) {
+      trials.push_back(twice);
+    }
   }
-  if (tables.size() < 2 || all_pinned) return {};
+  if (tables.size() > 1 && !all_pinned) trials.insert(trials.begin(), tables);
+  return trials;
+}
 
-  Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
-  allowed.budget.cpu_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
-  const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
-  if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
-  // A join shows whichever table gets the first row. A tie between tables, which the order of the loops breaks, does
-  // not.
-  Result<bool> joins = true;
-  for (std::size_t deal = 0; deal < tables.size() && joins.value_or(false); ++deal) {
-    joins = Trial(scope, plan, tables, allowed).shows_join();
-    std::ranges::rotate(tables, tables.begin() + 1);
-  }
-  if (!joins) {
-    // Made-up rows may well pass a cap, which shows nothing.
-    const bool undecided = joins.error().retryable() || (is_cut && deserves_more(joins.error()));
-    return undecided ? std::unexpected(joins.error()) : Result<>();
-  }
-  if (!*joins) return {};
+std::unexpected<Error> wrong_join(const abi::Stage& stage, const std::vector<std::string>& sides) {
   return fail(Code::failed, "wrong_join",
               "the stage {} joins two inputs wrongly: a join by a key without the partition column misses rows, and on "
-              "made-up rows it gives another answer when {} and {} lie apart. Add that column to the key, or tally "
+              "made-up rows it gives another answer when {} lie apart. Add that column to the key, or tally "
               "each side in the Partial and join them in reduce()",
-              stage.name, tables[0], tables[1]);
+              stage.name, sides[0] == sides[1] ? "rows of " + sides[0] : sides[0] + " and " + sides[1]);
+}
+
+}  // namespace
+
+Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Budget& budget,
+                   const Allowance& allowance) {
+  const std::vector<std::vector<std::string>> trials = sides_to_try(scope, plan);
+  if (trials.empty()) return {};
+  Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
+  allowed.budget.cpu_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
+  const Duration enough = Watch::thread_cpu() + allowed.budget.cpu_ms * 1ms;
+  const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
+  if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
+  const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
+  for (const std::vector<Constant>& constants : trial_values(*scope.program, stage, plan.args)) {
+    for (const std::vector<std::string>& sides : trials) {
+      const Result<bool> joins = Trial(scope, plan, sides, constants, allowed).shows_join();
+      if (joins && *joins) return wrong_join(stage, sides);
+      if (joins) continue;
+      // Made-up rows may well pass a cap, which shows nothing.
+      if (joins.error().retryable() || (is_cut && deserves_more(joins.error()))) return std::unexpected(joins.error());
+    }
+    if (Watch::thread_cpu() >= enough) break;
+  }
+  return {};
 }
 
 }  // namespace th

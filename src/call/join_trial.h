@@ -7,7 +7,9 @@
 // place them in either way, so a right stage gives one answer. A stage that looks up each payment's shop in a std::map
 // finds it only in the first run.
 //
-// A trial can miss a join, as one that only counts the shops whose code is 5411.
+// A table that two inputs read is tried likewise, with its rows together and in two halves.
+//
+// A trial can miss a join that needs other values than those of trial_values.h.
 
 #include "call/bound_plan.h"
 

@@ -11,25 +11,30 @@
 namespace th {
 namespace {
 
-// Times lie minutes apart, and within two years, so that a loop from one to another is short.
+// Times that follow from numbers lie minutes apart, so that a loop from one to another is short.
 constexpr std::int64_t kMinuteUs = 60'000'000;
 constexpr std::int64_t kStartUs = 1'704'067'200'000'000;  // Of 2024.
 // So many of the longest strings fit the least buffer that a guest may give.
 constexpr std::size_t kChunkRows = 256;
-static_assert(kChunkRows * (kMaxLiteralBytes + 8) < abi::chunk_buffer_bytes(1) - abi::chunk_buffer_bytes(0));
+static_assert(kChunkRows * (kMaxLiteralBytes + 8) + kMostLongTexts * kMostTextBytes <
+              abi::chunk_buffer_bytes(1) - abi::chunk_buffer_bytes(0));
 
 // A *turn* gives each table one row, and the tables take turns as its *owner*.
 // - In the random turns, each cell is drawn by itself.
 // - In the plain turns, all cells hold the owner's key, which serves a join by several columns.
-// - In the rest, all cells hold one *constant*, a small number or a literal, which serves a join with a condition. Only
+// - In the rest, all cells hold one *constant*, which serves a join with a condition. Only
 //   one column of each other table holds the owner's key. Every constant meets every owner and column.
 constexpr std::uint32_t kRandomTurns = 32;
 constexpr std::uint32_t kTurnsBeforeConstants = kRandomTurns + 16;
-constexpr std::uint32_t kSmallNumbers = 32;
 constexpr std::uint32_t kMostJoinColumns = 8;
 
 // Leading zeros make them sort as their numbers do.
 std::string spelled(std::int64_t number) { return fmt::format("{:07}", number); }
+
+std::int64_t time_of(const Constant& cell) {
+  constexpr std::int64_t kMostMinutes = 1'000'000;
+  return cell.time_us.value_or(kStartUs + cell.number % kMostMinutes * kMinuteUs);
+}
 
 class ChunkWriter {
  public:
@@ -52,8 +57,6 @@ class ChunkWriter {
         return {.values = put<double>(cells)};
       case abi::ColumnType::boolean:
         return {.values = put<bool>(cells, [](std::int64_t cell) { return cell % 3 != 0; })};
-      case abi::ColumnType::timestamp:
-        return {.values = put<std::int64_t>(cells, [](std::int64_t cell) { return kStartUs + cell * kMinuteUs; })};
       default:
         return {.values = put<std::int64_t>(cells)};
     }
@@ -92,37 +95,26 @@ class ChunkWriter {
 
 }  // namespace
 
-std::uint32_t MadeUpRows::constants() const {
-  return std::max(kSmallNumbers, static_cast<std::uint32_t>(literals.size()));
+MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns)
+    : tables_(tables), constants_(constants), columns_(std::move(columns)) {
+  std::size_t widest = 1;
+  for (const auto& [table, names] : columns_) widest = std::clamp<std::size_t>(names.size(), widest, kMostJoinColumns);
+  turns_ = static_cast<std::uint32_t>(kTurnsBeforeConstants + widest * constants.size() * tables);
 }
 
-std::uint32_t MadeUpRows::count() const {
-  std::uint32_t widest = 1;
-  for (const auto& [table, names] : columns) widest = std::max(widest, static_cast<std::uint32_t>(names.size()));
-  return (kTurnsBeforeConstants + std::min(widest, kMostJoinColumns) * constants() * tables) * tables;
-}
-
-std::optional<std::uint32_t> MadeUpRows::constant(std::uint32_t row, std::uint32_t column) const {
-  const std::uint32_t turn = row / tables;
-  if (turn < kTurnsBeforeConstants) return std::nullopt;
-  const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables;
-  const bool is_owner = turn % tables == row % tables;
-  return is_owner || column != round / constants() ? std::optional(round % constants()) : std::nullopt;
-}
-
-std::int64_t MadeUpRows::number(std::uint32_t row, std::uint32_t column) const {
-  if (const auto small = constant(row, column)) return *small;
-  const std::uint32_t turn = row / tables;
-  if (turn >= kRandomTurns) return turn * tables + turn % tables;
+Constant MadeUpRows::cell(std::uint32_t row, std::uint32_t column) const {
+  const std::uint32_t turn = row / tables_;
+  if (turn >= kTurnsBeforeConstants) {
+    const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
+    const bool is_owner = turn % tables_ == row % tables_;
+    if (is_owner || column != round / constants_.size()) return constants_[round % constants_.size()];
+  }
+  if (turn >= kRandomTurns) return {.number = key(turn * tables_ + turn % tables_)};
   std::minstd_rand random(row * 1009 + column);
   random.discard(2);
-  const std::uint32_t bound = random() % 2 == 0 ? tables * kRandomTurns : 1'000'000;  // A key, or an amount.
-  return static_cast<std::int64_t>(random() % bound);
-}
-
-std::string MadeUpRows::text(std::uint32_t row, std::uint32_t column) const {
-  const std::optional<std::uint32_t> literal = constant(row, column);
-  return literal && *literal < literals.size() ? literals[*literal] : spelled(number(row, column));
+  const bool is_key = random() % 2 == 0;
+  const auto drawn = static_cast<std::uint32_t>(random());
+  return {.number = is_key ? key(drawn % (tables_ * kRandomTurns)) : drawn % 1'000'000};
 }
 
 Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
@@ -131,16 +123,17 @@ Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span
   if (count == 0) return 0;
   ChunkWriter out(buffer, reads->columns.size());
   for (const abi::ColumnUse& column : reads->columns) {
-    const std::vector<std::string>& names = all_.columns.at(reads->table);
+    const std::vector<std::string>& names = all_.columns(reads->table);
     const auto place = static_cast<std::uint32_t>(std::ranges::find(names, column.name) - names.begin());
     const bool is_key = place == names.size();
     std::vector<std::int64_t> numbers;
     std::vector<std::string> texts;
     for (const std::uint32_t row : std::span(rows).first(count)) {
+      Constant cell = is_key ? Constant{.number = all_.key(row)} : all_.cell(row, place);
       if (column.type == abi::ColumnType::string) {
-        texts.push_back(is_key ? spelled(row) : all_.text(row, place));
+        texts.push_back(cell.text ? *std::move(cell.text) : spelled(cell.number));
       } else {
-        numbers.push_back(is_key ? row : all_.number(row, place));
+        numbers.push_back(column.type == abi::ColumnType::timestamp ? time_of(cell) : cell.number);
       }
     }
     texts.empty() ? out.add(column.type, numbers) : out.add(texts);

@@ -10,21 +10,38 @@
 
 namespace th {
 
-// Rows that follow from their numbers alone, and are dealt to some tables in turn. The row n has the partition key n,
-// in its column's type. Its other cells are mostly keys of other rows, so that a join by any columns finds matches.
-struct MadeUpRows {
-  std::uint32_t tables = 0;
-  std::vector<std::string> literals;  // Each is in some row of each table that has a match in the others.
-  // The columns that are read of each table, but for its partition column. The functions take a place in such a list.
-  std::map<std::string, std::vector<std::string>> columns;
+// So many texts may be so long. All others are no longer than a literal.
+inline constexpr std::size_t kMostLongTexts = 16;
+inline constexpr std::size_t kMostTextBytes = 256;
 
-  std::uint32_t count() const;
-  std::int64_t number(std::uint32_t row, std::uint32_t column) const;
-  std::string text(std::uint32_t row, std::uint32_t column) const;
+// What all cells of a row hold, by their types. A time or text that is not given follows from the number.
+struct Constant {
+  std::int64_t number = 0;
+  std::optional<std::int64_t> time_us;
+  std::optional<std::string> text;
+};
+
+// Rows that follow from their numbers alone, and are dealt to some tables in turn. Each has a partition key of its own,
+// in its column's type. Its other cells are mostly keys of other rows, so that a join by any columns finds matches.
+class MadeUpRows {
+ public:
+  using Columns = std::map<std::string, std::vector<std::string>>;
+  // Each constant is in some row of each table that has a match in the others.
+  MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns);
+
+  // Those that are read of a table, but for its partition column.
+  const std::vector<std::string>& columns(const std::string& table) const { return columns_.at(table); }
+  std::uint32_t count() const { return turns_ * tables_; }
+  // All keys of one table lie below those of the next.
+  std::uint32_t key(std::uint32_t row) const { return row % tables_ * turns_ + row / tables_; }
+  // `column` is a place in columns().
+  Constant cell(std::uint32_t row, std::uint32_t column) const;
 
  private:
-  std::uint32_t constants() const;
-  std::optional<std::uint32_t> constant(std::uint32_t row, std::uint32_t column) const;
+  std::uint32_t tables_;
+  std::span<const Constant> constants_;
+  Columns columns_;
+  std::uint32_t turns_;
 };
 
 // Some of those rows, as one partition.
@@ -32,7 +49,7 @@ class MadeUpPartition final : public RowSource {
  public:
   struct Input {
     const abi::Input* reads = nullptr;
-    std::vector<std::uint32_t> rows;  // Ascending.
+    std::vector<std::uint32_t> rows;  // By ascending keys, if the input is grouped.
   };
 
   MadeUpPartition(const MadeUpRows& all, std::vector<Input> inputs) : all_(all), inputs_(std::move(inputs)) {}

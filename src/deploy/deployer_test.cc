@@ -48,7 +48,10 @@ Bytes in_format_1(Bytes native) {
   const auto* const sections = reinterpret_cast<const Elf64_Shdr*>(native.data() + head.e_shoff);
   const Elf64_Shdr& table = *std::ranges::find(sections, sections + head.e_shnum, SHT_DYNSYM, &Elf64_Shdr::sh_type);
   const auto* const symbols = reinterpret_cast<const Elf64_Sym*>(native.data() + table.sh_offset);
-  const Elf64_Sym& module = symbols[table.sh_size / sizeof(Elf64_Sym) - 1];
+  const char* const names = native.data() + sections[table.sh_link].sh_offset;
+  const Elf64_Sym& module =
+      *std::ranges::find(symbols, symbols + table.sh_size / sizeof(Elf64_Sym), "tallyhost_module",
+                         [names](const Elf64_Sym& symbol) { return std::string_view(names + symbol.st_name); });
   const Elf64_Shdr& home = sections[module.st_shndx];
   native[home.sh_offset + module.st_value - home.sh_addr] = 1;
   return native;

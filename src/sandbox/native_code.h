@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/result.h"
@@ -18,6 +19,7 @@ class NativeCode {
   ~NativeCode();
 
   const ThModule& module() const { return *module_; }
+  std::span<const std::int64_t> compared_numbers() const { return numbers_; }
   // The name of the guest's function at this address; empty for glue code.
   std::string_view function_at(std::uintptr_t address) const;
   // The function that the instruction before this address calls directly. Empty if there is no such call.
@@ -29,6 +31,7 @@ class NativeCode {
   int file_ = -1;  // Kept open, as the loader would take a reused descriptor's path for this library.
   void* library_ = nullptr;
   const ThModule* module_ = nullptr;
+  std::vector<std::int64_t> numbers_;
   std::vector<ThFunction> by_address_;
 };
 

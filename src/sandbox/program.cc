@@ -182,6 +182,8 @@ bool Program::needs_rebuild() const { return parts_->needs_rebuild; }
 
 const std::vector<std::string>& Program::literals() const { return parts_->literals; }
 
+std::span<const std::int64_t> Program::compared_numbers() const { return parts_->code->compared_numbers(); }
+
 Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
                                       const Allowance& allowance) const {
   if (route >= manifest().routes.size()) {

@@ -162,6 +162,8 @@ struct SignalHandlers {
   }
 };
 
+Duration Watch::thread_cpu() { return Duration(read_clock_us(CLOCK_THREAD_CPUTIME_ID)); }
+
 Result<> Watch::prepare_thread() {
   if (this_thread.timer >= 0) return {};
   static const bool installed = SignalHandlers::install();

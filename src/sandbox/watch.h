@@ -25,6 +25,9 @@ class Watch {
   // Must succeed on a thread before its first Watch. Cheap to repeat.
   static Result<> prepare_thread();
 
+  // All that this thread has used.
+  static Duration thread_cpu();
+
   Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left);
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;

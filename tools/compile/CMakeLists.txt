@@ -15,7 +15,8 @@ endforeach()
 file(CONFIGURE OUTPUT sources.cc @ONLY
      CONTENT "#include \"sources.h\"\nth::Sources th::runtime_sources() { return {\n@embedded@}; }\n")
 
-add_executable(tallyhost-compile main.cc clang.cc module_rules.cc translate.cc ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
+add_executable(tallyhost-compile main.cc clang.cc compared_numbers.cc module_rules.cc translate.cc
+                                 ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
 target_include_directories(tallyhost-compile PRIVATE . ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(tallyhost-compile SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 target_compile_definitions(tallyhost-compile PRIVATE TH_SIMDE_FOLDER="${TH_SIMDE_PARENT}/simde")

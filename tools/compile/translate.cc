@@ -14,6 +14,7 @@
 #include <memory>
 #include <utility>
 
+#include "compared_numbers.h"
 #include "module_rules.h"
 
 namespace th {
@@ -141,6 +142,8 @@ Result<Sources> translate(std::string_view wasm) {
   wabt::Module module;
   TH_TRY(read_module(without_custom_sections(wasm), false, module));
   TH_TRY(check_module(module));
+  std::string numbers;
+  for (const std::int64_t number : compared_numbers(module)) numbers += fmt::format("{}LL,\n", number);
   TH_TRY(impose_names(module));
 
   wabt::MemoryStream body;
@@ -154,7 +157,8 @@ Result<Sources> translate(std::string_view wasm) {
   source += glue_settings(module) + "#include \"glue.c\"\n";
   return Sources{{"guest.c", source},
                  {"guest.h", with_vector_type(text_of(header))},
-                 {"functions.inc", function_table(wasm, module)}};
+                 {"functions.inc", function_table(wasm, module)},
+                 {"numbers.inc", numbers}};
 }
 
 }  // namespace th
