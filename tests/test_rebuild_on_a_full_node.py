@@ -9,7 +9,7 @@ from test_earlier_sdks import MODULE
 
 LARGE = """#include <tallyhost/service.h>
 using namespace tallyhost;
-const std::vector<char> filler(24 << 20, 'x');
+const std::vector<char> filler(16 << 20, 'x');
 struct Size {
   using Args = NoArgs;
   static Response handle(const Request&, const Args&) { return json({{"edition-0", filler.size()}}); }
@@ -32,8 +32,8 @@ def test_a_service_of_an_earlier_sdk_can_be_replaced_where_no_new_one_fits(
         path.write_bytes((tmp_path / "large.wasm").read_bytes().replace(b"edition-0", b"edition-%d" % number))
         return path
 
-    cluster.deploy("first", edition(1))
-    cluster.deploy("second", edition(2))
-    assert b"service_memory" in cluster.request("PUT", "/v1/services/third", edition(3).read_bytes()).body
-    cluster.deploy("old", edition(3))
-    assert cluster.call("old/size", {}).ok() == {"edition-3": 24 << 20}
+    for number in (1, 2, 3):
+        cluster.deploy(f"new{number}", edition(number))
+    assert b"service_memory" in cluster.retrying("PUT", "/v1/services/new4", edition(4).read_bytes()).body
+    cluster.deploy("old", edition(4))
+    assert cluster.call("old/size", {}).ok() == {"edition-4": 16 << 20}

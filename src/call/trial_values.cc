@@ -73,10 +73,11 @@ Values arguments_in(std::string_view args) {
 Values constants_in(const Program& program) {
   constexpr std::uint64_t kLargest = 1'000'000'001;
   constexpr std::uint64_t kLeastBound = 1 << 20;
+  constexpr std::uint64_t kNear = 64;
   Values values;
   for (const std::int64_t number : program.compared_numbers()) {
     const std::uint64_t size = number < 0 ? -static_cast<std::uint64_t>(number) : number;
-    const bool is_bound = size >= kLeastBound && std::bit_floor(size + 2) + 2 >= size;
+    const bool is_bound = size >= kLeastBound && std::bit_floor(size + kNear) + kNear >= size;
     if (is_time(number) || (size <= kLargest && !is_bound && (number < 0 || size >= kSmallNumbers))) {
       values.add({number});
     }
