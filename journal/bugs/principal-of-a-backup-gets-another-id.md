@@ -8,7 +8,7 @@
 
 **Cause:** The backup skips the ids of principals that were made while it ran, since it may hold their results. The digest of a keyed write rests on the id.
 
-**Fix:** The backup saves those principals without rights or tokens. One that was also removed while the backup ran, or that took the name of a removed one, still gets another id.
+**Fix:** The backup saves those principals without rights or tokens. One that was also removed while the backup ran, or that took the name of a removed one, still gets another id. So do later ones if the backup has no `admin`, since the restore then makes one.
 
 **Test:** `tests/test_principals_after_a_restore.py`.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** reading the code of [the holds](../backup-holds.md), at d7bdfce.
+**Found by:** reading the code of [the holds](../backup-holds.md), at d7bdfce, and the `operator` tester.
 
 **How it showed:** The manual says that a purge waits for a running backup, and for two minutes after a killed one. The command failed after 90 s.
 

@@ -27,15 +27,19 @@ std::optional<std::string> find_changed_table(const Catalog& before, const Catal
         coming_version(after, name) != coming_version(before, name))
       return name;
   }
+  for (const auto& [name, table] : after.tables) {
+    if (!before.tables.contains(name) && coming_version(after, name) > 1) return name;
+  }
   return std::nullopt;
 }
 
 std::optional<std::string> find_narrowed_principal(const Catalog& before, const Catalog& after) {
   for (const auto& [name, principal] : before.principals) {
     const auto found = after.principals.find(name);
-    if (found == after.principals.end() || found->second.id != principal.id ||
-        found->second.narrowed_at != principal.narrowed_at)
-      return name;
+    if (found == after.principals.end() || found->second.id != principal.id) return name;
+  }
+  for (const auto& [name, principal] : after.principals) {
+    if (principal.narrowed_at > before.version) return name;
   }
   return std::nullopt;
 }

@@ -1,0 +1,15 @@
+# A node whose disk is below its reserve keeps deleted rows for as long as that lasts
+
+**Status:** Open.
+
+**Found by:** the `operator` tester, at d7bdfce.
+
+**How it showed:** One node of three was below its reserve, and a row was deleted. It was still in a block of that node after six `scrub_interval`s. A purge failed, as that node never caught up, so it claimed nothing wrong.
+
+**Cause:** A follower without room gets no entries, and so never hears of the delete. It takes a copy only if that is a 32nd smaller than its own files.
+
+**Fix:** None was tried. Taking copies of the same size would not do: the other replicas go on taking rows, so their copies soon are larger and would eat the reserve, and the node would copy all of its data every interval. The other way is to give such a replica up, which leaves its partition with one copy less.
+
+**Test:** `test_a_deleted_row_leaves_a_node_whose_disk_is_short` in `tests/test_erasure_on_a_short_disk.py` is expected to fail. It waits out four intervals, which takes 45 s.
+
+**Cost:** None.
