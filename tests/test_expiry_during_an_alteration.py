@@ -41,3 +41,11 @@ def test_rows_expire_while_a_new_column_waits_for_another_partition(start_cluste
     while read(cluster, key)["rows"] and time.monotonic() < deadline:
         time.sleep(0.5)
     assert read(cluster, key)["rows"] == []
+
+
+def test_rows_are_replaced_while_a_version_by_waits_for_another_partition(start_cluster):
+    cluster = start_cluster(nodes=6, partitions=12)
+    cluster.create_table("t", SCHEMA)
+    key = stop_a_partition(cluster)
+    alter(cluster, {**SCHEMA, "version_by": "ts"})
+    cluster.retrying("POST", "/v1/tables/t/rows?on_conflict=replace", [{"id": key, "ts": "2099-01-01T00:00:00Z"}]).ok()

@@ -78,9 +78,5 @@ def test_a_partition_that_goes_on_with_an_old_copy_learns_of_the_changes_of_tabl
     assert cluster.insert("altered", [{"id": key, "text": "", "fee": 1} for key in range(100)])["inserted"] == 100
 
     cluster.start(lost)  # A purge needs every node.
-
-    def is_erased() -> bool:
-        cluster.cli("table", "purge", "dropped", check=False)
-        return not holders(cluster.dir, ["SECRETxyzzy"])
-
-    eventually(is_erased, "the end of the dropped table's rows")
+    cluster.retrying("POST", "/v1/tables/dropped/purge").ok()
+    assert holders(cluster.dir, ["SECRETxyzzy"]) == []

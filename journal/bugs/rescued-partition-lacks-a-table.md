@@ -14,6 +14,6 @@ It never drops a table on the word of its own copy of the catalog, which an earl
 
 **Test:** `tests/test_tables_after_a_rescue.py`, `tests/test_rescued_tables.py` and `Commands.OnlyTheDropOfADroppedTableIsRepeated`.
 
-**Cost:** Catalog format 6. After a declaration of several nodes, tables cannot be changed until every partition has a leader again. A purge in the first second after a rescue can end before a missed drop is repeated.
+**Cost:** Catalog format 6. After a declaration of several nodes, tables cannot be changed until every partition has a leader again. A purge or a backup gets `503` while a partition still has a dropped table.
 
 **What failed:** The jobs alone. They missed a declaration of one node beside an old copy of another, drops beyond the 256, and [a job that was running](running-table-job-skips-a-rescued-partition.md). They stay, as the catalog's log entries of 0.4.0 must apply as they did.

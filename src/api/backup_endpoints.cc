@@ -5,6 +5,7 @@
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
 #include "partition/commands.h"
+#include "partition/partition.h"
 #include "replica/protocol.h"
 
 namespace th {
@@ -12,6 +13,16 @@ namespace {
 
 constexpr Duration kAskTimeout = 5s;
 constexpr Duration kFencePatience = 1s;
+
+// A partition that has gone on from an older replica may have yet to hear of a drop. See TableKeeper.
+bool has_dropped_table(const ApiParts& parts, GroupId group) {
+  const auto machine = kind_of(group) == GroupKind::partition ? parts.replicas.machine(group) : nullptr;
+  if (!machine) return false;
+  const Catalog& catalog = *parts.cluster.catalog();
+  auto unlisted = std::static_pointer_cast<Partition>(machine)->version()->table_versions();
+  for (const auto& [name, table] : catalog.tables) unlisted.erase(table.id);
+  return std::ranges::any_of(unlisted, [&](const auto& table) { return catalog.has_dropped(table.first); });
+}
 
 HttpResponse binary(Bytes body) { return {200, {{"Content-Type", "application/octet-stream"}}, std::move(body)}; }
 
@@ -94,8 +105,12 @@ Result<HoldState> parse_hold(const Exchange& exchange, HoldState::Action action)
 
 void serve_fences(ApiParts& parts) {
   parts.bus.serve<FenceGroup>([&parts](NodeId /*from*/, FenceGroup request, Done<Fenced> done) {
-    parts.replicas.fence({request.group}, kFencePatience,
-                         [done = std::move(done)](const std::vector<Fenced>& fences) mutable { done(fences[0]); });
+    parts.replicas.fence(
+        {request.group}, kFencePatience,
+        [&parts, group = request.group, done = std::move(done)](const std::vector<Fenced>& fences) mutable {
+          if (!fences[0].passed || !has_dropped_table(parts, group)) return done(fences[0]);
+          done(fail(Code::unavailable, "table_pending", "the drop of a table has yet to reach group {}", group));
+        });
   });
 }
 

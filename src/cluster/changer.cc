@@ -21,6 +21,14 @@ const std::string* table_of(const CatalogChange& change) {
   return nullptr;
 }
 
+// Whether the change would start a job for a table that exists.
+bool changes_a_table(const Catalog& catalog, const CatalogChange& change) {
+  const std::string* table = table_of(change);
+  if (table == nullptr || !catalog.tables.contains(*table)) return false;
+  Catalog trial = catalog;
+  return apply_change(trial, change) && trial.table_jobs.size() > catalog.table_jobs.size();
+}
+
 bool affects_calls(const CatalogChange& change) {
   return table_of(change) != nullptr || std::holds_alternative<ActivateService>(change) ||
          std::holds_alternative<RemoveService>(change);
@@ -70,8 +78,9 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   const bool repeated = origin.key && context_.catalog->find(*origin.key) != nullptr;
   auto job = std::make_unique<Job>(std::move(change), std::move(origin), deadline, std::move(done));
   if (std::holds_alternative<AcceptTime>(job->change) && !repeated) return check_clocks(std::move(job));
-  // An announcement that cannot reach every partition would close the table for nothing.
-  if (table_of(job->change) != nullptr && !repeated && first_step(*context_.catalog, job->change))
+  // An announcement that cannot reach every partition would close the table for nothing. An alteration would leave the
+  // other partitions ahead of the nodes, which refuses some writes, and could not be taken back.
+  if (!repeated && changes_a_table(*context_.catalog, job->change))
     return raise_table_floors(std::move(job), /*version=*/0);
   auto* declared = std::get_if<DeclareLost>(&job->change);
   if (declared == nullptr || repeated || context_.catalog->find(declared->node) == nullptr)

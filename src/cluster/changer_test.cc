@@ -63,6 +63,23 @@ TEST(Changes, ARefreshSeesWhatANodeMissed) {
   EXPECT_TRUE(bed.catalog(5).services.contains("s"));
 }
 
+TEST(Tables, AreNotAlteredWhileAPartitionIsDown) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(12, 24));
+  ASSERT_TRUE(bed.change(1, DefineTable{"t", timed_schema()}));
+  const Catalog catalog = bed.catalog();
+  const auto apart = std::ranges::find_if(catalog.placement.rbegin(), catalog.placement.rend(), [&](const auto& group) {
+    return std::ranges::find_first_of(group, catalog.placement[0]) == group.end();
+  });
+  for (const NodeId id : *apart) bed.host(id.value).crash();
+  const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+  Schema wider = timed_schema();
+  wider.columns.push_back({.id = ColumnId(3), .name = "fee", .nullable = true});
+  EXPECT_EQ(bed.change(leader, DefineTable{"t", wider}).error().reason, "not_everywhere");
+  EXPECT_TRUE(bed.catalog(leader).table_jobs.empty());
+  EXPECT_TRUE(bed.change(leader, DefineTable{"t", timed_schema()}));
+}
+
 TEST(Tables, StayHiddenWhileAPartitionIsDownAndAreFinishedByTheNextLeader) {
   TestBed bed;
   ASSERT_TRUE(bed.start(12, 24));

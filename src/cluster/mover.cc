@@ -1,7 +1,9 @@
 #include "cluster/mover.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/check.h"
 #include "base/limits.h"
 
 namespace th::cluster {
@@ -10,8 +12,17 @@ namespace {
 // A repair that takes longer stops counting against the others, as it may be stuck.
 constexpr Duration kRepairSlot = 30s;
 constexpr Duration kRefreshTimeout = 1s;
+constexpr Duration kTurnToReachALearner = 4s;
 
 }  // namespace
+
+std::vector<NodeId> running_learners(const Catalog& catalog, const GroupStatus& status) {
+  std::vector<NodeId> nodes;
+  for (const Member& wanted : catalog.voters(status.group)) {
+    if (contains(status.members.learners, wanted) && catalog.find(wanted.node)->up()) nodes.push_back(wanted.node);
+  }
+  return nodes;
+}
 
 Mover::Mover(Context context, Refresher& refresher) : context_(context), refresher_(refresher) {
   context.catalog.on_change([this] { check_all_ = true; });
@@ -40,6 +51,18 @@ bool Mover::may_steer(GroupId group) {
   return false;
 }
 
+// A learner gets entries only from its leader. If the link between them is cut, the voters take turns at leading.
+void Mover::get_out_of_the_way(GroupId group) {
+  const GroupStatus status = *context_.replicas.status(group);
+  if (std::ranges::find_first_of(status.silent, running_learners(*context_.catalog, status)) == status.silent.end())
+    return;
+  TH_PROBE("cluster.learner_out_of_reach");
+  std::vector<Member> voters = status.members.voters;
+  std::ranges::rotate(voters, std::ranges::find(voters, context_.replicas.self()));
+  // The first that can take over does.
+  for (const Member& voter : voters | std::views::drop(1)) context_.replicas.transfer(group, voter.node);
+}
+
 void Mover::tick() {
   Replicas& replicas = context_.replicas;
   const Catalog& catalog = *context_.catalog;
@@ -66,6 +89,9 @@ void Mover::tick() {
       ++running;
     }
     replicas.reconfigure(group, catalog.voters(group));
+    // The catalog's leader must stay for long enough to find out that the learner is dead.
+    const Duration turn = group == kCatalogGroup ? 2 * context_.env.limits.absent_after : 0s;
+    if (now >= started_[group] + turn + kTurnToReachALearner) get_out_of_the_way(group);
   }
 }
 

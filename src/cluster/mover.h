@@ -7,6 +7,9 @@
 
 namespace th::cluster {
 
+// The group's learners that the catalog wants, and takes to be running.
+std::vector<NodeId> running_learners(const Catalog& catalog, const GroupStatus& status);
+
 // Steers the groups that this node leads towards the voters that the catalog wants. Loop thread only.
 class Mover {
  public:
@@ -20,6 +23,7 @@ class Mover {
  private:
   bool in_place(GroupId group) const;
   bool may_steer(GroupId group);
+  void get_out_of_the_way(GroupId group);
 
   Context context_;
   Refresher& refresher_;

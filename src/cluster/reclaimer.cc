@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
+#include "cluster/mover.h"
 
 namespace th::cluster {
 namespace {
@@ -34,7 +35,10 @@ void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
   for (const GroupId group : reclaim.groups) {
     // If the asker has led the group since this node started, the two did not start together.
     if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
-    if (context_.catalog->prefers(group, to) && context_.replicas.leads(group)) context_.replicas.transfer(group, to);
+    if (!context_.catalog->prefers(group, to) || !context_.replicas.leads(group)) continue;
+    // The asker may have handed it over because it cannot reach them.
+    if (running_learners(*context_.catalog, *context_.replicas.status(group)).empty())
+      context_.replicas.transfer(group, to);
   }
 }
 
@@ -51,9 +55,12 @@ bool Reclaimer::is_cut_off() const {
 void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
   if (newly_started() && context_.catalog->prefers(group, hint.leader)) been_home_.insert(group);
   if (!context_.catalog->prefers(group, context_.env.self)) return;
+  // If it reaches no majority, each hand-over only deposes the leader. That is a mishap too.
+  const auto reclaimed = hint.leader ? reclaimed_in_.extract(group) : decltype(reclaimed_in_)::node_type();
+  const bool has_lost_election = reclaimed && hint.term > reclaimed.mapped();
   if (hint.leader == context_.env.self) {
     away_.erase(group);
-  } else if (away_.insert(group).second && willing_) {
+  } else if ((away_.insert(group).second || has_lost_election) && willing_) {
     stumble();
   }
 }
@@ -113,6 +120,7 @@ void Reclaimer::reclaim_if_due() {
     if (status->has_backlog) continue;
     if (!contains(status->members.voters, context_.replicas.self())) continue;
     requests[status->hint.leader].groups.push_back(group);
+    reclaimed_in_[group] = status->hint.term;
   }
   for (auto& [leader, request] : requests) {
     request.newly_started = newly_started();

@@ -34,8 +34,9 @@ class Reclaimer {
   Warmer& warmer_;
   Preparer preparer_;
   bool preparing_ = false;
-  std::set<GroupId> away_;       // Preferred here and led elsewhere.
-  std::set<GroupId> been_home_;  // Seen under their preferred leader while this node was newly started.
+  std::set<GroupId> away_;                // Preferred here and led elsewhere.
+  std::set<GroupId> been_home_;           // Seen under their preferred leader while this node was newly started.
+  std::map<GroupId, Term> reclaimed_in_;  // The term of the leader that was asked, until another is known.
   std::vector<GroupId> coming_;
   std::map<NodeId, Reclaim> asked_;  // Since the last tick. The asker may have got a new placement a moment sooner.
   bool willing_ = true;

@@ -111,6 +111,44 @@ TEST(Repairs, ANewcomerThatDiedCanBeDrained) {
   EXPECT_TRUE(bed.settle());
 }
 
+TEST(Repairs, ADrainEndsBesideAnyCutLink) {
+  for (std::uint32_t one = 1; one <= 4; ++one) {
+    for (std::uint32_t other = one + 1; other <= 5; ++other) {
+      TestBed bed;
+      ASSERT_TRUE(bed.start(5, 40));
+      bed.world.net().cut(NodeId(one), NodeId(other));
+      ASSERT_TRUE(bed.change(one, DrainNode{NodeId(2)}));
+      EXPECT_TRUE(bed.eventually([&] { return state_of(bed, 2) == NodeState::removed; })) << one << " and " << other;
+    }
+  }
+}
+
+TEST(Repairs, ADeadNodeIsReplacedByOneThatALeaderCannotReach) {
+  TestBed bed;
+  bed.world.limits().replace_absent_after = 15s;
+  ASSERT_TRUE(bed.start(3, 24));
+  const std::uint32_t apart = bed.leader_of(kCatalogGroup) % 3 + 1;
+  const std::uint32_t dead = apart % 3 + 1;
+  bed.host(dead).power_loss();
+  bed.world.net().cut(NodeId(apart), NodeId(4));
+  bed.boot(4);
+  EXPECT_TRUE(bed.eventually([&] { return placed_on(bed, dead) == 0 && bed.catalog().moving.empty(); }));
+  EXPECT_TRUE(std::ranges::any_of(bed.problems(apart),
+                                  [](const Problem& problem) { return problem.what.contains("cannot connect"); }));
+}
+
+TEST(Repairs, APreferredLeaderThatReachesNoMajorityLeavesItsGroupsInService) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 10, 5));
+  for (const std::uint32_t id : {4U, 5U}) bed.host(id).crash();
+  bed.world.net().cut(NodeId(1), NodeId(2));
+  bed.world.run_for(60s);
+  std::size_t served = 0;
+  for (int look = 0; look < 200; ++look, bed.world.run_for(300ms))
+    served += bed.led_by(3) == bed.replicas(3).groups().size() ? 1 : 0;
+  EXPECT_GT(served, 180);
+}
+
 TEST(Repairs, MovesAreTakenBackWhenSeveralDestinationsDie) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 15s;

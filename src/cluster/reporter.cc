@@ -89,8 +89,12 @@ Inspection Reporter::inspect() {
     std::ranges::copy(steward_.bulletin()->detoured, std::back_inserter(inspection.node.unreached));
   inspection.node.stock = steward_.stock();
   for (const GroupId group : context_.replicas.groups()) {
-    if (const std::optional<GroupStatus> status = context_.replicas.status(group))
-      inspection.groups[group] = inspect(*status);
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (!status) continue;
+    inspection.groups[group] = inspect(*status);
+    for (const NodeId silent : status->silent) {
+      if (!contains(inspection.node.unreached, silent)) inspection.node.unreached.push_back(silent);
+    }
   }
   return inspection;
 }

@@ -1,3 +1,4 @@
+#include "catalog/commands.h"
 #include "cluster/testing/test_bed.h"
 #include "partition/commands.h"
 
@@ -23,12 +24,14 @@ class Expiry : public testing::Test {
 
   void expect_expiry_to_go_on() {
     bed.world.run_for(60s);
-    for (PartitionId id; id.value < kPartitions; id = id.next()) {
-      const auto machine = bed.replicas(bed.leader_of(group_of(id))).machine(group_of(id));
-      const Bytes& last = static_cast<EchoMachine&>(*machine).commands.back();
-      EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before,
-                began_us + (bed.world.elapsed() - 15s).count());
-    }
+    for (PartitionId id; id.value < kPartitions; id = id.next()) expect_recent_expiry(id);
+  }
+
+  void expect_recent_expiry(PartitionId id) {
+    const auto machine = bed.replicas(bed.leader_of(group_of(id))).machine(group_of(id));
+    const Bytes& last = static_cast<EchoMachine&>(*machine).commands.back();
+    EXPECT_GT(std::get<ExpireRows>(decode<PartitionCommand>(last).value()).before,
+              began_us + (bed.world.elapsed() - 15s).count());
   }
 
   TestBed bed;
@@ -39,6 +42,24 @@ class Expiry : public testing::Test {
 TEST_F(Expiry, GoesOnWhereTheClockIsBehind) {
   bed.host(other).step_wall_clock(-100h);
   expect_expiry_to_go_on();
+}
+
+// The partition fails between the look at its leader and the alteration's entry.
+TEST_F(Expiry, GoesOnBesideAnAlterationThatWaitsForOnePartition) {
+  const Catalog catalog = bed.catalog();
+  const auto apart = std::ranges::find_if(catalog.placement.rbegin(), catalog.placement.rend(), [&](const auto& group) {
+    return !contains(catalog.placement[0], group[0]) && !contains(catalog.placement[0], group[1]);
+  });
+  for (const NodeId id : std::span(*apart).first(2)) bed.host(id.value).crash();
+  Schema wider = catalog.tables.at("t").schema;
+  wider.columns.push_back({.id = ColumnId(3), .name = "fee", .nullable = true});
+  const RequestChange request{1, catalog.version, DefineTable{"t", wider}};
+  ASSERT_TRUE(bed.submit(bed.leader_of(kCatalogGroup), {{kCatalogGroup, encode(CatalogCommand(request))}})[0]);
+  bed.world.run_for(30s);
+  ASSERT_TRUE(bed.catalog().table_jobs.contains("t"));
+  PartitionId served;
+  while (bed.leader_of(group_of(served)) == 0) served = served.next();
+  expect_recent_expiry(served);
 }
 
 TEST_F(Expiry, GoesOnWhereTheCatalogsLeaderIsCutOff) {

@@ -137,14 +137,16 @@ bool Steward::keeps_up(Replica& replica, Member member) {
          log.weight(follower->match, replica.raft.commit()) <= kNearlyCaughtUpBytes;
 }
 
+bool Steward::is_silent(Member member) {
+  const Peer& peer = peers_.peer(member);
+  return peer.suspected && env_.loop.now() - peer.heard_at >= kLastingLag;
+}
+
 bool Steward::is_behind(Replica& replica, Member member) {
   const raft::Follower* follower = replica.raft.follower(member);
-  if (!follower) return true;
-  const Instant now = env_.loop.now();
-  const Peer& peer = peers_.peer(member);
-  if (peer.suspected && now - peer.heard_at >= kLastingLag) return true;
+  if (!follower || is_silent(member)) return true;
   // A new leader has yet to learn where its followers are.
-  if (!follower->match) return now - replica.leading_since >= kLastingLag;
+  if (!follower->match) return env_.loop.now() - replica.leading_since >= kLastingLag;
   return follower->match < replica.past_commits[0];
 }
 

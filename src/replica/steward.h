@@ -25,6 +25,7 @@ class Steward {
   void set_condition(bool willing, bool stuck);
   // Whether the leader hears from this follower, and could soon count on it.
   bool keeps_up(Replica& replica, Member member);
+  bool is_silent(Member member);
   // Whether this follower has been silent for seconds, or lacks what was committed seconds ago. A healthy follower
   // fails keeps_up() for a moment with each large write, but never this.
   bool is_behind(Replica& replica, Member member);
