@@ -58,7 +58,9 @@ Result<Combiner::Step> Combiner::State::advance() {
   };
   for (auto& [position, ranked] : spanning) {
     if (ranked.next != TopK::Next::round) continue;
-    ranked.next = ranked.proof.plan(std::min(kRoundBytes, intake.bytes_left() / 4 / spanning.size()));
+    const std::uint64_t room_keys = intake.budget().keys - intake.merged().footprint().keys;
+    ranked.next = ranked.proof.plan(std::min(kRoundBytes, intake.bytes_left() / 4 / spanning.size()),
+                                    room_keys / spanning.size());
   }
   const auto matter = [](const auto& each) { return each.second.rest().keys != 0; };
   if (any(TopK::Next::round) || std::ranges::any_of(intake.gaps(), matter)) return asked = ask_round();

@@ -134,7 +134,7 @@ std::optional<disclosure::Ask> Evidence::ask(std::size_t source, const Bounds& b
   const auto share = static_cast<std::uint64_t>(Int128{most_keys} * from.held_keys / bounds.held_keys);
   return disclosure::Ask{.told_above = abi::Wide::of(from.next),
                          .threshold = abi::Wide::of(std::min(threshold, from.next)),
-                         .most_keys = share + 16,
+                         .most_keys = share + kKeysBeyondAShare,
                          .named = named};
 }
 

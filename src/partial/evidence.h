@@ -15,6 +15,9 @@ namespace th {
 // everything. A source that has not told everything is open.
 class Evidence {
  public:
+  // A source that is asked for its share of some keys may tell this many more.
+  static constexpr std::uint64_t kKeysBeyondAShare = 16;
+
   struct Hint {
     std::uint32_t row;
     Int128 sum;

@@ -12,12 +12,14 @@ constexpr std::uint32_t kMostRounds = 4;
 
 }  // namespace
 
-TopK::Next TopK::plan(std::uint64_t allowance_bytes) {
+TopK::Next TopK::plan(std::uint64_t allowance_bytes, std::uint64_t room_keys) {
   const MergedTally& known = evidence_.known();
   if (const auto names = read_key_list(named_, known.keys().kind())) evidence_.note_looked_up(*names);
   bounds_ = evidence_.bound();
   if (bounds_.open_hosts == 0) return Next::proved;
   allowed_keys_ = allowance_bytes / evidence_.bytes_per_key();
+  const std::uint64_t beyond_shares = Evidence::kKeysBeyondAShare * kMostRounds * evidence_.sources().size();
+  allowed_new_keys_ = std::min(allowed_keys_, room_keys - std::min(room_keys, beyond_shares));
 
   // The bar is a total that K keys are known to reach.
   const std::optional<Int128> bar = kth_guess(bounds_.exact);
@@ -35,7 +37,7 @@ TopK::Next TopK::plan(std::uint64_t allowance_bytes) {
     TH_PROBE("top_k.look_up");
     return start_round(rivals, kAboveAll);
   }
-  if (bounds_.held_keys <= allowed_keys_ / 16 || (goal <= 0 && bounds_.held_keys <= allowed_keys_)) {
+  if (bounds_.held_keys <= allowed_new_keys_ && (goal <= 0 || bounds_.held_keys <= allowed_keys_ / 16)) {
     TH_PROBE("top_k.ask_for_all");
     return start_round({}, kBelowAll);
   }
@@ -65,7 +67,7 @@ TopK::Next TopK::start_round(const TallyRows& named, Int128 threshold) {
 }
 
 std::optional<disclosure::Ask> TopK::ask(std::size_t source) const {
-  return evidence_.ask(source, bounds_, threshold_, allowed_keys_, named_);
+  return evidence_.ask(source, bounds_, threshold_, allowed_new_keys_, named_);
 }
 
 Result<> TopK::check_winners(const TallyRows& winners) const {

@@ -20,8 +20,9 @@ class TopK {
   // `evidence` outlives this object.
   explicit TopK(Evidence& evidence) : evidence_(evidence) {}
 
-  // Call when every source that was asked has answered. The answers to a round come to about `allowance_bytes` at most.
-  Next plan(std::uint64_t allowance_bytes);
+  // Call when every source that was asked has answered. The answers to a round come to about `allowance_bytes` at most,
+  // and all the rounds to come bring at most `room_keys` new keys.
+  Next plan(std::uint64_t allowance_bytes, std::uint64_t room_keys);
   // After Next::round: the question for one source, if it has anything left to tell. It points into this object.
   std::optional<disclosure::Ask> ask(std::size_t source) const;
   // As of the last plan(). After Next::proved, the winners are the best of its exact keys.
@@ -45,6 +46,7 @@ class TopK {
   Bytes named_;
   Int128 threshold_ = 0;  // For one host.
   std::uint64_t allowed_keys_ = 0;
+  std::uint64_t allowed_new_keys_ = 0;
 };
 
 }  // namespace th

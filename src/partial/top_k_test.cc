@@ -54,6 +54,20 @@ TEST(TopK, AbsentKeysDoNotOutrankNegativeOnes) {
   EXPECT_EQ(sums_in(settle_top(hosts, 2).value().partial), (Sums{{2, -2}, {3, -3}}));
 }
 
+TEST(TopK, RoundsStayWithinTheCapOnKeysHoweverTheHostsShareThem) {
+  abi::Budget budget = Limits{}.default_budget;
+  budget.keys = 8000;
+  for (const std::int64_t sign : {1, -1}) {
+    for (const std::size_t count : {2U, 3U, 4U, 9U}) {
+      std::vector<Sums> hosts(count);
+      for (std::int64_t key = 0; key < 9000; ++key) hosts[key % count].emplace_back(key, sign * (1000 + key % 7));
+      const Result<Settled> settled = settle_top(hosts, 5, budget);
+      ASSERT_TRUE(settled) << count << " hosts: " << settled.error().detail;
+      EXPECT_EQ(sums_in(settled->partial), top_by_sorting(hosts, 5));
+    }
+  }
+}
+
 TEST(TopK, EqualsSortingOnRandomTallies) {
   for (std::uint64_t seed = 0; seed < 3000; ++seed) {
     std::mt19937_64 random(seed);
