@@ -25,8 +25,36 @@ All of these can give wrong answers until a check beside the orders meets them.
 - Rows that misbehave only together, and are in different stretches of a partition that is too large for one.
 - `combine` alone is still tried only on samples.
 
-No check short of the plain run ends this. For any set of runs that a host makes, there is a function that adds up on all of them and not on the window that is asked next:
-let it add one more when it sees exactly that window's first and last row. Only running that window plainly tells the two apart, and that is the work that the mark exists to save.
+## Why no rule ends it
+
+The right answer is what the function gives when one instance takes exactly the window's rows. A rule can learn about that by running the function, by reading it, or by restricting it.
+
+**Running it.** Take any right function, and any runs that a host makes in place of the plain run of a window. A second function does the same, but adds one more if its rows were exactly those of that window. The two agree
+on every run that was made, so the host answers both alike, and one answer is wrong. This holds for checks of every slice, of every write, of finer pieces and of wider windows. Ordinary slips come close to that. A count of the accounts with exactly three
+disputes can be 0 for each day and 0 for the month, and 1 for the three days that are asked for next. A write can also change that for every window that holds the new row.
+
+**Reading it.** Whether a program's result depends on an earlier row cannot be decided in general, so an analysis has to refuse whatever it cannot prove. In compiled code, a tally, a scratch vector and a set of seen accounts are all
+stores to one memory that later rows read. An analysis that passed the first two would be a verifier of the SDK's hash tables. Watching the heap at run time is simpler, but it takes the slices from right functions that keep a buffer or a
+memo, and it misses a previous row that is kept in a local variable.
+
+**Restricting it.** Giving each row its own instance makes any function additive, but it is then another function: a count of accounts with three disputes is always 0. An interface without state would work for new services only.
+
+So the one rule that is always right is to ignore the mark. A developer can do so by writing `combine` in its place.
+
+## What ignoring the mark costs
+
+The risk service was deployed on one node of 0.4.0 as it is, and again with `combine` for `additive`. Both were asked about all 36 million rows of 12 partitions, with a start that moved by a second, and gave the same answers.
+These are the workers' milliseconds for a call, as means of 50 and 4 calls on a busy machine.
+
+| Route | With the mark | Without | Times as much |
+|---|---|---|---|
+| `summary` | 0.083 | 72 | 860 |
+| `top-merchants` | 0.14 | 152 | 1,050 |
+
+The cost grows with the window. A host's share of a year is 133 million rows, and before slices one core held [8 calls/s there, against 2,000](../docs/performance.md#long-windows). So ignoring the mark would refuse nearly all calls
+of right services over long windows, in order to protect wrong ones. It was not done.
+
+`top-accounts` gained nothing from slices on that table, where 12 partitions hold the accounts that the benchmark spreads over 1,200, and took seconds of the workers' time with the mark. Its first check took 36 s, against 1.6 s for `summary` and 2.1 s for `top-merchants`.
 
 ## What was weighed and not done
 

@@ -10,7 +10,7 @@
 
 **Fix:** A check vouches for the members that the plain run added to. Such a window now always runs plainly.
 
-If other rows rightly add to that member, the answer is still wrong. Finer pieces would not end that, since a slice can end between any two rows. Comparing the first use of each slice with a plain run would, and was not tried. See [rare rows](../rare-rows.md).
+If other rows rightly add to that member, the answer is still wrong. Finer pieces would not end that, since a slice can end between any two rows. Nor would comparing the first use of each slice with a plain run, since each slice is right by itself, and only their sum is wrong. [No rule short of a plain run of each window does](../rare-rows.md#why-no-rule-ends-it).
 
 **Test:** `test_a_member_that_only_slices_add_to_is_never_used`. `test_two_rare_rows_close_together_never_give_a_wrong_answer` is expected to fail.
 

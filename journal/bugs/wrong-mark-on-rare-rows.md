@@ -1,6 +1,6 @@
 # A wrong `additive` mark that showed only on rare rows was never caught
 
-**Status:** Fixed in part. [The design](../rare-rows.md) says what is left, and why.
+**Status:** Fixed in part. [The design](../rare-rows.md) says what is left, why [no rule short of ignoring the mark](../rare-rows.md#why-no-rule-ends-it) ends it, and that ignoring it made long windows about 1,000 times as dear.
 
 **Found by:** the `answers` and `known` testers, at b4b186c.
 

@@ -24,7 +24,7 @@ class Paths {
   struct Share {
     NodeId node;
     Targets targets;
-    std::vector<Leg> legs;  // Empty unless the node is to relay.
+    std::vector<Leg> legs;   // Empty unless the node is to relay.
     bool is_detour = false;  // The node relays for one host, which has been shunned.
   };
   struct Split {

@@ -8,7 +8,7 @@ namespace {
 using rows::Range;
 
 // The allowance is this many checks, or checks of this many times Limits::audited_rows. That is 33 million rows, whose
-// four scans take about a second.
+// check takes about two seconds, or half a minute if they hold millions of keys: journal/rare-rows.md.
 constexpr std::uint32_t kMostChecks = 64;
 constexpr double kMostAudits = 256;
 // A stage whose arguments keep changing would otherwise run most orders plainly.

@@ -10,7 +10,7 @@ namespace {
 
 // Checks share the workers with the making of slices, as a flow of their own, so no number of plain runs starves them.
 constexpr FlowId kCheckFlow{UINT64_MAX - 1};
-// Four scans of 33 million rows take about a second.
+// Four scans of 33 million rows take a second or two, unless they hold millions of keys.
 constexpr Duration kLongestStep = 10s;
 // Checks beside the orders rest this many times as long as they worked, and so take a hundredth of a core.
 constexpr int kRest = 100;
