@@ -70,7 +70,7 @@ def test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does(
     source, target = (start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY) for _ in range(2))
     set_time(source, ago_s=1800)
     source.create_table("notes", {**EXPIRING, "columns": columns, "version_by": "version"})
-    ages_s = {n: RETENTION_S + 1200 for n in range(1, 7)} | {7: 1800}
+    ages_s = dict.fromkeys(range(1, 7), RETENTION_S + 1200) | {7: 1800}
     source.insert("notes", [row(n, age_s, cents=100) | {"version": 5, "note": "old"} for n, age_s in ages_s.items()])
     source.cli("backup", tmp_path / "backup")
     assert "tallyhost accept-time" in target.cli("restore", tmp_path / "backup").stdout

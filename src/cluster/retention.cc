@@ -54,8 +54,7 @@ void Retention::expire() {
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
       // The next round makes up for a failure.
-      context_.replicas.propose(
-          group, command, [](const Result<Bytes>& /*outcome*/) {}, /*from_reserve=*/true);
+      context_.replicas.propose(group, command, [](const Result<Bytes>& /*outcome*/) {}, /*from_reserve=*/true);
     }
   }
 }
