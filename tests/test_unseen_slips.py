@@ -295,7 +295,18 @@ TIMES = """constexpr Column<"payments.ts", Time> ts;
         for (auto [at] : rows) if ((at - args.from).count() >= 0 && (at - args.to).count() <= 0) ++out.n;
       }
     };
-    TH_ROUTE("POST /counted", Counted);"""
+    TH_ROUTE("POST /counted", Counted);
+    Time launch() { static const Time at = *parse_time("2026-02-02T00:00:00Z"); return at; }
+    struct Launched : Window {
+      static Decision handle(const Request&, const Args& args) {
+        return args.from > launch() ? Decision(bad_request("too late")) : scan(ts >= args.from);
+      }
+      static void partition(const Args&, Rows<ts> rows, Partial& out) {
+        for (auto [at] : rows) if (at >= launch()) ++out.n;
+      }
+      static Response reduce(const Args&, const Partial& all) { return json(launch() > Time() ? all.n.value() : 0); }
+    };
+    TH_ROUTE("POST /launched", Launched);"""
 
 
 @pytest.fixture(scope="module")
@@ -324,6 +335,11 @@ def test_a_fine_time_is_exact_or_refused_in_every_function(times: Path) -> None:
         assert ask(route, strict=True, day=30) == "10000"
         assert "at most six digits" in ask(route, strict=True)
     assert "at most six digits" in ask("closed", strict=False)
+
+
+def test_a_fine_time_is_taken_by_functions_with_a_constant_static_time(times: Path) -> None:
+    body = json.dumps({"from": "2026-01-01T00:00:00.1234567Z", "strict": False})
+    assert tallyhost("test", times, "launched", body, "--partitions=2", check=False).stdout.strip() == "5000"
 
 
 @pytest.mark.xfail(reason="both roundings run in one instance", raises=AssertionError, strict=True)

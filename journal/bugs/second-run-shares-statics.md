@@ -8,7 +8,7 @@
 
 **Cause:** [Both roundings](times-finer-than-a-microsecond.md) run in one instance, so their partials differ.
 
-**Fix:** None. A guest cannot reset the service's statics apart from the SDK's and the heap's, so the host would have to run two instances. The second run stays, since without it the answers were wrong. A static that compares times while it is initialised has the same effect since 0.5.0, as the comparisons of both runs must agree.
+**Fix:** None. A guest cannot reset the service's statics apart from the SDK's and the heap's, so the host would have to run two instances. The second run stays, since without it the answers were wrong. A third run, rounded up again, would show that state is the cause, but not that the first run was right.
 
 **Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` is expected to fail.
 

@@ -4,6 +4,8 @@
 // `ts < t` exact, and no other use. So each function that gets it runs with it rounded down too. The call goes on only
 // if each comparison of times comes out the same in both runs, since then it does so for the time between them too,
 // and if the outcomes agree. The outcomes alone prove nothing: each run may count a row too many, at another edge.
+//
+// The first run also initialises statics, which may compare times. So if its comparisons differ, it is repeated.
 
 #include "tallyhost/abi/codec.h"
 #include "tallyhost/detail/time_comparisons.h"
@@ -73,8 +75,8 @@ inline bool survives_rounding(const Decision& up, const Decision& down, std::siz
   fine_times.round_down = true;
   const auto [down, compared_down] = decide(true);
   fine_times = {};
-  if (compared_up != compared_down || !survives_rounding(up, down, needs_bounds ? parsed : 0))
-    return refuse_fine_time();
+  if (compared_up != compared_down && decide(false).second != compared_down) return refuse_fine_time();
+  if (!survives_rounding(up, down, needs_bounds ? parsed : 0)) return refuse_fine_time();
   if (Plan* const plan = std::get_if<Plan>(&up); plan != nullptr && plan->has_stage()) {
     StageCall& call = *plan->call();
     const std::optional<StageCall>& lower = std::get<Plan>(down).call();

@@ -363,9 +363,10 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static void partition(std::string_view encoded) {
     const std::uint32_t depth = host::next_partition();
     if (depth == 0) return;
+    const std::string_view higher = encoded;
     const auto run = std::make_unique<Run>(encoded, depth);  // The stack is small.
     if constexpr (ParametersOf<Stage>::kReadsArgs) {
-      if (!encoded.empty()) return partition_twice(*run, *std::make_unique<Run>(encoded, depth));
+      if (!encoded.empty()) return partition_twice(*run, *std::make_unique<Run>(encoded, depth), higher, depth);
     }
     do {
       run->add_partition();
@@ -375,18 +376,24 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   }
 
   // With a time rounded up, and rounded down.
-  static void partition_twice(Run& up, Run& down) {
+  static void partition_twice(Run& up, Run& down, std::string_view higher, std::uint32_t depth) {
     Tape chunks(sizeof...(Inputs));
     tape = &chunks;
-    bool compared_otherwise = false;
-    do {
-      time_comparisons.begin();
-      up.add_partition();
-      const std::uint64_t compared_up = time_comparisons.end();
+    const auto comparisons_of = [&chunks](Run& run) {
       chunks.rewind();
       time_comparisons.begin();
-      down.add_partition();
-      if (time_comparisons.end() != compared_up) compared_otherwise = true;
+      run.add_partition();
+      return time_comparisons.end();
+    };
+    std::unique_ptr<Run> again;
+    bool compared_otherwise = false;
+    do {
+      const std::uint64_t compared_up = comparisons_of(up);
+      const std::uint64_t compared_down = comparisons_of(down);
+      if (compared_up != compared_down && !compared_otherwise) {
+        if (!again) again = std::make_unique<Run>(higher, depth);
+        compared_otherwise = comparisons_of(*again) != compared_down;
+      }
       chunks.erase();
     } while (host::next_partition() != 0);
     tape = nullptr;
