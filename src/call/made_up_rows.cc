@@ -104,12 +104,15 @@ MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants
 
 Constant MadeUpRows::cell(std::uint32_t row, std::uint32_t column) const {
   const std::uint32_t turn = row / tables_;
+  const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
   if (turn >= kTurnsBeforeConstants) {
     const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
+    const Constant& constant = constants_[round % constants_.size()];
     const bool is_owner = turn % tables_ == row % tables_;
-    if (is_owner || column != round / constants_.size()) return constants_[round % constants_.size()];
+    if (is_owner || column != round / constants_.size()) return constant;
+    return {.number = owners_key, .time_us = constant.time_us};  // A loop between two times of one row stays short.
   }
-  if (turn >= kRandomTurns) return {.number = key(turn * tables_ + turn % tables_)};
+  if (turn >= kRandomTurns) return {.number = owners_key};
   std::minstd_rand random(row * 1009 + column);
   random.discard(2);
   const bool is_key = random() % 2 == 0;
