@@ -79,7 +79,7 @@ bool may_want_get(const HttpResponse& response) {
 }
 
 Result<> call(const CallOptions& options) {
-  const std::string route = absl::StrReplaceAll(absl::StripPrefix(options.route, "/"), {{" ", "%20"}});
+  const std::string route = absl::StrReplaceAll(absl::StripPrefix(options.route, "/"), {{" ", "%20"}, {"#", "%23"}});
   HttpRequest request{
       options.method.empty() ? "POST" : options.method,
       "/services/" + route,

@@ -270,6 +270,7 @@ class Client:
     ) -> Answer:
         """Calls a route such as "risk/summary". A body other than bytes is sent as JSON."""
         headers = {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
+        route = route.replace("#", "%23")  # A proxy may drop what follows it.
         path = f"/services/{route}".partition("?")[0]
         # A proxy may decode or tidy such a path, which a node can see only by this header.
         if any(part in path for part in ("%", "//", "/.")):
