@@ -44,6 +44,26 @@ Rows that earlier releases stored may have forks, so a claim starts at its *base
 
 | What remains | Why |
 |---|---|
-| A fork at a changed row is missed in a file without a claim | Nothing stored tells it from a grown file beside the rows of keyed bodies. Refusing both would leave the grown file no way on |
+| A fork at a deleted row is missed in a file without a claim | Nothing stored tells it from a grown file |
 | The scans stay, and with them the slow deletions and small writes of 0.3.0 | An older `load` sends pieces that claim nothing, so a claim does not prove that there is no fork |
 | The start of a claimed file is refused while some of its rows are missing | Only stored rows can show that it is that file's start |
+
+## Four rules in place of more cases
+
+Each case that was added to the claims and to the probes for old readings had left a neighbour open. In 0.5.0 each kind got one rule.
+
+| Kind | Rule |
+|---|---|
+| A deletion races a load | A deletion holds the first row from reading the claim until every partition has answered, and no claim moves meanwhile. The hold is kept with the ids of unkeyed writes, whose clock already says when no share can be under way |
+| A refused file takes the claim | All that can refuse a file is asked before the claim moves. `look=checks` runs a piece's checks and stores nothing |
+| No claim vouches for a file | Every stored row with the number at which the file goes on must come after some stored row. If one does not, nobody can know whose the trunk is, and the user is asked |
+| An old reading | One list has every combination of the differences. Rows are looked for by their digest or their key, with `look=rows`, which tells "not stored" from "stored in yet another way" |
+
+Rejected:
+
+- **A mark in the claim in place of the hold.** The deletion of the first row would erase it too early, a repeat would leave it behind, and a dead node's mark would stay for ever.
+- **Giving a claim back after a refusal.** Another load of that file may be storing its new rows by then.
+- **Refusing at any row without a known predecessor.** All rows of keyed bodies are such rows. Their digests are XXH3 of the row's number, which can be undone, so two rows of one body are now known as such.
+- **Counting rows without predecessors at two numbers.** A keyed body that ends just before the place would hide a changed row.
+
+So a fork is now missed only at a deleted row.

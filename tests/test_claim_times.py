@@ -10,11 +10,10 @@ from test_source_claims import OLD_RELEASE, change
 from test_sources import post, schema
 
 TIMED = {**schema(), "columns": [*schema()["columns"], {"name": "at", "type": "timestamp"}], "order_by": "at"}
-EARLY = pytest.mark.xfail(reason="the claim keeps the file's own time", raises=AssertionError, strict=True)
 
 
 @pytest.mark.parametrize("rule", ["update", "replace"])
-@pytest.mark.parametrize("how", ["alone", "second", pytest.param("unclaimed", marks=EARLY)])
+@pytest.mark.parametrize("how", ["alone", "second", "unclaimed"])
 def test_a_claim_lasts_however_the_time_of_its_row_was_corrected(
     start_cluster: Callable[..., Cluster], rule: str, how: str
 ) -> None:

@@ -5,10 +5,8 @@ from harness import Cluster
 from small_tables import create, stored
 from test_sources import delete, post, schema
 
-ONE_HASH = pytest.mark.xfail(reason="no value and the empty text have one hash", raises=AssertionError, strict=True)
 
-
-@pytest.mark.parametrize("note", ["hot", pytest.param("", marks=ONE_HASH)])
+@pytest.mark.parametrize("note", ["hot", ""])
 def test_a_grown_file_that_conflicts_in_an_empty_text_leaves_the_claim(cluster: Cluster, note: str) -> None:
     table, text = create(cluster, schema("note")), "k,item,note\n1,coffee,black\n1,tea,\n"
     post(cluster, table, text).ok()

@@ -71,12 +71,18 @@ def test_a_repeat_that_is_now_read_more_strictly_gets_its_first_counts(upgraded:
     assert cluster.retrying("POST", *OLD_KEYS["doubtful"], headers=headers, token=token).json()["reason"] == "ambiguous"
 
 
-@pytest.mark.xfail(reason="such a key is known only by its first table's id", raises=AssertionError, strict=True)
-def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[Cluster, str]) -> None:
+FORGOTTEN = pytest.mark.xfail(reason="nothing stored names a dropped table's id", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("restarted", [False, pytest.param(True, marks=FORGOTTEN)])
+def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[Cluster, str], restarted: bool) -> None:
     cluster, token = upgraded
     cluster.retrying("DELETE", "/v1/tables/plain", token=token).ok()
     cluster.retrying("PUT", "/v1/tables/plain", PLAIN, token=token).ok()
     cluster.retrying("POST", "/v1/tables/plain/rows", [{"a": 1}], token=token).ok()
+    if restarted:
+        cluster.stop(1)
+        cluster.start(1)
     post_old_key(cluster, "plain", token)
     assert cluster.retrying("GET", "/v1/tables/plain/rows?key=1", token=token).ok()["rows"] == [{"a": 1}]
 

@@ -114,7 +114,6 @@ def test_an_old_reading_is_seen_after_its_first_rows_have_gone(
     assert len(stored(cluster, table)) == loaded - gone
 
 
-@pytest.mark.xfail(reason="only the first piece is looked for", raises=AssertionError, strict=True)
 def test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone(cluster: Cluster, tmp_path: Path) -> None:
     lines = (f"{2 if row < 2150 else 1}, {'x' * 3996}\n" for row in range(2200))
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", '"k", "item"\n' + "".join(lines))
@@ -140,3 +139,13 @@ def test_a_float_that_only_the_old_reading_takes_is_read_with_null_nan(cluster: 
     notes = pa.array([123456792.0, float("nan")], pa.float32())
     pq.write_table(pa.table({"k": [1, 1], "item": ["tea"] * 2, "note": notes}), file)
     assert "2 inserted" in cluster.cli("load", table, file, "--old-parquet", "--null=nan").stdout
+
+
+@pytest.mark.xfail(reason="only one row is looked for without the new column", raises=AssertionError, strict=True)
+def test_a_new_column_is_seen_after_the_first_row_has_gone(cluster: Cluster) -> None:
+    table, text = create(cluster, schema()), "k,item,note\n2,tea,hot\n1,bun,old\n"
+    post(cluster, table, text, "?unknown_columns=ignore").ok()
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
+    cluster.create_table(table, schema("note"))
+    post(cluster, table, text, "?unknown_columns=ignore")
+    assert items(cluster, table) == ["bun"]

@@ -10,10 +10,8 @@ from harness import Cluster
 from small_tables import create, stored
 from test_sources import write
 
-UNGUARDED = pytest.mark.xfail(reason="only tables without a key are guarded", raises=AssertionError, strict=True)
 
-
-@pytest.mark.parametrize("in_key", [False, pytest.param(True, marks=UNGUARDED)])
+@pytest.mark.parametrize("in_key", [False, True])
 @pytest.mark.parametrize("what", ["spaces", "floats", "times"])
 def test_a_key_that_is_now_read_otherwise_doubles_no_row(
     cluster: Cluster, tmp_path: Path, what: str, in_key: bool

@@ -19,7 +19,6 @@ OLD_VALUES = {
     "years": "k,id,at\na,3,9999-12-31T23:59:59-05:00\n",
     "title": "a,b\nk\tid\na\t4\n",
 }
-STRICTER = pytest.mark.xfail(reason="a repeat still meets these refusals", raises=AssertionError, strict=True)
 
 
 def post_old_value(cluster: Cluster, key: str, token: str | None = None) -> Response:
@@ -27,7 +26,7 @@ def post_old_value(cluster: Cluster, key: str, token: str | None = None) -> Resp
     return cluster.retrying("POST", "/v1/tables/values/rows", OLD_VALUES[key], headers=headers, token=token)
 
 
-@pytest.mark.parametrize("key", [pytest.param(key, marks=[] if key == "plain" else STRICTER) for key in OLD_VALUES])
+@pytest.mark.parametrize("key", OLD_VALUES)
 def test_a_repeat_with_a_value_that_is_now_refused_gets_its_first_counts(
     start_cluster: Callable[..., Cluster], tmp_path: Path, key: str
 ) -> None:

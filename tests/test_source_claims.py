@@ -136,7 +136,6 @@ def test_files_that_parted_under_an_earlier_release_may_both_grow(cluster: Clust
     assert delete(cluster, table, TILL_B + "1,bun\n1,jam\n").ok() == {"deleted": 5}
 
 
-@pytest.mark.xfail(reason="nothing stored tells it from a grown file", raises=AssertionError, strict=True)
 def test_a_fork_at_an_updated_row_is_seen_without_a_claim(cluster: Cluster) -> None:
     table = create(cluster, schema())
     post(cluster, table, TILL_A, OLD_RELEASE).ok()
@@ -167,7 +166,6 @@ def test_a_grown_file_that_conflicts_leaves_the_claim(cluster: Cluster, key: int
         assert post(cluster, table, text + "1,jam\n", "?on_conflict=skip").ok()["inserted"] == 1
 
 
-@pytest.mark.xfail(reason="the first piece has taken the claim by then", raises=AssertionError, strict=True)
 def test_a_grown_file_that_conflicts_in_a_later_piece_leaves_the_claim(cluster: Cluster, tmp_path: Path) -> None:
     table, first = create(cluster, schema()), long_file(tmp_path / "a.csv", 2200)
     cluster.cli("load", table, first)
@@ -212,7 +210,6 @@ def test_a_claim_lasts_as_long_as_a_first_row_whose_time_was_corrected(
     assert post(cluster, table, f"{start}1,cake,{today}\n", "?on_conflict=skip").status == 409
 
 
-@pytest.mark.xfail(reason="a deletion does not hold the claim that it read", raises=AssertionError, strict=False)
 def test_a_deletion_that_races_the_grown_file_leaves_its_first_rows(cluster: Cluster) -> None:
     table, chance = create(cluster, schema()), random.Random(1)
     with ThreadPoolExecutor(2) as pool:

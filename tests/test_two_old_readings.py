@@ -10,8 +10,7 @@ from harness import Cluster
 from small_tables import create, stored
 from test_sources import schema, write
 
-TWO_WAYS = pytest.mark.xfail(reason="each guard tries only its own difference", raises=AssertionError, strict=True)
-BOTH = [False, pytest.param(True, marks=TWO_WAYS)]
+BOTH = [False, True]
 
 
 @pytest.mark.parametrize("both", BOTH)

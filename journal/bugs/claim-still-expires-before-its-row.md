@@ -1,6 +1,6 @@
 # A file's claim still expires before its first row, in two cases
 
-**Status:** Fixed in part
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -14,8 +14,8 @@ No fix caused it: [the fix](claim-expires-before-its-row.md) misses both. With t
 
 **Cause:** `SourceClaims::prolong` looks at `claims[row].stored`, which `find_rows` sets only for the first row of a batch with each key. It needs `claims[claims[row].first]`. And `swap` gives a new claim the time of the file's row, and not of the stored one.
 
-**Fix:** `prolong` looks at the first row of the batch with each key. Nothing was tried for a claim that is made after the correction.
+**Fix:** `prolong` looks at the first row of the batch with each key. A new claim gets the later of the times of the file's row and the stored one. A flag in the entry asks for that, so that entries of 0.4.0 replay as they did.
 
-**Test:** `test_a_claim_lasts_however_the_time_of_its_row_was_corrected` in `tests/test_claim_times.py`. Its case `unclaimed` is expected to fail.
+**Test:** `test_a_claim_lasts_however_the_time_of_its_row_was_corrected` in `tests/test_claim_times.py`.
 
-**Cost:** None.
+**Cost:** One lookup for each claim that is set, and a new field in its entry.

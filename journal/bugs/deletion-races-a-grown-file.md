@@ -1,6 +1,6 @@
 # A deletion by content that races the load of the grown file takes that file's first rows
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the loading fix tester.
 
@@ -8,9 +8,12 @@
 
 **Cause:** The deletion is judged by the claim that it read, and is applied whatever the claim is by then.
 
-**Fix:** None was attempted. Sending the expected claim with the deletion would close the race only in the first row's partition: the insert can still pass the deletion in
-another, and count rows as duplicates that then go. The claim would have to be held until the deletion has ended everywhere, with a lease for a node that dies. That changes its format.
+**Fix:** The deletion takes a hold on the first row in the entry that reads the claim, and ends it when every partition has answered. A write that would make or move a claim on a held row gets
+`503 being_deleted`. The hold of a dead node ends by the write clock, after its shares have lapsed. A deletion that meets another file's claim now sends no row at all: before, it sent those that it had
+not found, which that file could be storing just then.
 
-**Test:** `test_a_deletion_that_races_the_grown_file_leaves_its_first_rows` is expected to fail.
+**What is left:** A deletion and a load of the very same file at once still apply row by row, as they do in a table with a key.
 
-**Cost:** None.
+**Test:** `test_a_deletion_that_races_the_grown_file_leaves_its_first_rows`, and `SourceHolds.*`.
+
+**Cost:** One more commit for a deletion by content, and two if it finds no row. After one that failed halfway and is not repeated under its key, that file cannot grow for about two minutes. `AskSource` has a new field. Not measured.

@@ -1,6 +1,6 @@
 # A grown file that conflicts only in an empty text still takes the claim
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -11,8 +11,8 @@ No fix caused it: [the fix](refused-file-takes-the-claim.md) misses it, and the 
 
 **Cause:** `check_growth` finds a changed row by `RowHashes::check`, to which neither no value nor the empty text adds anything. The partition tells the two apart, after the claim has moved.
 
-**Fix:** None was tried.
+**Fix:** A third hash, which is not stored, says which columns have the empty text.
 
-**Test:** `test_a_grown_file_that_conflicts_in_an_empty_text_leaves_the_claim` in `tests/test_claims_and_empty_texts.py` is expected to fail for the empty text.
+**Test:** `test_a_grown_file_that_conflicts_in_an_empty_text_leaves_the_claim` in `tests/test_claims_and_empty_texts.py`.
 
-**Cost:** None.
+**Cost:** Eight more bytes for each row that a check finds.

@@ -9,7 +9,7 @@
 **Cause:** A digest depends only on the rows so far.
 
 **Fix:** A file claims its first row, and the nodes also look for a stored row that goes on otherwise. The second file is refused until it has a `source`, and a deletion keeps shared rows.
-See [the design](../sources-of-rows.md). What remains is [a changed row in a file without a claim](fork-at-an-updated-row.md).
+See [the design](../sources-of-rows.md). What remains is [a deleted row in a file without a claim](fork-at-an-updated-row.md).
 
 **Test:** `tests/test_sources.py` and `tests/test_source_claims.py`
 

@@ -9,10 +9,14 @@
 **Cause:** Only a row's own values link its digest to that of the row before.
 
 **Fix:** A [claim](../sources-of-rows.md#claims) beside the first row names the file's end, and no update changes it. Files of earlier releases have none, and
-neither has one whose first row is gone. For those, refusing whenever some row at that number has no known predecessor would refuse grown files in any table with keyed
-bodies, updates or expiry, and the advised `source` would double them.
+neither has one whose first row is gone. For those, every stored row with the number at which the file goes on must come after a stored row, by its digest or as a row of the same keyed body. If one does not,
+the load or deletion is refused until it has `same_file=true` or a `source`. The later pieces of a file are checked in this way before its first is stored.
 
-**Test:** `tests/test_sources.py`, `test_a_fork_is_seen_after_its_row_was_updated`; `tests/test_source_claims.py`, `test_a_changed_row_lets_no_other_file_add_or_delete`
-and `test_the_first_piece_speaks_for_the_whole_file`. `test_a_fork_at_an_updated_row_is_seen_without_a_claim` is expected to fail.
+**What is left:** Without a claim, a fork at a *deleted* row. If it was the file's last, the table is exactly what a load of the shorter file would have left, so no check can tell. If the whole first piece
+has gone, the file looks new, and its later pieces are not checked: that would take a second pass over every new file.
 
-**Cost:** Deleting a file's last rows by their keys no longer lets a corrected file in. The old file must be deleted whole.
+**Test:** `tests/test_unclaimed_files.py`; `tests/test_sources.py`, `test_a_fork_is_seen_after_its_row_was_updated`; `tests/test_source_claims.py`, `test_a_changed_row_lets_no_other_file_add_or_delete`,
+`test_the_first_piece_speaks_for_the_whole_file` and `test_a_fork_at_an_updated_row_is_seen_without_a_claim`. `test_a_fork_at_a_deleted_row_is_seen_without_a_claim` is expected to fail.
+
+**Cost:** Deleting a file's last rows by their keys no longer lets a corrected file in. The old file must be deleted whole. A grown file without a claim costs a second scan. It is refused needlessly if
+another file's row with just that number was updated or has lost the row before it, or if one partition has about 50,000 rows with that number.

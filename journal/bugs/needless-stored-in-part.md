@@ -11,7 +11,8 @@
 **Fix:** A body with no value in the last, nullable columns has the same digests either way, and goes on. The refusal no longer states the change as a fact.
 
 **What is left:** With such values it is still refused, and its advice finishes the write. The counts of the partitions could agree by chance for a small body,
-and to go by them would then double rows, as 0.3.0 does. That is worse than the refusal, so the fix that brought it stays.
+and to go by them would then double rows, as 0.3.0 does. That is worse than the refusal, so the fix that brought it stays. Only keys of releases before 0.3.0 lack the note, and no record of that time says
+when a column came, so no later release can know which reading is meant. The refusal changes nothing.
 
 **Test:** `test_a_repeat_is_not_refused_for_a_column_that_came_before_it`, whose case `early_texts` is expected to fail.
 

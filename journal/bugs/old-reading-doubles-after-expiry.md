@@ -8,11 +8,12 @@
 
 **Cause:** [The guard](new-reading-doubles-an-old-load.md) looked only for the one row at which the readings part.
 
-**Fix:** The node looks for every row of the other reading in a body or a checked piece. For Parquet, `load` also asks for the last row of each eighth of the file.
+**Fix:** The node looks for every row of the other reading in a body or a first piece. While `load` checks a file, it also numbers each piece under the other readings, and then asks for the last row of up to 32 pieces.
+For Parquet, it asks for the last row that differs in each eighth of the file.
 
-**What is left:** The guard is blind if all of those have gone: in a CSV file the whole first piece of 8 MiB, and in Parquet each sampled row. A node cannot number
-a later piece in the old way, so `load` would have to read each file twice and look through all of it. For a column that the table has gained, one row is still all that is sought.
+**What is left:** The guard is blind if all of those have gone, so if what is left of the file lies between two of them. For a column that the table has gained, one row is still all that is sought. The table does not say when it gained
+which column, so every load into an altered table would have to look for each row once for each nullable column.
 
-**Test:** `test_an_old_reading_is_seen_after_its_first_rows_have_gone`. `test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone` is expected to fail.
+**Test:** `test_an_old_reading_is_seen_after_its_first_rows_have_gone` and `test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone`. `test_a_new_column_is_seen_after_the_first_row_has_gone` is expected to fail.
 
-**Cost:** The other reading goes on to the end of the body or Parquet file, and up to eight more requests are made for the latter. It was not measured.
+**Cost:** A file that has another reading is parsed once more for each, and up to 32 more requests are made. It was not measured.

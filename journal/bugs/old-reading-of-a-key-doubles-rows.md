@@ -1,6 +1,6 @@
 # In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -12,8 +12,9 @@ No fix caused it: the reading changed in 0.3.0. The changelog does not name the 
 
 **Cause:** The [guards against old readings](new-reading-doubles-an-old-load.md) run only for rows that are numbered by their content, and the [fix for padded headers](old-key-under-a-padded-header-doubles-rows.md) only for the repeat of an `Idempotency-Key`.
 
-**Fix:** None was tried. The upgrade steps could at least name it.
+**Fix:** Under a header with spaces before its quotes, the node reads the keys in both ways, and refuses a row that is stored only with its spaces. For later pieces and for Parquet, `load` and `table delete` look for
+a few rows in both readings before they send any. The refusal names the option for each reading, `--new-parquet` among them.
 
-**Test:** `test_a_key_that_is_now_read_otherwise_doubles_no_row` in `tests/test_old_readings_of_keys.py` is expected to fail where `in_key` is true.
+**Test:** `tests/test_old_readings_of_keys.py` and `tests/test_old_keys_of_files.py`.
 
-**Cost:** None.
+**Cost:** Such a body is read three times, and costs a scan of its partition keys' rows, unless it has `spaces=trim`. A Parquet row that equals a stored one but for the offset of its zone is refused needlessly. Not measured.

@@ -1,6 +1,6 @@
 # A grown file that was refused for a conflict took the claim of the stored one
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the loading fix tester.
 
@@ -8,11 +8,11 @@
 
 **Cause:** The claim moved with the first row, before any partition had met the conflict.
 
-**Fix:** The check already has the hashes of the stored rows. If one differs, a growing body under `on_conflict=reject` is refused before it claims or stores anything.
+**Fix:** The check already has the hashes of the stored rows. If one differs, a growing body under `on_conflict=reject` is refused before it claims or stores anything. If a first piece ends in stored rows,
+the node has `load` show it the later ones with `look=checks` before the claim moves.
 
-**What is left:** A conflict in a later piece, or with an update that races the load, comes after the claim has moved, like any other end of a load that is cut short.
-The claim cannot move back, since the node cannot tell whether another load of that file is storing its new rows.
+**What is left:** A conflict with an update that races the load comes after the claim has moved, like any other end of a load that is cut short.
 
-**Test:** `test_a_grown_file_that_conflicts_leaves_the_claim`. `test_a_grown_file_that_conflicts_in_a_later_piece_leaves_the_claim` is expected to fail.
+**Test:** `test_a_grown_file_that_conflicts_leaves_the_claim` and `test_a_grown_file_that_conflicts_in_a_later_piece_leaves_the_claim`.
 
-**Cost:** Such a refusal names one row by its number, and the other partitions no longer store their share.
+**Cost:** Such a refusal names one row by its number. The stored pieces of a grown file are sent twice.

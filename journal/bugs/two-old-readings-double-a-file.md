@@ -1,6 +1,6 @@
 # A file is stored again if its earlier reading differed in two ways
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the rows' mends.
 
@@ -17,8 +17,9 @@ No fix caused it: the [guards](new-reading-doubles-an-old-load.md) miss it. No r
 **Cause:** Each guard undoes only its own difference. `Lineage::add_older` leaves out the new columns only from the present reading, and not from those of `add_other_row`. For an old Parquet line the node does
 find the row under `folders=ignore` or without the column, but says so with `same_start`, which `is_stored` in `old_parquet.cc` takes for "not stored". `seek_plain_reading` drops the folders and the escapes only together.
 
-**Fix:** None was tried.
+**Fix:** `other_readings` gives every combination of the differences, and the new columns are left out of each. `load` combines its Parquet readings with `--folders=ignore`, and asks with `look=rows`, whose answer
+tells a row that is not stored from one that is stored in yet another way.
 
-**Test:** The three tests of `tests/test_two_old_readings.py` are expected to fail where `both` is true. Their other cases have one difference, and pass.
+**Test:** The three tests of `tests/test_two_old_readings.py`.
 
-**Cost:** None.
+**Cost:** A body with two differences is read three more times, and not two. Not measured.

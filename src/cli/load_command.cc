@@ -63,15 +63,6 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-Result<> check_old_parquet(Client& client, const std::string& table, const load::CheckedFile& file) {
-  const Result<> checked = [&]() -> Result<> {
-    const std::vector<load::Parting> partings = TH_TRY(file.part_from_old_parquet());
-    for (const load::Parting& parting : partings) TH_TRY(load::refuse_if_stored_so(client, table, parting));
-    return {};
-  }();
-  return checked ? checked : load::explain(file.path(), true, checked.error());
-}
-
 // The node's advice is for one body. This keeps only what is right for the whole load.
 std::unexpected<Error> explain(const LoadOptions& options, load::Failure failure) {
   std::string& detail = failure.error.detail;
@@ -124,9 +115,7 @@ Result<> run_load(const LoadOptions& options) {
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", path, file.title_lines());
   }
   const bool numbered = numbering_columns(schema) && !reading.partial_rows;
-  for (const load::CheckedFile& file : files) {
-    if (numbered) TH_TRY(check_old_parquet(clients[0], options.table, file));
-  }
+  for (const load::CheckedFile& file : files) TH_TRY(file.check_old_readings(clients[0], options.table));
   load::Uploader uploader(std::move(clients));
   const load::Destination destination{options.table, options.on_conflict, numbered, schema.version_by != ColumnId()};
   const Result<> sent = send_files(options, files, destination, uploader);
@@ -168,9 +157,6 @@ void add_load_command(CLI::App& app) {
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
   options->reading.file.add_flags(command);
-  command.add_option("--last-line", options->reading.last_line, "For a last line of CSV that has no line end")
-      ->check(CLI::IsMember({"whole", "skip"}))
-      ->group("Reading");
   add_client_options(command, options->client);
   on_run(command, [options] { return run_load(*options); });
 }

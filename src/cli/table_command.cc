@@ -1,11 +1,11 @@
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
-#include "cli/load/file_options.h"
+#include "cli/load/checked_file.h"
+#include "cli/load/whole_file.h"
 #include "cli/printing.h"
 #include "cli/settling.h"
 #include "ingest/read_rows.h"
 #include "ingest/schema_json.h"
-#include "os/time_zones.h"
 
 namespace th {
 namespace {
@@ -117,24 +117,25 @@ Result<> rows(const TableOptions& options) {
   return {};
 }
 
+// A deletion would pass over rows whose keys an earlier release read otherwise. Where rows are numbered it says so.
+Result<> check_old_parquet(const TableOptions& options, const Schema& schema) {
+  if (numbering_columns(schema) || !std::filesystem::is_regular_file(options.file)) return {};
+  const load::Reading reading{.file = options.reading, .partial_rows = true, .piece_bytes = 8_MiB};
+  const Result<load::CheckedFile> file = load::CheckedFile::check(schema, reading, options.file);
+  if (!file) return {};  // The node decides what a deletion may hold.
+  Client client = TH_TRY(Client::open(options.client));
+  return file->check_old_readings(client, options.name);
+}
+
 Result<HttpRequest> deletion_of_rows(const TableOptions& options) {
   const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
-  const Result<load::Input> input = load::open_input(options.file, &schema, options.reading.parquet());
-  Bytes body = TH_TRY(read_input(options.file, input));
-  const Format format = input->parquet ? Format::json : load::guess_format(options.file, body);
-  const auto query = [&]() -> Result<load::Query> {
-    load::Query given = TH_TRY(options.reading.query_for(options.file, *input));
-    if (!given.contains("folders")) return given;
-    ReadOptions read = TH_TRY(parse_read_options(given, find_system_zone));
-    read.partial_rows = !numbering_columns(schema);
-    TH_TRY(options.reading.allow_from_folders(TH_TRY(survey_rows(schema, format, read, body)).from_folders));
-    return given;
-  }();
-  if (!query) return load::explain(options.file, input->parquet, query.error());
+  load::WholeFile file =
+      TH_TRY(load::read_whole(schema, options.reading, options.file, kMostFileBytes, !numbering_columns(schema)));
+  if (file.parquet) TH_TRY(check_old_parquet(options, schema));
   return HttpRequest{"POST",
-                     options.path() + "/deletions?" + as_query(*query),
-                     {{"content-type", format == Format::csv ? "text/csv" : "application/json"}},
-                     std::move(body)};
+                     options.path() + "/deletions?" + as_query(file.query),
+                     {{"content-type", file.content_type}},
+                     std::move(file.body)};
 }
 
 Result<> erase(const TableOptions& options) {

@@ -21,7 +21,7 @@ struct TestOptions {
   std::string method;
   std::string caller = "admin";
   std::vector<std::string> rows;  // TABLE=FILE
-  std::map<std::string, std::string> read;
+  load::FileOptions read;
   std::uint32_t partitions = 4;
 };
 
@@ -117,7 +117,7 @@ void add_test_command(CLI::App& app) {
       ->type_name("TABLE=FILE")
       ->allow_extra_args(false);
   command.add_option("--partitions", options->partitions)->check(CLI::Range(1, 4096))->capture_default_str();
-  add_read_options(command, options->read);
+  options->read.add_flags(command);
   on_run(command, [options] { return test(*options); });
 }
 

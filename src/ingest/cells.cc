@@ -65,7 +65,8 @@ bool is_count(std::string_view text) {
 Result<Value> read_time(std::string_view text, const ReadOptions& options) {
   if (!is_count(text)) {
     const std::int64_t time_us = TH_TRY(parse_timestamp(text, options));
-    if (time_us < kYear0Us || time_us >= kYear10000Us) return bad_value("is not in the years 0 to 9999 in UTC");
+    if (!options.any_year_or_digits && (time_us < kYear0Us || time_us >= kYear10000Us))
+      return bad_value("is not in the years 0 to 9999 in UTC");
     return time_us;
   }
   if (!options.epoch_exponent) {
@@ -96,10 +97,11 @@ Result<Value> read_time(std::string_view text, const ReadOptions& options) {
 }
 
 // A fraction is rounded to the nearest double, as everywhere. A whole number may be an id, whose digits all count.
-Result<Value> read_double(const Numeral& numeral) {
+Result<Value> read_double(const Numeral& numeral, const ReadOptions& options) {
   constexpr double kLastExactInteger = 0x1p53;
   const double value = TH_TRY(to_double(numeral));
-  if (std::abs(value) >= kLastExactInteger && !numeral.scientific && !survives_double(numeral))
+  if (std::abs(value) >= kLastExactInteger && !numeral.scientific && !options.any_year_or_digits &&
+      !survives_double(numeral))
     return bad_value("has more digits than a float64 holds");
   return value;
 }
@@ -154,7 +156,7 @@ Result<Value> CellReader::convert_number(const Column& column, std::string_view 
   if (numeral.doubtful && !takes_doubtful_numbers(column)) return point_in_doubt();
   if (numeral.doubtful && marks_.first_doubt)
     marks_.first_doubt = at_place(line, column.name, about(text, point_in_doubt().error()));
-  if (column.type == ColumnType::float64) return read_double(numeral);
+  if (column.type == ColumnType::float64) return read_double(numeral, options_);
   return in_range(column, TH_TRY(to_scaled(numeral, column.scale)));
 }
 

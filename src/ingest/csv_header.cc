@@ -102,6 +102,9 @@ Result<CsvHeader> find_header(const Schema& schema, const ReadOptions& options, 
   TH_TRY(best.matches > 0 ? best.encoding : encoding);
   if (!best.complete()) return no_header(schema, best);
   TH_TRY(best.fault);
+  // One name shows no delimiter, and escapes come with tabs.
+  if (best.header.columns.size() == 1 && options.delimiter == 0 && options.backslashes == Backslashes::escape)
+    best.header.delimiter = '\t';
   return best.header;
 }
 

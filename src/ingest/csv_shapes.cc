@@ -92,6 +92,7 @@ Result<std::uint64_t> CsvShapes::check_title(std::string_view title) const {
       if (records.empty()) continue;
       const bool own = delimiter == header_.delimiter;
       with_text += own ? 1 : 0;
+      if (options_.any_title) continue;
       if (count_names(records.fields()) > 1)
         return at_place(line, "", bad_value("another header stands above the header; load each part by itself"));
       if ((own || records.fields().size() > 1) && is_row_above(records.fields())) {

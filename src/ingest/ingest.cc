@@ -48,7 +48,9 @@ struct Ingest::Job {
   std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
   bool note_seen = false;
   bool admitted = false;
-  bool met_claim = false;  // Another write changed its file's claim after the check.
+  bool met_claim = false;               // Another write changed its file's claim after the check.
+  std::vector<Proposal> ends_of_holds;  // Of those that the checks of a deletion may have taken.
+  bool sent_shares = false;
   std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
@@ -62,7 +64,8 @@ Ingest::Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFin
       find_zone_(find_zone),
       sources_(env, bus, replicas, cluster),
       written_rows_(env.metrics.counter("written_rows_total", "Rows that writes inserted, replaced or updated")),
-      noted_(cluster.catalog()) {
+      noted_(cluster.catalog()),
+      started_(env.loop.now()) {
   cluster.on_catalog([this] { note_tables(); });
 }
 
@@ -75,7 +78,11 @@ void Ingest::note_tables() {
     known_since.insert(known_since_.extract(table.id));
   }
   known_since_ = std::move(known_since);
+  if (!old_keys_may_last()) return first_tables_.clear();
+  for (const auto& [name, table] : before->tables) first_tables_.emplace(name, table.id);
 }
+
+bool Ingest::old_keys_may_last() const { return env_.loop.now() - started_ <= env_.limits.result_retention; }
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
@@ -178,6 +185,9 @@ void Ingest::look_up(const JobPtr& job) {
     return finish(job, fail(Code::unavailable, "newer_table",
                             "table {} may have been created after this write arrived; nothing was stored in it", name));
   }
+  const auto first = first_tables_.find(name);
+  const bool replaced = first != first_tables_.end() && first->second != table->second.id && old_keys_may_last();
+  job->write.note_former_table(replaced ? first->second : TableId());
   parse(job);
 }
 
@@ -187,7 +197,7 @@ void Ingest::parse(const JobPtr& job) {
   };
   work_on(job, split, [this, job] {
     if (!job->proposals) return refuse_unless_repeated(job, job->proposals.error());
-    std::size_t stored_bytes = job->write.lineage().size_bytes();
+    std::size_t stored_bytes = job->write.lineage().size_bytes() + job->write.keys().size_bytes();
     for (const Proposal& one : *job->proposals) stored_bytes += one.command.size();
     if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
     if (!job->admitted && !job->proposals->empty()) {
@@ -195,24 +205,35 @@ void Ingest::parse(const JobPtr& job) {
       job->admitted = true;
     }
     promise(*job, job->proposals->size());
+    if (job->write.needs_lookup()) return look_up_keys(job);
     job->write.needs_check() ? check_source(job) : claim(job);
   });
 }
 
+void Ingest::look_up_keys(const JobPtr& job) {
+  KeyLookup& keys = job->write.keys();
+  sources_.look_up(
+      job->table().id, keys.search(), job->deadline, [&keys] { return keys.verdict(); },
+      [this, job](Result<> allowed) { allowed ? claim(job) : refuse_unless_repeated(job, allowed.error()); });
+}
+
 void Ingest::check_source(const JobPtr& job) {
-  const WriteRequest& request = job->write.request();
-  sources_.check({.table = job->catalog->tables.at(request.table).id,
-                  .partitions = job->catalog->partitions,
-                  .lineage = &job->write.lineage(),
-                  .deleting = request.kind != WriteKind::insert,
-                  .expects_claim = job->met_claim,
-                  .deadline = job->deadline},
-                 [this, job](Result<SourceFinding> finding) {
-                   const bool leaves_rows = finding && finding->last_shared_row > 0;
-                   const Result<> allowed = job->write.note_finding(std::move(finding));
-                   if (!allowed) return refuse_unless_repeated(job, allowed.error());
-                   leaves_rows ? parse(job) : claim(job);
-                 });
+  Write& write = job->write;
+  const SourceCheck::Question question{
+      .table = job->table().id,
+      .partitions = job->catalog->partitions,
+      .lineage = &write.lineage(),
+      .deletion = write.request().kind != WriteKind::insert ? std::optional(write.id()) : std::nullopt,
+      .rejects = write.rejects_conflicts(),
+      .expects_claim = job->met_claim,
+      .deadline = job->deadline};
+  if (std::optional<Proposal> end = SourceCheck::end_of_hold(question)) job->ends_of_holds.push_back(*std::move(end));
+  sources_.check(question, [this, job](Result<SourceFinding> finding) {
+    const bool leaves_rows = finding && (finding->last_shared_row > 0 || finding->leaves_all);
+    const Result<> allowed = job->write.note_finding(std::move(finding));
+    if (!allowed) return refuse_unless_repeated(job, allowed.error());
+    leaves_rows ? parse(job) : claim(job);
+  });
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
@@ -244,6 +265,7 @@ bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note
 }
 
 void Ingest::claim(const JobPtr& job) {
+  if (job->write.only_looks()) return finish_if_current(job, job->write.counts());
   if (!job->write.request().idempotency_key) return commit(job);
   submit(job, job->write.claims(/*only_look=*/false), [this, job](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
@@ -265,6 +287,7 @@ void Ingest::commit(const JobPtr& job) {
   if (job->write.swaps_claim()) return commit_first(job);
   promise(*job, 0);
   if (job->proposals->empty()) return finish_if_current(job, job->write.total({}));
+  job->sent_shares = true;
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
@@ -320,7 +343,20 @@ void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   release(*job);
   promise(*job, 0);
   count(env_.metrics, outcome, env_.loop.now() - job->start);
-  if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
+  if (outcome && !job->write.only_looks())
+    written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
+  job->ends_of_holds.empty() ? job->done(std::move(outcome)) : end_holds(job, std::move(outcome));
+}
+
+// While a share of this try, or of another under its key, may yet be applied, the hold is left to a retry or to expire.
+void Ingest::end_holds(const JobPtr& job, Result<WriteOutcome> outcome) {
+  Proposer& proposer = cluster_.proposer();
+  if (outcome || !outcome.error().retryable()) {
+    return proposer.submit(std::move(job->ends_of_holds), kRefreshPatience,
+                           [job, outcome = std::move(outcome)](const auto& /*outcomes*/) { job->done(outcome); });
+  }
+  if (!job->sent_shares && !job->write.request().idempotency_key)
+    proposer.submit(std::move(job->ends_of_holds), env_.limits.write_deadline, [](const auto& /*outcomes*/) {});
   job->done(std::move(outcome));
 }
 

@@ -36,6 +36,7 @@ class Ingest {
   void parse(const JobPtr& job);
   // Whether the partitions have time for these commands too. With none, whether they have time for any.
   Result<> admit(std::span<const Proposal> proposals) const;
+  void look_up_keys(const JobPtr& job);
   void check_source(const JobPtr& job);
   void claim(const JobPtr& job);
   void recall(const JobPtr& job);
@@ -45,7 +46,9 @@ class Ingest {
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
+  void end_holds(const JobPtr& job, Result<WriteOutcome> outcome);
   void note_tables();
+  bool old_keys_may_last() const;
   // For a body that the table does not take. It may be the repeat of a write that an earlier version or release took.
   void refuse_unless_repeated(const JobPtr& job, Error error);
   // Reads the body again as it was read at the key's first use. False if it was read so already.
@@ -65,6 +68,9 @@ class Ingest {
   prometheus::Counter& written_rows_;
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;
+  // The first table that this node saw under each name, for as long as a key from before its start may last.
+  std::map<std::string, TableId> first_tables_;
+  Instant started_;
   std::uint64_t held_bytes_ = 0;
   std::size_t promised_shares_ = 0;  // Of the writes that have been admitted, and not yet been given to the proposer.
   std::uint64_t large_held_bytes_ = 0;  // The part of held_bytes_ that large bodies have.

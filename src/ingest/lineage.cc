@@ -2,28 +2,8 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
-
 namespace th {
 namespace {
-
-// An answer is at most twice as large, and so no larger than a round of places.
-constexpr std::size_t kMostSoughtBytes = 2_MiB;
-
-template <class Key>
-void add_key(abi::Values& keys, Key key, bool first) {
-  if (first) keys = std::vector<Key>();
-  auto& list = std::get<std::vector<Key>>(keys);
-  if (first || list.back() != key) list.push_back(std::move(key));
-}
-
-template <class Key>
-void sort_keys(abi::Values& keys) {
-  if (auto* list = std::get_if<std::vector<Key>>(&keys)) {
-    std::ranges::sort(*list);
-    list->erase(std::ranges::unique(*list).begin(), list->end());
-  }
-}
 
 std::unexpected<Error> same_digest(std::uint64_t row) {
   return fail(Code::conflict, "same_start",
@@ -40,115 +20,76 @@ void Lineage::add(const Schema& schema, const ReadRow& row, std::uint32_t partit
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
   links_.push_back({row.numbered_after->rows + 1, digest, row.numbered_after->digest, row.through.check});
   hashes_.push_back(hashes_of(schema, row.values));
-  const PartitionId partition = seek(schema, row, digest, partitions);
+  const PartitionId partition = search_.seek(schema, row.values, links_.back().row, digest, partitions);
   if (links_.size() == 1) {
     first_partition_ = partition;
     first_key_ = source_key(schema, row.values);
   }
-  if (altered) add_older(schema, *numbering, row, partitions);
-}
-
-PartitionId Lineage::seek(const Schema& schema, const ReadRow& row, std::uint64_t digest, std::uint32_t partitions) {
-  const Column* column = schema.find(schema.partition_by);
-  const Value key = column->name == kDigestColumn
-                        ? Value(static_cast<std::int64_t>(digest))
-                        : row.values[static_cast<std::size_t>(column - schema.columns.data())];
-  const auto* text = std::get_if<std::string_view>(&key);
-  const PartitionId partition =
-      text != nullptr ? partition_for(*text, partitions) : partition_for(std::get<std::int64_t>(key), partitions);
-  std::size_t& place = filling_.try_emplace(partition, sought_.size()).first->second;
-  if (place == sought_.size() || sought_[place].size_bytes >= kMostSoughtBytes) {
-    place = sought_.size();
-    sought_.push_back({partition, row.through.rows});
-  }
-  Sought& sought = sought_[place];
-  sought.first_row = std::min(sought.first_row, row.through.rows);
-  sought.last_row = std::max(sought.last_row, row.through.rows);
-  if (text != nullptr) {
-    add_key(sought.keys, std::string(*text), sought.digests.empty());
-  } else {
-    add_key(sought.keys, std::get<std::int64_t>(key), sought.digests.empty());
-  }
-  sought.digests.push_back(digest);
-  const std::size_t size_bytes =
-      sizeof digest + (text != nullptr ? sizeof(std::string) + text->size() : sizeof(std::int64_t));
-  sought.size_bytes += size_bytes;
-  sought_bytes_ += size_bytes;
-  return partition;
+  if (altered) add_older(schema, *numbering, row, links_.back(), "", columns_with_values_, partitions);
 }
 
 // The digests without a column part from the present ones at the first row that has a value in it.
-void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row,
-                        std::uint32_t partitions) {
-  for (std::size_t at = columns_with_values_; at < schema.columns.size(); ++at) {
-    if (!schema.columns[at].nullable) columns_with_values_ = at + 1;
+void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
+                        std::string_view other_options, std::size_t& columns_with_values, std::uint32_t partitions) {
+  for (std::size_t at = columns_with_values; at < schema.columns.size(); ++at) {
+    if (!schema.columns[at].nullable) columns_with_values = at + 1;
   }
-  const Link& link = links_.back();
-  for (std::size_t at = columns_with_values_; at < schema.columns.size(); ++at) {
+  for (std::size_t at = columns_with_values; at < schema.columns.size(); ++at) {
     if (row.values[at] == Value() || row.values[at] == Value(std::string_view())) continue;
     std::vector<Value> earlier(row.values.begin(), row.values.begin() + static_cast<std::ptrdiff_t>(at));
     earlier[numbering.row] = earlier[numbering.digest] = Value();
-    RowRun run{link.row - 1, link.digest_before};
+    RowRun run = row.numbered_after.value_or(RowRun());
     run.append(schema, earlier);
     const std::string& last = schema.columns[at - 1].name;
     older_.push_back({fmt::format("without the columns after {}, as from before it had them", last),
-                      "numbered_through=" + last,
+                      fmt::format("{}{}numbered_through={}", other_options, other_options.empty() ? "" : " and ", last),
                       link,
                       {run.digest}});
-    seek(schema, row, run.digest, partitions);
-    columns_with_values_ = at + 1;
+    search_.seek(schema, row.values, run.rows, run.digest, partitions);
+    columns_with_values = at + 1;
   }
 }
 
-void Lineage::begin_other_reading(std::span<const std::string_view> options) {
-  older_.push_back({"as they read under other options. To store them anew, first delete them with those options",
-                    fmt::to_string(fmt::join(options, " and "))});
+void Lineage::begin_other_reading(std::string_view options) {
+  other_ = {older_.size(), std::string(options)};
+  older_.push_back(
+      {"as they read under other options. To store them anew, first delete them with those options", other_.options});
 }
 
-void Lineage::add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions) {
+void Lineage::add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered) {
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering || !row.numbered_after) return;
   const auto link = std::ranges::lower_bound(links_, row.numbered_after->rows + 1, {}, &Link::row);
+  if (link == links_.end()) return;
+  if (altered) add_older(schema, *numbering, row, *link, other_.options, other_.columns_with_values, partitions);
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
-  if (link == links_.end() || link->digest == digest) return;
-  Older& older = older_.back();
+  if (link->digest == digest) return;
+  Older& older = older_[other_.place];
   if (older.digests.empty()) older.parting = *link;
   older.digests.push_back(digest);
-  sought_bytes_ += sizeof digest;
-  seek(schema, row, digest, partitions);
+  search_.seek(schema, row.values, row.through.rows, digest, partitions);
 }
 
-void Lineage::finish() {
-  for (Sought& sought : sought_) {
-    sort_keys<std::int64_t>(sought.keys);
-    sort_keys<std::string>(sought.keys);
-    std::ranges::sort(sought.digests);
-  }
+std::size_t Lineage::size_bytes() const {
+  std::size_t size_bytes = links_.size() * (sizeof(Link) + sizeof(RowHashes)) + search_.size_bytes();
+  for (const Older& older : older_) size_bytes += older.digests.size() * sizeof(std::uint64_t);
+  return size_bytes;
 }
 
-std::size_t Lineage::size_bytes() const { return links_.size() * (sizeof(Link) + sizeof(RowHashes)) + sought_bytes_; }
-
-const StoredRow* Lineage::find_stored(std::uint64_t digest) const {
-  const auto found = std::ranges::lower_bound(stored_, digest, {}, &StoredRow::digest);
-  return found != stored_.end() && found->digest == digest ? &*found : nullptr;
-}
-
-Result<> Lineage::note_stored(std::vector<StoredRow> rows) {
-  stored_ = std::move(rows);
-  std::ranges::sort(stored_, {}, &StoredRow::digest);
+Result<> Lineage::note_stored() {
   for (std::size_t at = 0; at < links_.size(); ++at) {
-    const StoredRow* stored = find_stored(links_[at].digest);
+    const StoredRow* stored = search_.find(links_[at].digest);
     all_stored_ = all_stored_ && stored != nullptr;
     if (stored == nullptr) continue;
     last_stored_ = links_[at].mark();
     // A row that was updated differs in both hashes.
     if (stored->hashes.in_digest == hashes_[at].in_digest && stored->hashes.check != hashes_[at].check)
       return same_digest(links_[at].row);
-    if (first_changed_ == 0 && stored->hashes.check != hashes_[at].check) first_changed_ = links_[at].row;
+    if (first_changed_ == 0 && stored->hashes != hashes_[at]) first_changed_ = links_[at].row;
   }
   for (const Older& older : older_) {
-    const auto found = std::ranges::find_if(older.digests, [this](std::uint64_t one) { return is_stored(one); });
-    if (found == older.digests.end() || is_stored(older.parting.digest)) continue;
+    const auto found = std::ranges::find_if(older.digests, [this](std::uint64_t one) { return search_.has(one); });
+    if (found == older.digests.end() || search_.has(older.parting.digest)) continue;
     // Any of its own rows shows that the table holds this reading too.
     if (found != older.digests.begin() && last_stored_.rows >= older.parting.row) continue;
     return fail(Code::conflict, "same_start",
@@ -175,20 +116,34 @@ Result<bool> Lineage::starts_with(const FileMark& start) const {
   return own == start;
 }
 
+std::optional<Link> Lineage::first_after_stored() const {
+  if (last_stored_.rows == 0 && first_row() == 1) return std::nullopt;
+  const auto link = std::ranges::upper_bound(links_, last_stored_.rows, {}, &Link::row);
+  return link != links_.end() ? std::optional(*link) : std::nullopt;
+}
+
+WriteOutcome Lineage::counts() const {
+  const auto unstored = links_.end() - std::ranges::upper_bound(links_, last_stored_.rows, {}, &Link::row);
+  WriteOutcome counts;
+  counts.inserted = static_cast<std::uint32_t>(unstored);
+  counts.duplicates = static_cast<std::uint32_t>(links_.size()) - counts.inserted;
+  return counts;
+}
+
 std::vector<Link> Lineage::places_after(std::uint64_t row) const {
   return {std::ranges::upper_bound(links_, row, {}, &Link::row), links_.end()};
 }
 
 std::vector<Link> Lineage::places_to_check(bool deleting) const {
   std::vector<Link> places;
-  if (deleting && stored_.empty()) return places;
+  if (deleting && !search_.found_any()) return places;
   bool may_fork = first_row() > 1;  // For all that a piece can tell.
   for (const Link& link : links_) {
-    const bool stored = is_stored(link.digest);
+    const bool stored = search_.has(link.digest);
     // Earlier releases stored both sides of a fork, so for a deletion there may be one at a stored row too.
     if (deleting ? link.row > 1 : may_fork && !stored) places.push_back(link);
     // The rows just before a fork may have been erased.
-    may_fork = stored || (may_fork && !stored_.empty());
+    may_fork = stored || (may_fork && search_.found_any());
   }
   if (deleting) places.push_back({last_row() + 1, 0, links_.back().digest});
   return places;

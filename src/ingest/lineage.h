@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "ingest/read_rows.h"
+#include "ingest/row_search.h"
+#include "rows/write_outcome.h"
 
 namespace th {
 
@@ -16,11 +16,6 @@ struct Link {
   FileMark mark() const { return {row, digest, check}; }
 };
 
-struct StoredRow {
-  std::uint64_t digest = 0;
-  RowHashes hashes;
-};
-
 // The rows of one body that were numbered by their content, and which of them a table holds. It does no I/O.
 //
 // Two files that start alike get the same keys for those rows. Say that a table holds `coffee, coffee, tea`. Of the
@@ -29,35 +24,28 @@ struct StoredRow {
 // grown.
 class Lineage {
  public:
-  // Rows that are looked for in one partition, and few enough for one message and its answer.
-  struct Sought {
-    PartitionId partition;
-    std::uint64_t first_row = 0;
-    std::uint64_t last_row = 0;
-    std::size_t size_bytes = 0;
-    abi::Values keys;  // Sorted and distinct, after finish().
-    std::vector<std::uint64_t> digests;
-  };
-
   Lineage() = default;
-  explicit Lineage(const ReadOptions& options) : marks_(options.file_marks), only_stored_(options.only_stored) {}
+  explicit Lineage(const ReadOptions& options)
+      : marks_(options.file_marks),
+        only_stored_(options.only_stored),
+        same_file_(options.same_file),
+        look_(options.look) {}
 
   // With `altered`, it also looks for the rows under the digests that they had before the table gained columns.
   void add(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
   // The body's rows then come once more, as they read under these options. It looks for each that gets another digest,
   // since the first ones may have expired.
-  void begin_other_reading(std::span<const std::string_view> options);
-  void add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions);
-  void finish();
+  void begin_other_reading(std::string_view options);
+  void add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered);
 
   bool empty() const { return links_.empty(); }
   std::size_t size_bytes() const;
   std::uint64_t first_row() const { return links_.front().row; }
   std::uint64_t last_row() const { return links_.back().row; }
-  std::vector<Sought> take_sought() { return std::exchange(sought_, {}); }
+  RowSearch& search() { return search_; }
 
-  // Takes the rows that were found. Refuses rows that are stored under other digests, or whose digests other rows have.
-  Result<> note_stored(std::vector<StoredRow> rows);
+  // After the search. Refuses rows that are stored under other digests, or whose digests other rows have.
+  Result<> note_stored();
   // The places at which a fork would keep this body from being inserted, or from being deleted whole. Sorted by row.
   std::vector<Link> places_to_check(bool deleting) const;
   std::vector<Link> places_after(std::uint64_t row) const;
@@ -65,7 +53,13 @@ class Lineage {
   std::uint64_t first_changed() const { return first_changed_; }
   bool all_stored() const { return all_stored_; }
   FileMark last_stored() const { return last_stored_; }  // Of no rows if none is.
+  // The row at which the file goes on from what is stored of it. A later piece counts as following stored rows.
+  std::optional<Link> first_after_stored() const;
+  // The rows up to the last stored one as duplicates, and the others as inserted.
+  WriteOutcome counts() const;
 
+  bool same_file() const { return same_file_; }
+  Look look() const { return look_; }
   bool only_stored() const { return only_stored_; }
   // Whether it has the first row of its file, and so has to do with the claim on that row.
   bool opens_file() const { return !empty() && first_row() == 1 && !only_stored_; }
@@ -84,18 +78,24 @@ class Lineage {
     std::vector<std::uint64_t> digests;  // From that row on.
   };
 
-  PartitionId seek(const Schema& schema, const ReadRow& row, std::uint64_t digest, std::uint32_t partitions);
-  void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, std::uint32_t partitions);
-  const StoredRow* find_stored(std::uint64_t digest) const;
-  bool is_stored(std::uint64_t digest) const { return find_stored(digest) != nullptr; }
+  // The reading whose rows add_other_row() is getting.
+  struct Other {
+    std::size_t place = 0;  // In older_.
+    std::string options;
+    std::size_t columns_with_values = 0;
+  };
+
+  // `row` is `link`'s, as it reads under `other_options`.
+  void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
+                 std::string_view other_options, std::size_t& columns_with_values, std::uint32_t partitions);
 
   std::vector<Link> links_;
   std::vector<RowHashes> hashes_;  // Beside the links.
-  std::vector<Sought> sought_;
-  std::map<PartitionId, std::size_t> filling_;  // Places in sought_.
-  std::size_t sought_bytes_ = 0;
+  RowSearch search_;
   std::vector<FileMark> marks_;
   bool only_stored_ = false;
+  bool same_file_ = false;
+  Look look_ = Look::none;
   bool all_stored_ = true;
   FileMark last_stored_;
   std::uint64_t first_changed_ = 0;
@@ -103,7 +103,7 @@ class Lineage {
   SourceKey first_key_;
   std::vector<Older> older_;
   std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
-  std::vector<StoredRow> stored_;        // Sorted by digest.
+  Other other_;
 };
 
 }  // namespace th

@@ -30,11 +30,39 @@ std::vector<Link> Ownership::places_to_check() const {
   return other && !deleting_ ? lineage_->places_after(other->base.rows) : lineage_->places_to_check(deleting_);
 }
 
+// A claim of no rows was made on stored ones, and does not say that nothing comes after them.
+bool Ownership::is_vouched_for() const {
+  if (lineage_->same_file()) return true;
+  if (!claim_ || kinship_ != Kinship::contains) return false;
+  return claim_->base != claim_->end || claim_->end.rows == 1 || claim_->end == lineage_->end_of_file();
+}
+
+std::optional<Link> Ownership::place_in_doubt() const {
+  // A later piece does not see the claim, so its sender has it looked at beforehand.
+  const bool judged = lineage_->opens_file() || lineage_->look() == Look::checks;
+  return judged && !rival() && !is_vouched_for() ? lineage_->first_after_stored() : std::nullopt;
+}
+
+Result<> Ownership::check_later_pieces(bool rejects) const {
+  if (lineage_->look() != Look::offered || lineage_->last_stored().rows != lineage_->last_row()) return {};
+  if (!is_vouched_for()) return fail(Code::conflict, kLookNeeded, "its later pieces need look=checks first");
+  if (!rejects || !swap()) return {};
+  return fail(Code::conflict, kLookForConflicts, "its later pieces need look=checks and same_file=true first");
+}
+
+std::unexpected<Error> may_be_another_file(const Link& place) {
+  return fail(Code::conflict, "same_start",
+              "its first {} rows are stored, and a stored row {} that has been changed, or has lost the row before it, "
+              "may go on from them. If those rows are this file's own, set same_file=true. {}",
+              place.row - 1, place.row, kWaysOn);
+}
+
 Result<SourceFinding> Ownership::judge(std::uint64_t shared) const {
   if (deleting_) {
     // Unless a fork shows otherwise, what is stored of this file is the claimed one's.
     const std::optional<SourceClaim> other = rival();
-    return SourceFinding{other && shared < other->base.rows ? lineage_->last_stored().rows : shared};
+    if (other && shared < other->base.rows) return SourceFinding{lineage_->last_stored().rows, true};
+    return SourceFinding{shared};
   }
   if (shared > 0) {
     return fail(Code::conflict, "same_start",

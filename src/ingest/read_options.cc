@@ -15,7 +15,7 @@
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 18> kNames{{
+constexpr std::array<ReadOptionName, 19> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
     {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
@@ -33,6 +33,8 @@ constexpr std::array<ReadOptionName, 18> kNames{{
     {"totals", "reject|keep", "For a row that looks like the total of those above it"},
     {"headers", "reject|keep", "For a row that repeats the header"},
     {"source", "NAME", "In a table without a key, sets these rows apart from a file that starts alike"},
+    {"same_file", "true|false",
+     "In a table without a key, says that the stored rows which this file starts with are its own"},
     {"numbered_through", "COLUMN", "In a table without a key, its last column when these rows were first loaded"},
 }};
 
@@ -79,6 +81,10 @@ bool set_of_piece(ReadOptions& options, const std::string& name, const std::stri
   if (name == "skipped_digest") return absl::SimpleAtoi(value, &options.skipped_digest);
   if (name == "check_source") return absl::SimpleAtob(value, &options.check_source);
   if (name == "only_stored") return absl::SimpleAtob(value, &options.only_stored);
+  if (name == "look") {
+    return choose<Look, Look>(options.look, value,
+                              {{"offered", Look::offered}, {"rows", Look::rows}, {"checks", Look::checks}});
+  }
   if (name == "file_marks") return parse_marks(value, options.file_marks);
   if (name == "sum_of_times") return absl::SimpleAtoi(value, &options.sum_of_times.emplace());
   if (name == "folders") options.folders = folder_values(value);
@@ -119,6 +125,7 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
                               {{"reject", false}, {"keep", true}});
   }
   if (name == "headers") return choose<bool, bool>(options.keep_headers, value, {{"reject", false}, {"keep", true}});
+  if (name == "same_file") return choose<bool, bool>(options.same_file, value, {{"false", false}, {"true", true}});
   if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});
@@ -178,6 +185,7 @@ void read_as_before(ReadOptions& options) {
   options.backslashes = Backslashes::text;
   options.space_rows = SpaceRows::skip;
   options.keep_near_1970 = options.keep_totals = options.keep_headers = options.twins_are_unknown = true;
+  options.any_year_or_digits = options.any_title = true;
   options.quoted_names_pad = false;
 }
 

@@ -25,6 +25,14 @@ enum class SpaceRows : std::uint8_t { reject, skip, keep };
 // Unquoted text keeps its spaces, unless the header has one after each delimiter. The others take no account of it.
 enum class Spaces : std::uint8_t { keep, trim, untrimmed };
 
+// How `load` asks about rows without storing them.
+enum class Look : std::uint8_t {
+  none,
+  offered,  // An ordinary first piece. Its sender can show the later pieces first, if it is asked to.
+  rows,     // The answer only counts the rows that are stored.
+  checks,   // The same, but the piece is refused if its insert would be.
+};
+
 // Values for the columns that a file lacks, by name, as folders such as country=DE/ give them. Nothing is null.
 using FolderValues = std::map<std::string, std::optional<std::string>>;
 // Of the folders in a path. Its last part is the file's name, and does not count.
@@ -53,21 +61,25 @@ struct ReadOptions {
   // Only for the repeat of a write that an earlier release took.
   bool twins_are_unknown = false;  // A name that fits several columns counts as that of none.
   bool quoted_names_pad = true;    // A header such as "a", "b" has spaces after its delimiters.
+  bool any_year_or_digits = false;
+  bool any_title = false;
   FolderValues folders;
 
   // For a table that numbers its rows.
   std::optional<std::string> source;        // Sets these rows apart from equal ones. Empty leaves that to the content.
   std::optional<std::uint64_t> write_hash;  // Of a keyed write. It stands for the source, and for the values too.
   std::string numbered_through;             // The last column that counts in a digest. Empty means all.
+  bool same_file = false;  // The stored rows that it starts with are its own, whatever stands after them.
 
   // For a piece of a file, which its sender has read whole.
   bool piece = false;
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::uint64_t skipped_rows = 0;   // The RowRun of those lines, for a table that numbers its rows.
   std::uint64_t skipped_digest = 0;
-  std::uint64_t skipped_check = 0;            // Only the sender needs it.
-  bool check_source = false;                  // The rows before it may have been stored already, or there are none.
-  bool only_stored = false;                   // It is refused if it would add a row.
+  std::uint64_t skipped_check = 0;  // Only the sender needs it.
+  bool check_source = false;        // The rows before it may have been stored already, or there are none.
+  bool only_stored = false;         // It is refused if it would add a row.
+  Look look = Look::none;
   std::vector<FileMark> file_marks;           // Of rows in later pieces. The first is the file's end.
   std::optional<std::uint64_t> sum_of_times;  // As the sender read them, by its own rules for the zone.
 };
@@ -76,6 +88,9 @@ struct ReadOptions {
 // the number of a row, whose mark it needs. The second asks for `only_stored`.
 inline constexpr const char* kMarkNeeded = "mark_needed";
 inline constexpr const char* kOtherFile = "other_file";
+// These two ask for Look::checks of the later pieces. The second says that the file's claim vouches for `same_file`.
+inline constexpr const char* kLookNeeded = "look_needed";
+inline constexpr const char* kLookForConflicts = "look_for_conflicts";
 // One element of the option file_marks, which has commas between them.
 std::string spell_mark(const FileMark& mark);
 

@@ -111,7 +111,12 @@ Result<> read_rows(const Schema& schema, Format format, const ReadOptions& optio
 
 Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body) {
   RowSink discard = [](const ReadRow& /*row*/) {};
-  return read_body(schema, format, options, body, {}, discard);
+  return survey_rows(schema, format, options, body, discard);
+}
+
+Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
+                           RowSink& sink) {
+  return read_body(schema, format, options, body, {}, sink);
 }
 
 }  // namespace th

@@ -52,6 +52,8 @@ struct Survey {
   Result<> verdict() const;
 };
 Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body);
+Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,
+                           RowSink& sink);
 
 // What stands before the first row of a source.
 RowRun start_of_source(const ReadOptions& options);

@@ -36,9 +36,34 @@ std::uint64_t hash_on(std::uint64_t hash, const Column& column, const Value& val
 
 // The seeds of the check are far apart.
 RowHashes hash_on(RowHashes hashes, const Column& column, const Value& value) {
+  if (value == Value(std::string_view()))
+    hashes.empty_texts = hash_value(std::int64_t{column.id.value}, hashes.empty_texts);
   if (!counts(value)) return hashes;
   return {hash_on(hashes.in_digest, column, value),
-          hash_value(value, hash_value(std::int64_t{column.id.value}, hashes.check))};
+          hash_value(value, hash_value(std::int64_t{column.id.value}, hashes.check)), hashes.empty_texts};
+}
+
+// Whether `fits` holds for the hash of all or of the first of a stored row's columns.
+template <class Fits>
+bool any_hash(const Schema& schema, NumberingColumns numbering, std::span<const Value> stored, Fits fits) {
+  std::uint64_t hash = 1;
+  for (std::size_t at = 0; at < stored.size(); ++at) {
+    if (at != numbering.row && at != numbering.digest) hash = hash_on(hash, schema.columns[at], stored[at]);
+    if (fits(hash)) return true;
+  }
+  return false;
+}
+
+// The same for all rows of one keyed body. XXH3 of eight bytes swaps their halves, adds a mask from the seed, and mixes
+// the sum in steps that can each be undone. This undoes them, and gives the mask.
+std::uint64_t body_of(std::uint64_t row, std::uint64_t digest) {
+  constexpr std::uint64_t kInverse = 0x2ab9c720d1024adULL;
+  static_assert(kInverse * 0x9fb21c651e98df25ULL == 1);
+  std::uint64_t word = (digest ^ (digest >> 28U) ^ (digest >> 56U)) * kInverse;
+  word = (word ^ ((word >> 35U) + sizeof row)) * kInverse;
+  // The first step is linear, and 64 of it change nothing. These are 1, 2, 4 and so on of it, which make 63.
+  for (int steps = 1; steps < 64; steps *= 2) word ^= std::rotl(word, 49 * steps) ^ std::rotl(word, 24 * steps);
+  return word ^ std::rotl(row, 32);
 }
 
 }  // namespace
@@ -47,12 +72,24 @@ bool follows(const RowRun& before, const Schema& schema, std::span<const Value> 
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering) return false;
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(stored[numbering->digest]));
-  std::uint64_t hash = 1;
-  for (std::size_t at = 0; at < stored.size(); ++at) {
-    if (at != numbering->row && at != numbering->digest) hash = hash_on(hash, schema.columns[at], stored[at]);
-    if (before.digest * kMultiplier + hash == digest) return true;
-  }
-  return false;
+  return any_hash(schema, *numbering, stored,
+                  [&](std::uint64_t hash) { return before.digest * kMultiplier + hash == digest; });
+}
+
+std::array<std::uint64_t, 2> traces_left(std::uint64_t row, std::uint64_t digest) {
+  return {digest * kMultiplier, body_of(row, digest)};
+}
+
+std::vector<std::uint64_t> traces_wanted(const Schema& schema, NumberingColumns numbering,
+                                         std::span<const Value> stored) {
+  const auto word = [&](std::size_t at) { return static_cast<std::uint64_t>(std::get<std::int64_t>(stored[at])); };
+  const std::uint64_t digest = word(numbering.digest);
+  std::vector traces{body_of(word(numbering.row), digest)};
+  any_hash(schema, numbering, stored, [&](std::uint64_t hash) {
+    if (traces.back() != digest - hash) traces.push_back(digest - hash);
+    return false;
+  });
+  return traces;
 }
 
 RowHashes hashes_of(const Schema& schema, std::span<const Value> row) {

@@ -15,6 +15,13 @@ namespace th {
 inline constexpr std::string_view kRowColumn = "_row";
 inline constexpr std::string_view kDigestColumn = "_digest";
 
+// Positions in a schema.
+struct NumberingColumns {
+  std::size_t row = 0;
+  std::size_t digest = 0;
+};
+std::optional<NumberingColumns> numbering_columns(const Schema& schema);
+
 // A run of rows. Stored keys rest on the digest, so its arithmetic is fixed for ever.
 struct RowRun {
   std::uint64_t rows = 0;
@@ -33,6 +40,9 @@ struct RowRun {
 struct RowHashes {
   std::uint64_t in_digest = 0;
   std::uint64_t check = 0;
+  std::uint64_t empty_texts = 0;  // Of the columns that have one. To the other two, it is the same as no value.
+
+  bool operator==(const RowHashes&) const = default;
 };
 RowHashes hashes_of(const Schema& schema, std::span<const Value> row);
 
@@ -40,17 +50,17 @@ RowHashes hashes_of(const Schema& schema, std::span<const Value> row);
 // values have been changed since follows nothing.
 bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored);
 
+// These show which stored row comes after which, without the file. A row comes after the row with the number before its
+// own if one of the traces that it wants is among those that the other leaves. That holds in a file unless the row has
+// been changed, and always in a keyed body.
+std::array<std::uint64_t, 2> traces_left(std::uint64_t row, std::uint64_t digest);
+std::vector<std::uint64_t> traces_wanted(const Schema& schema, NumberingColumns numbering,
+                                         std::span<const Value> stored);
+
 // A hash that nobody can steer.
 std::uint64_t strong_hash(std::string_view bytes);
 // The digest of a row of a keyed write. It does not rest on values, so a repeat gets it under any later schema.
 std::uint64_t keyed_digest(std::uint64_t write_hash, std::uint64_t row);
-
-// Positions in a schema.
-struct NumberingColumns {
-  std::size_t row = 0;
-  std::size_t digest = 0;
-};
-std::optional<NumberingColumns> numbering_columns(const Schema& schema);
 
 // The schema that a file must fit, in which those two columns may be left out.
 Schema as_in_files(Schema schema);

@@ -4,9 +4,7 @@
 #include <cstring>
 
 #include "base/codec.h"
-#include "cluster/proposer.h"
 #include "ingest/stored_rows.h"
-#include "partition/commands.h"
 
 namespace th {
 namespace {
@@ -16,6 +14,8 @@ constexpr unsigned kAskedAtOnce = 8;
 constexpr std::size_t kPlacesInARound = 524288;
 // Beyond this, a partition is sent only the places at which it has rows.
 constexpr std::size_t kPlacesSentToAll = 1024;
+// This bounds an answer.
+constexpr std::size_t kMostTraces = 262144;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
@@ -50,18 +50,73 @@ std::vector<Link> places_at(std::span<const Link> places, std::span<const std::u
   return chosen;
 }
 
+// Gives the request to each partition in turn.
+Fn<std::optional<FindNumbered>()> to_all(FindNumbered request, std::uint32_t partitions) {
+  return [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
+    if (left == 0) return std::nullopt;
+    request.where = PartitionId(--left);
+    return request;
+  };
+}
+
+bool all_come_after_a_row(Numbered found) {
+  std::ranges::sort(found.traces_left);
+  return std::ranges::all_of(found.traces_wanted, [&](const std::vector<std::uint64_t>& wanted) {
+    return std::ranges::any_of(wanted,
+                               [&](auto trace) { return std::ranges::binary_search(found.traces_left, trace); });
+  });
+}
+
+Proposal ask_source(const SourceCheck::Question& question, std::optional<SourceClaim> release,
+                    std::optional<SourceHold> hold) {
+  const Lineage& lineage = *question.lineage;
+  return {group_of(lineage.first_partition()),
+          encode(PartitionCommand(AskSource{question.table, lineage.first_key(), release, hold}))};
+}
+
+Result<Numbered> find_sought(const PartitionVersion& version, const Schema& schema, ScanSpec spec,
+                             const RowSearch::Sought& sought, Numbered found) {
+  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
+  TH_TRY(check_values(*schema.find(schema.partition_by), sought.keys));
+  TH_TRY(visit_stored_rows(version, spec, &sought.keys, [&](std::span<const Value> row) {
+    const std::uint64_t digest = search_digest(schema, row);
+    if (std::ranges::binary_search(sought.digests, digest)) found.rows.push_back({digest, hashes_of(schema, row)});
+    return found.rows.size() < sought.digests.size();
+  }));
+  return found;
+}
+
+Result<Numbered> find_traces(const PartitionVersion& version, const Schema& schema, NumberingColumns numbering,
+                             ScanSpec spec, std::uint64_t first_row, Numbered found) {
+  for (const Column& column : schema.columns) spec.columns.push_back(column.id);
+  std::size_t wanted = 0;
+  const auto fits = [&] { return found.traces_left.size() + wanted < kMostTraces; };
+  TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
+    if (as_count(row[numbering.row]) == first_row) {
+      std::ranges::copy(traces_left(first_row, as_count(row[numbering.digest])), std::back_inserter(found.traces_left));
+    } else {
+      wanted += found.traces_wanted.emplace_back(traces_wanted(schema, numbering, row)).size();
+    }
+    return fits();
+  }));
+  if (!fits()) found.traces_wanted = {{}};
+  return found;
+}
+
 Result<Numbered> find(const PartitionVersion& version, const FindNumbered& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
-  if (!numbering) return fail(Code::bad_request, "not_numbered", "the table does not number its rows");
+  if (!numbering) return find_sought(version, schema, {.table = request.table}, request.sought, {leader, true});
   const ColumnId row_column = schema.columns[numbering->row].id;
   ScanSpec spec{.table = request.table,
                 .filters = {{row_column, abi::Compare::ge, std::vector{request.first_row}},
                             {row_column, abi::Compare::le, std::vector{request.last_row}}}};
   Numbered found{leader, true};
-  if (request.places.empty() && request.sought.digests.empty()) {
+  const auto first = static_cast<std::uint64_t>(request.first_row);
+  if (!request.sought.digests.empty()) return find_sought(version, schema, spec, request.sought, found);
+  if (request.traces) return find_traces(version, schema, *numbering, spec, first, found);
+  if (request.places.empty()) {
     spec.columns = {row_column};
-    const auto first = static_cast<std::uint64_t>(request.first_row);
     std::vector<bool> held(static_cast<std::uint64_t>(request.last_row) - first + 1);
     TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
       const std::uint64_t number = as_count(row[0]);
@@ -76,16 +131,6 @@ Result<Numbered> find(const PartitionVersion& version, const FindNumbered& reque
     return found;
   }
   for (const Column& column : schema.columns) spec.columns.push_back(column.id);
-  if (request.places.empty()) {
-    TH_TRY(check_values(*schema.find(schema.partition_by), request.sought.keys));
-    TH_TRY(visit_stored_rows(version, spec, &request.sought.keys, [&](std::span<const Value> row) {
-      const std::uint64_t digest = as_count(row[numbering->digest]);
-      if (std::ranges::binary_search(request.sought.digests, digest))
-        found.rows.push_back({digest, hashes_of(schema, row)});
-      return found.rows.size() < request.sought.digests.size();
-    }));
-    return found;
-  }
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&](std::span<const Value> row) {
     const std::uint64_t number = as_count(row[numbering->row]);
     const auto after = std::ranges::upper_bound(request.places, number, {}, &PlaceRun::first_row);
@@ -120,9 +165,8 @@ struct SourceCheck::Round {
 SourceCheck::SourceCheck(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
     : env_(env), cluster_(cluster), reads_(env, bus, replicas, cluster, env.limits.write_deadline, find) {}
 
-void SourceCheck::check(Question question, Done<SourceFinding> done) {
-  Lineage& lineage = *question.lineage;
-  auto next_lookup = [table = question.table, left = lineage.take_sought()]() mutable -> std::optional<FindNumbered> {
+void SourceCheck::look_up(TableId table, RowSearch& search, Instant deadline, Fn<Result<>()> judge, Done<void> done) {
+  auto next = [table, left = search.take_sought()]() mutable -> std::optional<FindNumbered> {
     if (left.empty()) return std::nullopt;
     FindNumbered request = spanning(table, left.back().first_row, left.back().last_row);
     request.where = left.back().partition;
@@ -130,32 +174,45 @@ void SourceCheck::check(Question question, Done<SourceFinding> done) {
     left.pop_back();
     return request;
   };
-  // A claim is made with a file's first row, so a body that is all new seldom meets one. If it does, its swap fails.
-  auto go_on = [this, question, done = std::move(done)](Result<bool> any_stored) mutable {
-    if (!any_stored) return done(std::unexpected(std::move(any_stored).error()));
-    if (!question.lineage->opens_file() || !(*any_stored || question.expects_claim))
+  ask_all(std::move(next), deadline,
+          [this, &search, judge = std::move(judge), done = std::move(done)](Result<Numbered> found) mutable {
+            offload(
+                env_, Pool::storage,
+                [&search, judge = std::move(judge), found = std::move(found)]() mutable -> Result<> {
+                  search.note_stored(TH_TRY(std::move(found)).rows);
+                  return judge();
+                },
+                std::move(done));
+          });
+}
+
+void SourceCheck::check(Question question, Done<SourceFinding> done) {
+  Lineage& lineage = *question.lineage;
+  auto go_on = [this, question, &lineage, done = std::move(done)](Result<> looked_up) mutable {
+    if (!looked_up) return done(std::unexpected(std::move(looked_up).error()));
+    if (lineage.look() == Look::rows) return done(SourceFinding());
+    // A claim is made with a file's first row, so a body that is all new seldom meets one. If it does, its swap fails.
+    if (!lineage.opens_file() || !(lineage.last_stored().rows > 0 || question.expects_claim || question.deletion))
       return judge(question, std::nullopt, std::move(done));
     ask_claim(question, std::nullopt, [this, question, done = std::move(done)](Result<Claim> claim) mutable {
       claim ? judge(question, *claim, std::move(done)) : done(std::unexpected(claim.error()));
     });
   };
-  ask_all(std::move(next_lookup), question.deadline,
-          [this, &lineage, go_on = std::move(go_on)](Result<Numbered> found) mutable {
-            offload(
-                env_, Pool::storage,
-                [&lineage, found = std::move(found)]() mutable -> Result<bool> {
-                  TH_TRY(lineage.note_stored(TH_TRY(std::move(found)).rows));
-                  return lineage.last_stored().rows > 0;
-                },
-                std::move(go_on));
-          });
+  look_up(
+      question.table, lineage.search(), question.deadline, [&lineage] { return lineage.note_stored(); },
+      std::move(go_on));
+}
+
+std::optional<Proposal> SourceCheck::end_of_hold(const Question& question) {
+  if (!question.deletion || !question.lineage->opens_file()) return std::nullopt;
+  return ask_source(question, std::nullopt, SourceHold{*question.deletion, /*ends=*/true});
 }
 
 void SourceCheck::judge(Question question, Claim claim, Done<SourceFinding> done) {
-  const Result<Ownership> ownership = Ownership::of(*question.lineage, claim, question.deleting);
+  const Result<Ownership> ownership = Ownership::of(*question.lineage, claim, question.deletion.has_value());
   if (!ownership) return done(std::unexpected(ownership.error()));
   auto then = [this, question, ownership = *ownership, done = std::move(done)](Result<std::uint64_t> shared) mutable {
-    shared ? conclude(question, ownership, *shared, std::move(done)) : done(std::unexpected(shared.error()));
+    shared ? settle_doubt(question, ownership, *shared, std::move(done)) : done(std::unexpected(shared.error()));
   };
   offload(
       env_, Pool::storage, [ownership = *ownership] { return ownership.places_to_check(); },
@@ -164,9 +221,32 @@ void SourceCheck::judge(Question question, Claim claim, Done<SourceFinding> done
       });
 }
 
+void SourceCheck::settle_doubt(Question question, const Ownership& ownership, std::uint64_t shared,
+                               Done<SourceFinding> done) {
+  const std::optional<Link> place = shared == 0 ? ownership.place_in_doubt() : std::nullopt;
+  if (!place) return conclude(question, ownership, shared, std::move(done));
+  FindNumbered request = spanning(question.table, place->row - 1, place->row);
+  request.traces = true;
+  auto then = [this, question, ownership, place = *place, done = std::move(done)](Result<bool> clear) mutable {
+    if (!clear) return done(std::unexpected(clear.error()));
+    *clear ? conclude(question, ownership, 0, std::move(done)) : done(may_be_another_file(place));
+  };
+  ask_all(to_all(std::move(request), question.partitions), question.deadline,
+          [this, then = std::move(then)](Result<Numbered> found) mutable {
+            offload(
+                env_, Pool::storage,
+                [found = std::move(found)]() mutable -> Result<bool> {
+                  return all_come_after_a_row(TH_TRY(std::move(found)));
+                },
+                std::move(then));
+          });
+}
+
 void SourceCheck::conclude(Question question, const Ownership& ownership, std::uint64_t shared,
                            Done<SourceFinding> done) {
   Result<SourceFinding> finding = ownership.judge(shared);
+  if (const Result<> seen = finding ? ownership.check_later_pieces(question.rejects) : Result<>(); !seen)
+    return done(std::unexpected(seen.error()));
   const Claim release = finding ? ownership.claim_to_release(*finding) : std::nullopt;
   if (!release) return done(std::move(finding));
   ask_claim(question, release, [finding, done = std::move(done)](Result<Claim> released) mutable {
@@ -175,12 +255,11 @@ void SourceCheck::conclude(Question question, const Ownership& ownership, std::u
 }
 
 void SourceCheck::ask_claim(const Question& question, Claim release, Done<Claim> done) {
-  const Lineage& lineage = *question.lineage;
-  const PartitionCommand command = AskSource{question.table, lineage.first_key(), release};
+  const auto hold = question.deletion.transform([](const WriteId& id) { return SourceHold{id}; });
   const auto claim_in = [](const Result<Bytes>& outcome) -> Result<Claim> {
     return TH_TRY(decode<Result<Claim>>(TH_TRY(outcome)));
   };
-  cluster_.proposer().submit({{group_of(lineage.first_partition()), encode(command)}}, question.deadline,
+  cluster_.proposer().submit({ask_source(question, release, hold)}, question.deadline,
                              [claim_in, done = std::move(done)](const std::vector<Result<Bytes>>& outcomes) mutable {
                                done(claim_in(outcomes.front()));
                              });
@@ -196,12 +275,7 @@ void SourceCheck::find_forks(TableId table, std::uint32_t partitions, std::vecto
   if (latest.size() <= kPlacesSentToAll) request.places = runs_of(latest);
   places.resize(earlier);
   ask_all(
-      [request = std::move(request), left = partitions]() mutable -> std::optional<FindNumbered> {
-        if (left == 0) return std::nullopt;
-        request.where = PartitionId(--left);
-        return request;
-      },
-      deadline,
+      to_all(std::move(request), partitions), deadline,
       [this, table, partitions, places = std::move(places), deadline,
        done = std::move(done)](Result<Numbered> found) mutable {
         if (!found) return done(std::unexpected(std::move(found).error()));
@@ -235,6 +309,8 @@ void SourceCheck::ask(const std::shared_ptr<Round>& round, FindNumbered request)
                Result<Numbered>& joined = round->joined;
                if (joined && found) {
                  joined->rows.insert(joined->rows.end(), found->rows.begin(), found->rows.end());
+                 std::ranges::copy(found->traces_left, std::back_inserter(joined->traces_left));
+                 std::ranges::move(found->traces_wanted, std::back_inserter(joined->traces_wanted));
                  joined->fork = std::max(joined->fork, found->fork);
                } else if (joined) {
                  joined = std::move(found);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "cluster/proposer.h"
 #include "ingest/leader_reads.h"
 #include "ingest/ownership.h"
+#include "partition/commands.h"
 
 namespace th {
 
@@ -11,6 +13,9 @@ struct Numbered {
   std::vector<StoredRow> rows;         // Those that were sought and are stored.
   std::uint64_t fork = 0;              // The last of the places that has another row, or zero.
   std::vector<std::uint64_t> numbers;  // Sorted and distinct.
+  // See traces_left(). A partition with too many gives a row that wants none, and so comes after no row.
+  std::vector<std::uint64_t> traces_left;
+  std::vector<std::vector<std::uint64_t>> traces_wanted;
 
   bool served() const { return read; }
 };
@@ -32,8 +37,9 @@ struct FindNumbered {
   PartitionId where;
   std::int64_t first_row = 0;
   std::int64_t last_row = 0;
-  Lineage::Sought sought;
+  RowSearch::Sought sought;
   std::vector<PlaceRun> places;
+  bool traces = false;  // Asks for those that the rows numbered `first_row` leave, and that the others want.
 
   PartitionId partition() const { return where; }
   static bool is_large() { return false; }
@@ -48,12 +54,17 @@ class SourceCheck {
   struct Question {
     TableId table;
     std::uint32_t partitions = 0;
-    Lineage* lineage = nullptr;  // It lasts until the answer.
-    bool deleting = false;
-    bool expects_claim = false;  // Even if no row of the body is stored.
+    Lineage* lineage = nullptr;       // It lasts until the answer.
+    std::optional<WriteId> deletion;  // It takes a hold on the file's first row. See source_holds.h.
+    bool rejects = false;             // An insert for which a changed row is a conflict.
+    bool expects_claim = false;       // Even if no row of the body is stored.
     Instant deadline;
   };
   void check(Question question, Done<SourceFinding> done);
+  // The command that ends the hold which the check of a deletion may take.
+  static std::optional<Proposal> end_of_hold(const Question& question);
+  // Gives the search its stored rows, and then runs `judge` off the loop. The search lasts until the answer.
+  void look_up(TableId table, RowSearch& search, Instant deadline, Fn<Result<>()> judge, Done<void> done);
 
  private:
   struct Round;
@@ -61,6 +72,7 @@ class SourceCheck {
 
   // The steps after the body's own rows have been looked up.
   void judge(Question question, Claim claim, Done<SourceFinding> done);
+  void settle_doubt(Question question, const Ownership& ownership, std::uint64_t shared, Done<SourceFinding> done);
   void conclude(Question question, const Ownership& ownership, std::uint64_t shared, Done<SourceFinding> done);
 
   void ask_claim(const Question& question, Claim release, Done<Claim> done);

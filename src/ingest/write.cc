@@ -8,8 +8,7 @@
 #include "base/hash.h"
 #include "ingest/bad_input.h"
 #include "ingest/cells.h"
-#include "ingest/csv_header.h"
-#include "ingest/encoding.h"
+#include "ingest/other_readings.h"
 #include "replica/shipper.h"
 #include "rows/row_batch.h"
 
@@ -72,6 +71,17 @@ ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
   return row;
 }
 
+// A line such as "","" is a row only in a table that can hold it, which its key alone does not show.
+bool is_blank_line(const Schema& schema, const ReadRow& row) {
+  bool lacks_value = false;
+  for (std::size_t at = 0; at < schema.columns.size(); ++at) {
+    if (row.given[at] == 0) continue;
+    if (row.values[at] != Value() && row.values[at] != Value(std::string_view())) return false;
+    lacks_value = lacks_value || (row.values[at] == Value() && !schema.columns[at].nullable);
+  }
+  return lacks_value;
+}
+
 // The columns that keep a row of an update from being inserted.
 std::string name_lacking(const Schema& schema, const ReadRow& row) {
   std::vector<std::string_view> names;
@@ -119,10 +129,23 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* fin
     if (rule != "update") write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
     write.options_ = TH_TRY(parse_read_options(options, find_zone));
     write.options_.partial_rows = rule == "update";
+    if (request.kind != WriteKind::insert && write.options_.look != Look::none)
+      return fail(Code::bad_request, "bad_option", "a deletion has no option look");
     write.format_ = TH_TRY(format_of(request.content_type, request.body));
   }
   write.request_ = std::move(request);
   return write;
+}
+
+std::uint64_t Write::old_fingerprint() const {
+  return checksum(request_.body, checksum(encode(request_.options), std::to_underlying(request_.kind)));
+}
+
+WriteId Write::key_in(TableId table) const {
+  WriteId id = unkeyed_;
+  id.keyed = true;
+  set_id(id, sha256(fmt::format("{} {} {}", request_.principal, table, request_.idempotency_key.value_or(""))));
+  return id;
 }
 
 void Write::derive_id() {
@@ -137,9 +160,8 @@ void Write::derive_id() {
   name_claim_ = id_;
   set_id(name_claim_, sha256(fmt::format("name {} {} {} {}", request_.principal, request_.table, fingerprint, key)));
 
-  set_id(id_, sha256(fmt::format("{} {} {}", request_.principal, table_->id, key)));
-  id_.fingerprint =
-      old_fingerprint_ ? checksum(request_.body, checksum(options, std::to_underlying(request_.kind))) : fingerprint;
+  id_ = key_in(table_->id);
+  id_.fingerprint = old_fingerprint_ ? old_fingerprint() : fingerprint;
   key_claim_ = claim_of(id_);
   // Partitions forget a key at different times, so only the claim may refuse its next use.
   if (!old_fingerprint_) salt(id_, fingerprint);
@@ -168,34 +190,36 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
   return request_.kind == WriteKind::delete_key ? split_key() : split_rows(limits);
 }
 
-Result<> Write::read(RowSink sink) const {
+Result<> Write::read(const ReadOptions& options, RowSink sink) const {
   const Schema& schema = table_->schema;
-  if (request_.kind == WriteKind::insert) return read_rows(schema, format_, options_, request_.body, sink);
+  if (request_.kind == WriteKind::insert) return read_rows(schema, format_, options, request_.body, sink);
   // Rows that bring no numbers get those that their load gave them only if they are read as it read them.
   const bool numbered = numbering_columns(schema).has_value();
   bool needs_numbers = false;
   bool any_row = false;
-  const Result<> keys = read_keys([&](const ReadRow& row) {
+  const Result<> keys = read_keys(options, [&](const ReadRow& row) {
     any_row = true;
     needs_numbers = needs_numbers || row.numbered_after;
     if (!numbered) sink(row);
   });
   // A title can pass for a row of keys, though the file's load could tell that it is no whole row.
-  if (!keys && !any_row && survey_rows(schema, format_, options_, request_.body))
-    return read_rows(schema, format_, options_, request_.body, sink);
+  if (!keys && !any_row && survey_rows(schema, format_, options, request_.body))
+    return read_rows(schema, format_, options, request_.body, sink);
   TH_TRY(keys);
   if (!numbered) return {};
-  return needs_numbers ? read_rows(schema, format_, options_, request_.body, sink) : read_keys(std::move(sink));
+  return needs_numbers ? read_rows(schema, format_, options, request_.body, sink) : read_keys(options, std::move(sink));
 }
 
-Result<> Write::read_keys(RowSink sink) const {
+Result<> Write::read_keys(ReadOptions options, RowSink sink) const {
   Schema keys_only = table_->schema;
   for (Column& column : keys_only.columns) column.nullable = !contains(keys_only.primary_key, column.id);
-  ReadOptions options = options_;
   // Only the keys count here, which have a value either way.
   if (!options.null_text) options.null_text = "";
-  options.keep_totals = true;
-  return read_rows(keys_only, format_, options, request_.body, sink);
+  options.keep_totals = options.keep_totals || trusted_;
+  RowSink unless_blank = [&](const ReadRow& row) {
+    if (format_ != Format::csv || !is_blank_line(table_->schema, row)) sink(row);
+  };
+  return read_rows(keys_only, format_, options, request_.body, unless_blank);
 }
 
 bool Write::needs_check() const {
@@ -204,7 +228,7 @@ bool Write::needs_check() const {
 
 // A file that moved the claim and was then refused would keep the stored file from being deleted or from growing.
 Result<> Write::check_growth() const {
-  const bool grows = lineage_.last_stored().rows < lineage_.end_of_file().rows;
+  const bool grows = only_looks() || lineage_.last_stored().rows < lineage_.end_of_file().rows;
   if (on_conflict_ != OnConflict::reject || !grows || lineage_.first_changed() == 0) return {};
   return fail(Code::conflict, "row_conflict",
               "its row {} is stored with other values, so nothing of it was stored. Set on_conflict=skip to keep the "
@@ -213,11 +237,15 @@ Result<> Write::check_growth() const {
 }
 
 Result<> Write::note_finding(Result<SourceFinding> finding) {
-  if (const Result<> allowed = finding && finding->swap ? check_growth() : Result<>(); !allowed)
+  if (const Result<> allowed =
+          finding && (finding->swap || options_.look == Look::checks) ? check_growth() : Result<>();
+      !allowed)
     finding = std::unexpected(allowed.error());
   if (finding) {
     found_ = {finding->last_shared_row};
+    leaves_all_ = finding->leaves_all;
     swap_ = finding->swap;
+    if (swap_) swap_->lasts_with_row = true;
     return {};
   }
   if (request_.kind != WriteKind::insert) {
@@ -270,7 +298,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   lineage_ = Lineage(options_);
   shared_rows_ = 0;
   options_.sink_verdict = &fits;  // Reading on could take until the deadline, and so hide the refusal.
-  const Result<> was_read = read([&](ReadRow row) {
+  const Result<> was_read = read(options_, [&](ReadRow row) {
     if (version && row.values[*version] == Value()) {
       fits = at_place(row.line, schema.columns[*version].name,
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
@@ -291,7 +319,8 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
       return;
     }
     // A repeat still asks its partition for the first try's count, but spares a row that has become another file's.
-    const bool spared = row.numbered_after && found_ && row.numbered_after->rows < found_->last_shared_row;
+    const bool spared =
+        row.numbered_after && found_ && (leaves_all_ || row.numbered_after->rows < found_->last_shared_row);
     if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
     const PartitionId partition = partition_of_key(row.values[key], partitions_);
     std::uint32_t& number = batch_numbers[partition.value];
@@ -321,7 +350,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   options_.sink_verdict = nullptr;
   TH_TRY(was_read);
   if (!lineage_.empty()) seek_old_readings();
-  lineage_.finish();
+  lineage_.search().finish();
+  keys_ = {};
+  if (!numbering) seek_keys();
   rows_ = total_rows;
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
@@ -356,39 +387,28 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   return proposals;
 }
 
-// The same file has other digests if it was loaded as earlier releases read it unasked. All passed over rows of spaces.
+// If the body cannot be read in one of these ways, it was not loaded so.
 void Write::seek_old_readings() {
-  seek_plain_reading(options_, {});
-  if (format_ != Format::csv || options_.space_rows != SpaceRows::keep) return;
-  ReadOptions skipping = options_;
-  skipping.space_rows = SpaceRows::skip;
-  const std::vector<std::string_view> advice{"space_rows=skip"};
-  seek_reading(skipping, advice);
-  seek_plain_reading(skipping, advice);
+  const Schema& schema = table_->schema;
+  for (const OtherReading& other : other_readings(schema, format_, options_, request_.body)) {
+    lineage_.begin_other_reading(other.advice);
+    RowSink compare = [&](const ReadRow& row) {
+      lineage_.add_other_row(schema, row, partitions_, table_->version > 1);
+    };
+    std::ignore = read_rows(schema, format_, other.options, request_.body, compare);
+  }
 }
 
-// Those before 0.3.0 lacked these options, and did not trim under a header with spaces before its quotes.
-void Write::seek_plain_reading(ReadOptions plain, std::vector<std::string_view> advice) {
-  const std::size_t given = advice.size();
-  if (!std::exchange(plain.folders, {}).empty()) advice.emplace_back("folders=ignore");
-  if (std::exchange(plain.backslashes, Backslashes::text) == Backslashes::escape)
-    advice.emplace_back("backslashes=text");
-  if (advice.size() > given) seek_reading(plain, advice);
-  if (format_ != Format::csv || plain.spaces != Spaces::keep) return;
-  const Result<std::string_view> text = text_of(request_.body);
-  if (!text) return;
-  const Result<CsvHeader> header = find_header(as_in_files(table_->schema), plain, *text);
-  if (!header || !header->padded) return;
-  plain.spaces = Spaces::untrimmed;
-  advice.emplace_back("spaces=untrimmed");
-  seek_reading(plain, advice);
-}
-
-void Write::seek_reading(const ReadOptions& plain, std::span<const std::string_view> advice) {
-  lineage_.begin_other_reading(advice);
-  RowSink compare = [this](const ReadRow& row) { lineage_.add_other_row(table_->schema, row, partitions_); };
-  // If the file cannot be read in that way, it was not loaded so.
-  std::ignore = read_rows(table_->schema, format_, plain, request_.body, compare);
+// The sender of a file has looked for its later pieces, which must not be refused while others are being stored.
+void Write::seek_keys() {
+  const Schema& schema = table_->schema;
+  std::vector<OtherReading> others;
+  if (!trusted_ && options_.skipped_lines == 0) others = other_readings(schema, format_, options_, request_.body);
+  if (others.empty() && !only_looks()) return;
+  std::ignore = read(options_, [&](const ReadRow& row) { keys_.add(schema, row, partitions_); });
+  for (const OtherReading& other : others)
+    std::ignore = read(other.options, [&](const ReadRow& row) { keys_.add_untrimmed(schema, row, partitions_); });
+  keys_.search().finish();
 }
 
 Result<std::vector<Proposal>> Write::split_key() {
@@ -405,6 +425,11 @@ std::vector<Proposal> Write::claims(bool only_look) const {
   if (old_fingerprint_)
     claims.front().command = encode(
         PartitionCommand(WriteRows{.write = key_claim_, .table = table_->id, .catalog_version = catalog_version_}));
+  if (destroys() && former_table_) {
+    WriteId former = claim_of(key_in(former_table_));
+    former.fingerprint = old_fingerprint();
+    claims.push_back(claim_key(former, table_->id, std::nullopt, partitions_));
+  }
   // The first claim ends with its table. This one keeps a repeat from erasing what the next table of the name has.
   if (destroys()) claims.push_back(claim_key(name_claim_, table_->id, note, partitions_));
   return claims;
@@ -413,7 +438,9 @@ std::vector<Proposal> Write::claims(bool only_look) const {
 Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& outcomes) const {
   if (destroys()) {
     const std::optional<KeyNote> first = TH_TRY(decode_claim(outcomes.back()));
-    if (first && first->table != table_->id) {
+    const bool old_repeat =
+        former_table_ && TH_TRY(outcomes[1]) != encode(Result<Bytes>()) && decode_outcome(outcomes[1]);
+    if (old_repeat || (first && first->table != table_->id)) {
       return fail(Code::key_reused, "earlier_table",
                   "this request was sent under this key to an earlier table named {}; use a new key for the new table",
                   request_.table);
@@ -509,7 +536,7 @@ Error Write::explain(const WriteOutcome& total) const {
   std::uint64_t unstored = 0;
   std::vector<std::string> named;
   std::string lacking;  // Of the first row that is named.
-  const Result<> again = read([&](const ReadRow& row) {
+  const Result<> again = read(options_, [&](const ReadRow& row) {
     const auto conflict = conflicts_.find(partition_of_key(row.values[key], partitions_));
     if (conflict == conflicts_.end()) return;
     ++unstored;

@@ -7,6 +7,7 @@
 #include "catalog/catalog.h"
 #include "cluster/proposer.h"
 #include "ingest/key_claim.h"
+#include "ingest/key_lookup.h"
 #include "ingest/ownership.h"
 #include "ingest/read_rows.h"
 #include "partition/commands.h"
@@ -48,6 +49,14 @@ class Write {
   Lineage& lineage() { return lineage_; }
   // Whether those have yet to be checked against other files'.
   bool needs_check() const;
+  // The same for a table with a key, whose rows are looked up only to count them or if they once had other keys.
+  KeyLookup& keys() { return keys_; }
+  bool needs_lookup() const { return !numbering_columns(table_->schema) && (only_looks() || keys_.has_other_keys()); }
+  // Whether it is to store nothing, and be answered with counts() after the check or the lookup.
+  bool only_looks() const { return options_.look == Look::rows || options_.look == Look::checks; }
+  WriteOutcome counts() const { return lineage_.empty() ? keys_.counts() : lineage_.counts(); }
+  bool rejects_conflicts() const { return on_conflict_ == OnConflict::reject; }
+  const WriteId& id() const { return id_; }
   // Takes the check's result. A deletion leaves another file's rows out from the next split() on.
   Result<> note_finding(Result<SourceFinding> finding);
   // Goes by what the key's first use found. True if that differs, so that the body must be split again.
@@ -58,6 +67,7 @@ class Write {
   void keep_numbering() { numbered_columns_ = known_columns(); }
   void forget_finding() {
     found_.reset();
+    leaves_all_ = false;
     swap_.reset();
     refusal_.reset();
   }
@@ -72,6 +82,8 @@ class Write {
     catalog_version_ = catalog.version;
     today_us_ = catalog.holds_expiry() ? catalog.time_us : 0;
   }
+  // Names a dropped table that had this name. Releases before 0.3.0 kept a key only under its table's id.
+  void note_former_table(TableId table) { former_table_ = table; }
   // Whether the first of split()'s commands changes its file's claim, and so must commit before the others are sent.
   bool swaps_claim() const { return swap_.has_value(); }
   // Adds that change to the command. If the claim has changed since the check, its outcome is kSourceChanged.
@@ -104,17 +116,18 @@ class Write {
   Write() = default;
   void derive_id();
   SourceVerdict verdict() const { return noted_.value_or(found_.value_or(SourceVerdict())); }
+  std::uint64_t old_fingerprint() const;
+  WriteId key_in(TableId table) const;
   bool destroys() const {
     return request_.kind != WriteKind::insert || is_update() || on_conflict_ == OnConflict::replace;
   }
   std::uint32_t known_columns() const { return static_cast<std::uint32_t>(table_->schema.columns.size()); }
-  Result<> read(RowSink sink) const;
-  Result<> read_keys(RowSink sink) const;
+  Result<> read(const ReadOptions& options, RowSink sink) const;
+  Result<> read_keys(ReadOptions options, RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
   Result<> check_growth() const;
   void seek_old_readings();
-  void seek_plain_reading(ReadOptions plain, std::vector<std::string_view> advice);
-  void seek_reading(const ReadOptions& plain, std::span<const std::string_view> advice);
+  void seek_keys();
   Result<std::vector<Proposal>> split_key();
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.
@@ -132,13 +145,16 @@ class Write {
   OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.
 
   const TableInfo* table_ = nullptr;
+  TableId former_table_;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
   std::int64_t today_us_ = 0;
   std::uint32_t numbered_columns_ = 0;  // Zero for all.
   Lineage lineage_;
+  KeyLookup keys_;
   std::optional<SourceVerdict> found_;  // By this try,
   std::optional<SourceVerdict> noted_;  // and by the first under its key.
+  bool leaves_all_ = false;             // See SourceFinding.
   std::optional<SourceSwap> swap_;
   std::optional<Error> refusal_;
   std::uint64_t shared_rows_ = 0;

@@ -1,6 +1,6 @@
 #include "cli/develop/sample_tables.h"
 
-#include "cli/load/source.h"
+#include "cli/load/whole_file.h"
 #include "ingest/schema_json.h"
 #include "ingest/write.h"
 #include "os/local_files.h"
@@ -14,20 +14,6 @@ class NoReplica final : public StateMachine::Host {
   void request_checkpoint() override {}
   void report_damage(const Error& /*cause*/) override {}
 };
-
-Result<WriteRequest> read_sample(const Schema& schema, const std::string& path,
-                                 const std::map<std::string, std::string>& read_options) {
-  const std::uint64_t most_bytes = Limits{}.body_bytes;
-  const load::Input input = TH_TRY(load::open_input(path, &schema));
-  WriteRequest request{.options = read_options, .body = TH_TRY(input.source->read(most_bytes + 1))};
-  if (request.body.size() > most_bytes) {
-    return fail(Code::too_large, "sample_bytes", "a sample holds at most {} MiB; load more into a cluster",
-                most_bytes / 1_MiB);
-  }
-  const bool json = input.parquet || load::guess_format(path, request.body) == Format::json;
-  request.content_type = json ? "application/json" : "text/csv";
-  return request;
-}
 
 }  // namespace
 
@@ -49,9 +35,14 @@ Result<> SampleTables::create(const std::string& table, const std::filesystem::p
 }
 
 Result<std::uint64_t> SampleTables::load(const std::string& table, const std::string& path,
-                                         const std::map<std::string, std::string>& read_options) {
-  Write write = TH_TRY(Write::open(TH_TRY(read_sample(catalog_.tables.at(table).schema, path, read_options)), WriteId{},
-                                   find_system_zone));
+                                         const load::FileOptions& options) {
+  // The partitions would take a second write under one id for a repeat.
+  const WriteId id{std::bit_cast<decltype(WriteId::id)>(std::array<std::uint64_t, 2>{++loads_, 0})};
+  load::WholeFile file = TH_TRY(
+      load::read_whole(catalog_.tables.at(table).schema, options, path, Limits{}.body_bytes, /*keys_suffice=*/false));
+  WriteRequest request{
+      .content_type = file.content_type, .options = std::move(file.query), .body = std::move(file.body)};
+  Write write = TH_TRY(Write::open(std::move(request), id, find_system_zone));
   std::vector<Result<Bytes>> outcomes;
   for (const Proposal& proposal : TH_TRY(write.split(catalog_.tables.at(table), catalog_.partitions))) {
     outcomes.push_back(apply(partition_of(proposal.group), proposal.command));

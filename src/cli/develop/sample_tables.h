@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "catalog/catalog.h"
+#include "cli/load/file_options.h"
 #include "fake/world.h"
 #include "partition/partition.h"
 
@@ -15,8 +16,7 @@ class SampleTables {
 
   Result<> create(const std::string& table, const std::filesystem::path& schema_file);
   // Takes what `tallyhost load` takes, and returns the rows inserted.
-  Result<std::uint64_t> load(const std::string& table, const std::string& path,
-                             const std::map<std::string, std::string>& read_options);
+  Result<std::uint64_t> load(const std::string& table, const std::string& path, const load::FileOptions& options);
 
   const Catalog& catalog() const { return catalog_; }
   std::shared_ptr<const PartitionVersion> version(PartitionId id) const { return partitions_[id.value]->version(); }
@@ -28,6 +28,7 @@ class SampleTables {
   PartitionStore store_;
   std::vector<std::shared_ptr<Partition>> partitions_;
   Catalog catalog_;
+  std::uint64_t loads_ = 0;
 };
 
 }  // namespace th::develop

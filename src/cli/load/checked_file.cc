@@ -47,26 +47,27 @@ Result<> CheckedFile::survey() {
   Bytes start = TH_TRY(read_start(input, reading_->piece_bytes));
   format_ = reading_->format_of(path(), input, start);
   whole_.run = start_of_source(options_);
+  if (start.size() == reading_->piece_bytes && !(options_.partial_rows && numbering_columns(*schema_))) {
+    ReadOptions options = options_;
+    if (reading_->file.folders != "columns") options.folders.clear();  // They give no column then.
+    old_texts_ = OldTexts(*schema_, format_, options, start);
+  }
 
-  std::deque<std::future<std::pair<Result<Survey>, std::uint64_t>>> surveys;
+  std::deque<std::future<Surveyed>> surveys;
   Result<> bad_piece;
   const auto take_until = [&](std::size_t left) {
     for (; surveys.size() > left && bad_piece; surveys.pop_front()) {
-      const auto [survey, sum] = surveys.front().get();
-      if (survey) {
-        add(*survey, sum);
+      const Surveyed piece = surveys.front().get();
+      if (piece.survey) {
+        add(*piece.survey, piece);
       } else {
-        bad_piece = std::unexpected(survey.error());
+        bad_piece = std::unexpected(piece.survey.error());
       }
     }
     return bad_piece;
   };
   const Result<> was_cut = cut(input, std::move(start), [&](Piece piece) {
-    surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)] {
-      ReadOptions options = options_;
-      options.skipped_lines = piece.skipped_lines;
-      return std::pair(survey_rows(*schema_, format_, options, piece.body), checksum(piece.body));
-    }));
+    surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)] { return survey_piece(piece); }));
     return take_until(kPiecesAtOnce - 1);
   });
   if (!was_cut && was_cut.error().reason == "damaged") return was_cut;  // It explains any bad row.
@@ -76,8 +77,23 @@ Result<> CheckedFile::survey() {
   return whole_.verdict();
 }
 
-void CheckedFile::add(const Survey& survey, std::uint64_t checksum) {
-  Query& query = pieces_.emplace_back(Checked{checksum, {}, whole_.run}).query;
+CheckedFile::Surveyed CheckedFile::survey_piece(const Piece& piece) const {
+  ReadOptions options = options_;
+  options.skipped_lines = piece.skipped_lines;
+  Surveyed surveyed{.checksum = checksum(piece.body)};
+  surveyed.survey = old_texts_.empty() ? survey_rows(*schema_, format_, options, piece.body)
+                                       : old_texts_.survey(options, piece.body, surveyed.ends);
+  return surveyed;
+}
+
+void CheckedFile::add(const Survey& survey, const Surveyed& piece) {
+  if (!old_texts_.empty()) {
+    Query of_a_row;
+    if (!options_.numbered_through.empty()) of_a_row["numbered_through"] = options_.numbered_through;
+    if (options_.partial_rows) of_a_row["on_conflict"] = "update";
+    old_texts_.add(piece.ends, of_a_row);
+  }
+  Query& query = pieces_.emplace_back(Checked{piece.checksum, {}, whole_.run}).query;
   if (numbering_columns(*schema_) && whole_.run.rows > 0)
     query = {{"skipped_rows", std::to_string(whole_.run.rows)}, {"skipped_digest", std::to_string(whole_.run.digest)}};
   // A column that the table gains during the load must not count in the later pieces' digests.
@@ -124,17 +140,30 @@ Result<FileMark> CheckedFile::mark_at(std::uint64_t rows) const {
   return read ? changed() : std::unexpected(read.error());
 }
 
+Result<> CheckedFile::check_old_readings(Client& client, const std::string& table) const {
+  const Result<> checked = [&]() -> Result<> {
+    std::vector<Parting> partings = TH_TRY(part_from_old_parquet());
+    std::ranges::move(old_texts_.partings(), std::back_inserter(partings));
+    for (const Parting& parting : partings) TH_TRY(refuse_if_stored_so(client, table, parting));
+    return {};
+  }();
+  return checked ? checked : explain(path(), parquet_, checked.error());
+}
+
 Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
   std::vector<Parting> partings;
+  const bool numbered = numbering_columns(*schema_).has_value();
+  if (reading_->file.new_parquet || (numbered && options_.partial_rows)) return partings;
   if (!parquet_ || !may_read_otherwise(*schema_, declared_, options_, reading_->file.nan_is_null())) return partings;
-  for (const OldReading& reading : old_readings(reading_->file.parquet())) {
+  for (const OldReading& reading : old_readings(reading_->file.parquet(), numbered && !whole_.from_folders.empty())) {
     const Input present = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
     const Input old = TH_TRY(snapshot_.open(schema_, reading.options));
     Query old_query = query_;
+    if (reading.without_folders) old_query.erase("folders");
     if (reading_->file.nan_is_null()) old_query.erase("null");
     if (reading.options.old_values && reading.options.nan_is_null) old_query["null"] = "nan";
-    if (std::optional<Parting> parting =
-            TH_TRY(find_parting(*schema_, end().rows, {*old.source, old_query}, {*present.source, query_})))
+    if (std::optional<Parting> parting = TH_TRY(find_parting(*schema_, end().rows, {*old.source, old_query},
+                                                             {*present.source, query_}, options_.partial_rows)))
       partings.emplace_back(*std::move(parting)).flags = reading.flags;
   }
   return partings;
@@ -152,18 +181,13 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) c
   return take(std::move(last));
 }
 
-// Half of 1252 is a number too. Where rows are numbered it would stay for good, beside the whole row.
+// Where rows are numbered, half a line would stay for good, beside the whole row.
 Result<> CheckedFile::settle_last_line(Piece& last) const {
-  const std::size_t end = last.body.find_last_of("\r\n");
-  if (format_ != Format::csv || end == Bytes::npos || end + 1 == last.body.size()) return {};
-  if (reading_->last_line == "skip") last.body.resize(end + 1);
+  if (format_ != Format::csv) return {};
   const bool numbered = numbering_columns(*schema_) && !options_.partial_rows;
-  if (!reading_->last_line.empty() || packed_ || last.body.ends_with('"') ||
-      !(snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately())))
-    return {};
-  return fail(Code::bad_request, "ambiguous",
-              "its last line has no line end, and its writer may not have finished it; set last_line=skip to leave it "
-              "for a later load, or last_line=whole");
+  const bool unfinished =
+      snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately() && !last.body.ends_with('"'));
+  return reading_->file.settle_last_line(last.body, !packed_ && unfinished);
 }
 
 }  // namespace th::load

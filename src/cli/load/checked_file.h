@@ -2,6 +2,7 @@
 
 #include "cli/load/file_options.h"
 #include "cli/load/old_parquet.h"
+#include "cli/load/old_texts.h"
 #include "cli/load/snapshot.h"
 #include "ingest/cutter.h"
 #include "ingest/read_rows.h"
@@ -11,8 +12,7 @@ namespace th::load {
 // How all files of a load are read.
 struct Reading {
   FileOptions file;
-  std::string format;     // Empty, "csv" or "json".
-  std::string last_line;  // Empty, "whole" or "skip": for one without a line end.
+  std::string format;  // Empty, "csv" or "json".
   bool partial_rows = false;
   std::size_t piece_bytes = 0;
 
@@ -34,8 +34,10 @@ class CheckedFile {
   // Of the file's first rows, in a table that numbers them. For less than all, it reads the file again.
   Result<FileMark> mark_at(std::uint64_t rows) const;
   FileMark end() const { return whole_.run.mark(); }
-  // One for each way in which earlier releases read other values from the file, and so gave its rows other digests.
-  Result<std::vector<Parting>> part_from_old_parquet() const;
+  // Refuses it if the table holds its rows as an earlier release read them, and so under other keys or digests.
+  Result<> check_old_readings(Client& client, const std::string& table) const;
+  // Whether a node may refuse its first piece for the same cause.
+  bool has_old_texts() const { return !old_texts_.empty(); }
 
   const std::string& path() const { return snapshot_.path(); }
   bool parquet() const { return parquet_; }
@@ -53,7 +55,14 @@ class CheckedFile {
   CheckedFile(const Schema& schema, const Reading& reading, Snapshot snapshot)
       : schema_(&schema), reading_(&reading), snapshot_(std::move(snapshot)) {}
   Result<> survey();
-  void add(const Survey& survey, std::uint64_t checksum);
+  struct Surveyed {
+    Result<Survey> survey;
+    std::uint64_t checksum = 0;
+    OldTexts::Ends ends;
+  };
+  Surveyed survey_piece(const Piece& piece) const;
+  void add(const Survey& survey, const Surveyed& piece);
+  Result<std::vector<Parting>> part_from_old_parquet() const;
   Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const;
   Result<> settle_last_line(Piece& last) const;
 
@@ -66,6 +75,7 @@ class CheckedFile {
   DeclaredTypes declared_;
   Query query_;
   ReadOptions options_;
+  OldTexts old_texts_;
   Survey whole_;
   std::vector<Checked> pieces_;
 };

@@ -11,11 +11,16 @@ void FileOptions::add_flags(CLI::App& command) {
   command.add_option("--folders", folders, "Whether a folder such as country=DE/ gives a column that the file lacks")
       ->check(CLI::IsMember({"columns", "ignore"}))
       ->group("Reading");
+  command.add_option("--last-line", last_line, "For a last line of CSV that has no line end")
+      ->check(CLI::IsMember({"whole", "skip"}))
+      ->group("Reading");
   command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
       ->group("Reading");
   command
       .add_flag("--old-parquet", old_parquet,
                 "Read floats as text, Spark's times and --null=nan as releases before 0.3.0 did")
+      ->group("Reading");
+  command.add_flag("--new-parquet", new_parquet, "Do not look for the rows as --old-parquet would read them")
       ->group("Reading");
 }
 
@@ -34,6 +39,17 @@ Result<> FileOptions::allow_from_folders(const std::string& column) const {
               "its path names the column {}, which the file lacks; set folders=columns to store that value, or "
               "folders=ignore",
               column);
+}
+
+// Half of 1252 is a number too, and a quote at the end may be the first of a pair.
+Result<> FileOptions::settle_last_line(Bytes& text, bool unfinished) const {
+  const std::size_t end = text.find_last_of("\r\n");
+  if (end == Bytes::npos || end + 1 == text.size()) return {};
+  if (last_line == "skip") text.resize(end + 1);
+  if (!last_line.empty() || !unfinished) return {};
+  return fail(Code::bad_request, "ambiguous",
+              "its last line has no line end, and its writer may not have finished it; set last_line=skip to leave it "
+              "for later, or last_line=whole");
 }
 
 std::string flag_of(const std::string& option) { return "--" + absl::StrReplaceAll(option, {{"_", "-"}}); }

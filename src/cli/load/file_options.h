@@ -13,12 +13,16 @@ using Query = std::map<std::string, std::string>;
 // How the commands that send files read them.
 struct FileOptions {
   Query read;
-  std::string folders;  // Empty, "columns" or "ignore".
+  std::string folders;    // Empty, "columns" or "ignore".
+  std::string last_line;  // Empty, "whole" or "skip": for one without a line end.
   bool live_files = false;
   bool old_parquet = false;
+  bool new_parquet = false;
 
   void add_flags(CLI::App& command);
-  bool any() const { return !read.empty() || !folders.empty() || live_files || old_parquet; }
+  bool any() const {
+    return !read.empty() || !folders.empty() || !last_line.empty() || live_files || old_parquet || new_parquet;
+  }
   bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
   ParquetOptions parquet() const { return {nan_is_null(), old_parquet, read.contains("null")}; }
 
@@ -26,6 +30,8 @@ struct FileOptions {
   Result<Query> query_for(const std::string& path, const Input& input) const;
   // Refuses to take the named column from a file's path unasked. An empty name passes.
   Result<> allow_from_folders(const std::string& column) const;
+  // For the end of a file of CSV. `unfinished` is whether its writer may have more to add.
+  Result<> settle_last_line(Bytes& text, bool unfinished) const;
 };
 
 std::string flag_of(const std::string& option);

@@ -22,7 +22,7 @@ HttpRequest insert_request(const std::string& table, const Query& query, Format 
 Result<> FileSender::send() {
   bool speaks_for_more = to_.numbered && file_.pieces() > 1;
   return file_.send([&](Bytes body, Query query) -> Result<> {
-    if (checking_ && !uploader_.settle()) return stopped();
+    if ((checking_ || (sent_ == 1 && file_.has_old_texts())) && !uploader_.settle()) return stopped();
     if (std::exchange(speaks_for_more, false)) {
       TH_TRY(send_first(body, std::move(query)));
     } else if (!send_piece(std::move(body), std::move(query))) {
@@ -47,13 +47,20 @@ Result<> FileSender::replace_skipped() {
 
 Result<> FileSender::send_first(const Bytes& body, Query query) {
   query["file_marks"] = spell_mark(file_.end());
+  query["look"] = "offered";
   for (int tries = 0; tries < kMostTries; ++tries) {
     if (send_piece(body, query)) return {};
-    const std::optional<Error> asked = uploader_.forgive({kMarkNeeded, kOtherFile});
+    const std::optional<Error> asked = uploader_.forgive({kMarkNeeded, kOtherFile, kLookNeeded, kLookForConflicts});
     if (!asked) return stopped();
+    if (asked->reason == kLookNeeded || asked->reason == kLookForConflicts) {
+      TH_TRY(show_later_pieces(/*same_file=*/asked->reason == kLookForConflicts));
+      query.erase("look");
+      continue;
+    }
     only_stored_ = asked->reason == kOtherFile;
     if (only_stored_) {
       query.erase("file_marks");
+      query.erase("look");
       continue;
     }
     std::uint64_t row = 0;
@@ -61,6 +68,26 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
     query["file_marks"] += "," + spell_mark(TH_TRY(file_.mark_at(row)));
   }
   return fail(Code::conflict, "same_start", "other loads of files that start like it are under way; load it again");
+}
+
+// Up to the first that ends in a new row.
+Result<> FileSender::show_later_pieces(bool same_file) {
+  std::size_t piece = 0;
+  bool enough = false;
+  const Result<> shown = file_.send([&](Bytes body, Query query) -> Result<> {
+    if (piece++ == 0) return {};
+    query.insert({{"look", "checks"}, {"check_source", "true"}, {"on_conflict", to_.on_conflict}});
+    if (same_file) query["same_file"] = "true";
+    const std::uint64_t new_before = uploader_.totals().seen_new;
+    HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
+    if (!uploader_.add(
+            {.file = file_.path(), .parquet = file_.parquet(), .request = std::move(request), .only_look = true}) ||
+        !uploader_.settle())
+      return stopped();
+    enough = uploader_.totals().seen_new > new_before;
+    return enough ? stopped() : Result<>();
+  });
+  return enough ? Result<>() : shown;
 }
 
 bool FileSender::send_piece(Bytes body, Query query) {

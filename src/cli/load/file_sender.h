@@ -18,7 +18,8 @@ HttpRequest insert_request(const std::string& table, const Query& query, Format 
 //
 // Where rows are numbered, a file may start like another. So the first piece speaks for the whole file, and pieces go
 // one at a time for the nodes to check, until one has only new rows. See ingest/ownership.h. A later piece may
-// yet get the file refused, so those pieces replace no row until the checks are over.
+// yet get the file refused, so those pieces replace no row until the checks are over. And if the first piece would
+// take a claim which such a refusal cannot give back, the node has the later ones shown to it first.
 class FileSender {
  public:
   // `share` is each piece's, of the whole load.
@@ -30,6 +31,7 @@ class FileSender {
 
  private:
   Result<> send_first(const Bytes& body, Query query);
+  Result<> show_later_pieces(bool same_file);
   bool send_piece(Bytes body, Query query);
   Result<> replace_skipped();
   std::uint64_t old_rows() const;

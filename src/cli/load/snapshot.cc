@@ -36,13 +36,16 @@ Result<Descriptor> spool(const Descriptor& pipe) {
   }
 }
 
-// The kernel grants the file's owner a lease only while nobody has it open for writing.
-bool has_writer(const Descriptor& file) {
+// The kernel grants the file's owner a lease only while nobody has it open for writing. Others, and users of a
+// file system without leases, get no answer.
+std::optional<bool> has_writer(const Descriptor& file) {
   fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that comes meanwhile sends this, which is ignored.
-  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN;
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? std::optional(true) : std::nullopt;
   fcntl(file.get(), F_SETLEASE, F_UNLCK);
   return false;
 }
+
+bool has_changed_lately(const struct stat& status) { return std::time(nullptr) - status.st_mtime < kLatelyS; }
 
 }  // namespace
 
@@ -53,7 +56,7 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   struct stat status{};
   if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
   if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
-    taken.unfinished_ = has_writer(file);
+    taken.unfinished_ = has_writer(file).value_or(has_changed_lately(status));
     if (path == "-") taken.kept_ = std::move(file);
   } else {
     taken.kept_ = TH_TRY(spool(file));
@@ -61,7 +64,7 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   }
   taken.size_bytes_ = status.st_size;
   taken.unfinished_ = taken.unfinished_ || status.st_size % kWritersBlockBytes == 0;
-  taken.changed_lately_ = std::time(nullptr) - status.st_mtime < kLatelyS;
+  taken.changed_lately_ = has_changed_lately(status);
   return taken;
 }
 

@@ -13,7 +13,8 @@ class Snapshot {
   Result<Input> open(const Schema* table, ParquetOptions parquet) const;
   const std::string& path() const { return path_; }
 
-  // Whether its writer seems not to have finished: it has the file open, or has stopped at the end of a block.
+  // Whether its writer seems not to have finished: it has the file open, may have it open, or has stopped at the end of
+  // a block.
   bool seems_unfinished() const { return unfinished_; }
   bool changed_lately() const { return changed_lately_; }
 

@@ -86,7 +86,9 @@ void Uploader::work(Client& client) {
       changed_.notify_all();
       continue;
     }
-    if (!upload.skipped_before) {
+    if (upload.only_look) {
+      totals_.seen_new += counts->contains("inserted") ? counts->at("inserted") : 0;
+    } else if (!upload.skipped_before) {
       for (const auto& [name, count] : *counts) totals_.counts[name] += count;
     } else {
       totals_.counts["skipped"] -= *upload.skipped_before;

@@ -17,11 +17,13 @@ struct Upload {
   double share = 0;  // Of the whole load.
   // If the body was sent before: how many of its rows were skipped, which it now replaces. Only they are counted.
   std::optional<std::uint64_t> skipped_before;
+  bool only_look = false;  // It stores nothing, and is not counted.
 };
 
 struct Totals {
   std::map<std::string, std::uint64_t> counts;  // As the cluster names them: inserted, duplicates and so on.
   double share = 0;
+  std::uint64_t seen_new = 0;  // The rows that looks would have inserted.
 };
 
 struct Failure {

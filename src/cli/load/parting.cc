@@ -1,0 +1,52 @@
+#include "cli/load/parting.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/load/file_sender.h"
+
+namespace th::load {
+namespace {
+
+struct Sighting {
+  bool key = false;     // A row has its key,
+  bool values = false;  // and also its values, unless it is known by a digest or has only some of them.
+  std::string refusal;  // If the table holds it without the columns that it has gained.
+};
+
+Result<Sighting> look_for(Client& client, const std::string& table, const PlacedLine& placed) {
+  Query query = placed.query;
+  query.insert({{"look", "rows"}, {"check_source", "true"}});
+  const auto answer = client.send_retrying(insert_request(table, query, Format::json, placed.line));
+  if (!answer && answer.error().reason == "same_start") return Sighting{.refusal = answer.error().detail};
+  if (!answer && (answer.error().code == Code::bad_request || answer.error().code == Code::too_large))
+    return Sighting();  // No such row can be stored.
+  const auto counts = nlohmann::json::parse(TH_TRY(answer).body, nullptr, /*allow_exceptions=*/false);
+  if (!counts.is_object()) return not_from_a_node();
+  const auto has = [&counts](const char* count) { return counts.contains(count) && counts.at(count) != 0; };
+  const bool key = has("duplicates") || has("skipped");
+  return Sighting{key, query.contains("on_conflict") ? key : has("duplicates")};
+}
+
+}  // namespace
+
+PlacedLine place_line(std::string line, Query query, const RowRun& before) {
+  query["skipped_lines"] = query["skipped_rows"] = std::to_string(before.rows);
+  query["skipped_digest"] = std::to_string(before.digest);
+  return {std::move(query), std::move(line)};
+}
+
+Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting) {
+  for (std::size_t at = 0; at < parting.old_lines.size(); ++at) {
+    const Sighting old = TH_TRY(look_for(client, table, parting.old_lines[at]));
+    if (!old.values && old.refusal.empty()) continue;
+    if (TH_TRY(look_for(client, table, parting.new_lines[at])).key) return {};
+    if (!old.values) return fail(Code::conflict, "same_start", "as read with {}, {}", parting.flags, old.refusal);
+    return fail(Code::conflict, "same_start",
+                "the table holds its rows {}. To keep those, set {}; to store them anew, first delete them in that "
+                "way. If they are other rows, set {}",
+                parting.how, parting.flags, parting.way_on);
+  }
+  return {};
+}
+
+}  // namespace th::load
