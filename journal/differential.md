@@ -135,5 +135,5 @@ For the same reason it checks a quantile's bracket and rank, which are exact.
 
 ## What it does not draw
 
-Joins with `Lookup` or between two tables, arrays of measures, clusters of more than about ten nodes, tables of more than 100,000 rows, cuts of the network, and pauses
+Writes to the second table that race calls, two tables whose partition columns have different names, arrays of measures, clusters of more than about ten nodes, tables of more than 100,000 rows, cuts of the network, and pauses
 long enough for an idle cache to end. A call that races a write is checked only if the write has one row; after larger ones, the next calls are.

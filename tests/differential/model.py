@@ -8,7 +8,7 @@ import math
 import operator
 import struct
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Any
@@ -161,14 +161,17 @@ def member_answer(member: Member, rows: list[Row], k: int) -> Any:
     return [[list(key) if isinstance(key, tuple) else key, value_of(member, groups[key])] for key in keys]
 
 
-def answer(stages: list[Stage], table: Iterable[Row], question: Question) -> Any:
+def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell], question: Question) -> Any:
+    """`marks` are the rows of the second table, by their keys."""
     stage, selected = stages[question.stage], table
     for condition in question.conditions:
         selected = passing(selected, condition)
     if question.keys is not None:
         selected = passing(selected, Condition(KEY, Compare.IN, question.keys))
     rows = list(selected)
-    if stage.join:
+    if stage.joins_owners:
+        rows = [row for row in rows if (marks.get(row[KEY]) or "").startswith("in")]
+    elif stage.join:
         joined = {row[KEY] for row in rows if row[LABEL] % 2 == 0}
         rows = [row for row in rows if row[KEY] in joined]
     if stage.skips and question.skip:
@@ -179,6 +182,7 @@ def answer(stages: list[Stage], table: Iterable[Row], question: Question) -> Any
     if stage.bound:
         column = stage.members[0].measures[0].column
         bound = Condition(column, Compare.IN) if members[0] is None else Condition(column, Compare.GE, (members[0],))
-        return answer(stages, table, replace(question, stage=stage.then, conditions=(*question.conditions, bound)))
+        bounded = replace(question, stage=stage.then, conditions=(*question.conditions, bound))
+        return answer(stages, table, marks, bounded)
     winners = tuple(key for key, _ in members[0])
-    return answer(stages, table, Question(stage.then, question.conditions, winners, question.k, question.skip))
+    return answer(stages, table, marks, Question(stage.then, question.conditions, winners, question.k, question.skip))

@@ -10,7 +10,7 @@ import math
 import os
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -21,21 +21,24 @@ from tests import harness
 
 from . import calls, model
 from .model import Compare, Condition, Question
+from .owners import Owners
 from .questions import SECOND, StandingQuestion
-from .schema import AXIS, EXACT_NUMBERS, Type, draw_schema, weighted
+from .schema import AXIS, EXACT_NUMBERS, KEY, Row, Type, draw_schema, weighted
 from .shapes import YEAR_2024_US, any_size
 from .source import service_source
-from .stages import Stage, draw_stages
+from .stages import LOOKUP, Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
 from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 
-STAGES = 8
+STAGES = 9
 STEPS = 60
 # Calls that are sent at once, so that they share waves and find one another's work half done.
 AT_ONCE = 6
 # A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
 MOST_ROWS_MODELLED = 12_000_000
+# Of a new table, the keys of this many rows are written to the second.
+MOST_OWNERS = 5000
 # Retention's horizon moves on with the clock. The rows just after it are deleted, so that it meets none.
 EXPIRY_GAP_US = 300 * SECOND
 # Horizons lie between 1970 and the middle of 2024, which is in the past on any machine.
@@ -67,6 +70,7 @@ class Run:
         self._pool = ThreadPoolExecutor(AT_ONCE)
         self._events: list[str] = []
         self._table: Table
+        self._owners: Owners
         self._questions: list[StandingQuestion] = []
         self._query_chance = 0.0
         self._failed_stages: set[int] = set()
@@ -78,6 +82,7 @@ class Run:
             self._watchdog.next_step()
             self._target.form(self._random)
             self._note(f"formed {self._target.shape} with {self._target.limits}")
+            self._owners = Owners(self._random, self._target, self._schema)
             while self.outcome.counts["tables"] < self._tables and self._may_go_on():
                 self._try_table(self.outcome.counts["tables"])
                 self.outcome.counts["tables"] += 1
@@ -103,7 +108,7 @@ class Run:
         random = self._random
         # Each table has its own mix, without most kinds of change: together they would keep all caches cold.
         writes = {self._append: 6, self._backfill: 2, self._replace: 2, self._delete: 2, self._delete_key: 0.5}
-        writes |= {self._expire: 0.5, self._update: 2}
+        writes |= {self._expire: 0.5, self._update: 2, self._change_owners: 1}
         rare = {self._deploy_next: 0.2, self._reshape: 0.3, self._take_node_away: 0.4}
         rare |= {self._restart: 0.05, self._restore: 0.05, self._grow: 0.05, self._change_version_by: 0.2}
         steps: dict[Callable[[], None], float] = {self._ask_often: 10, self._ask_at_once: 2, self._new_question: 1}
@@ -145,6 +150,7 @@ class Run:
         pieces = random.choice([1, 1, 3, 10])
         for _ in range(pieces):
             self._table.append(-(-size // pieces))
+        self._owners.change([row[KEY] for row in self._table.rows.values()][:MOST_OWNERS])
         self._query_chance = random.choice([0, 0, 0, 0.5])
         self._failed_stages.clear()
         self._questions = [self._draw_question() for _ in range(random.choice([2, 4, 8]))]
@@ -161,7 +167,7 @@ class Run:
         timeline, sample = self._table.source.timeline, self._table.sample
         for _ in range(3):  # Questions that select no rows would otherwise be nearly half of all.
             drawn = StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
-            if model.answer(self._stages, self._table.rows.values(), replace(drawn.next(), stage=0)) != [0]:
+            if self._model(self._table.rows.values(), replace(drawn.next(), stage=0)) != [0]:
                 break
         return drawn
 
@@ -205,6 +211,9 @@ class Run:
     def _stages(self) -> list[Stage]:
         return self._services[self._live]
 
+    def _model(self, rows: Iterable[Row], question: Question) -> Any:
+        return model.answer(self._stages, rows, self._owners.marks, question)
+
     def _prepare(self, drawn: Question) -> tuple[Question, calls.Call]:
         """The question for the model, and the call for the cluster."""
         asked, meant = calls.in_both_scales(drawn, self._schema, self._table.schema)
@@ -220,7 +229,7 @@ class Run:
             if (after := list(self._table.rows.values())) != states[0]:
                 states.append(after)
         for (question, call), response in zip(prepared, pending, strict=True):
-            right = [model.answer(self._stages, rows, question) for rows in states]
+            right = [self._model(rows, question) for rows in states]
             self.outcome.counts["rows_modelled"] += len(states[0])
             self._judge(question, call, response.result(), right)
 
@@ -236,7 +245,9 @@ class Run:
             self.outcome.counts["refused_for_budget"] += 1
             return
         self.outcome.counts["answers"] += 1
-        self.outcome.counts["answers_of_no_rows"] += right[-1] == model.answer(self._stages, [], question)
+        self.outcome.counts["answers_of_two_tables"] += stage.joins_owners
+        self.outcome.counts["answers_of_lookups"] += stage.join == LOOKUP
+        self.outcome.counts["answers_of_no_rows"] += right[-1] == self._model([], question)
         if response.status != 200:
             difference = f"status {response.status}"
         elif changed in stage.columns:
@@ -276,6 +287,11 @@ class Run:
 
     def _update(self) -> None:
         self._write(self._table.update)
+
+    def _change_owners(self) -> None:
+        count = any_size(self._random, 300)
+        self._note(f"change_owners {count}")
+        self._owners.change([self._table.sample(KEY) for _ in range(count)])
 
     def _change_version_by(self) -> None:
         self._note(f"version_by {self._table.change_version_by()}")

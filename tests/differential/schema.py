@@ -16,7 +16,7 @@ from typing import Any
 Cell = Any
 Row = tuple[Cell, ...]
 
-TABLE = "t"
+TABLE, OWNERS = "t", "owners"
 # Every table starts with these columns: the partition key, a serial number, the column that windows lie on, and one
 # that mostly has many ids, as of merchants.
 KEY, SERIAL, AXIS, LABEL = range(4)
@@ -107,6 +107,10 @@ class Schema:
 
     def line(self, row: Row, given: Iterable[int]) -> str:
         return "{" + ",".join(f'"{self.columns[at].name}":{self.columns[at].json(row[at])}' for at in given) + "}\n"
+
+    def owners(self) -> Schema:
+        """Of the second table, which gives some of this one's partition keys a mark."""
+        return Schema((self.columns[KEY], Column("mark", Type.STRING, nullable=True)), (KEY,), None)
 
     def with_column(self, at: int, column: Column) -> Schema:
         return replace(self, columns=(*self.columns[:at], column, *self.columns[at + 1 :]))

@@ -5,8 +5,8 @@ from __future__ import annotations
 from dataclasses import replace
 from pathlib import Path
 
-from .schema import AXIS, KEY, LABEL, SERIAL, TABLE, Column, Schema, Type
-from .stages import HISTOGRAM_EDGES, Filling, Holder, Kind, Measure, Member, Mode, Reading, Stage
+from .schema import AXIS, KEY, LABEL, OWNERS, SERIAL, TABLE, Column, Schema, Type
+from .stages import HISTOGRAM_EDGES, LOOKUP, Filling, Holder, Kind, Measure, Member, Mode, Reading, Stage
 
 VALUE_TYPES = {
     Type.INT32: "std::int32_t",
@@ -140,13 +140,26 @@ def reading(schema: Schema, member: Member, name: str) -> str:
     return f"by_own_copy<{holder}<{key_type(schema, member)}, decltype(all.{name})::mapped_type>>(all.{name})"
 
 
-def joining(schema: Schema, container: str) -> tuple[str, str]:
+def first_input(stage: Stage) -> str:
+    """The parameter of `partition` that its rows are joined with, if any."""
+    if not stage.joins_owners:
+        return f"Rows<t::c{KEY}, t::c{LABEL}> labels, " if stage.join else ""
+    return f"{LOOKUP if stage.join == LOOKUP else 'Rows'}<owners::key, owners::mark> labels, "
+
+
+def joining(schema: Schema, stage: Stage) -> tuple[str, str]:
     """The loop over the first input, and the test that skips a row of the second."""
+    if stage.join is None:
+        return "", ""
+    wanted = 'label && label->starts_with("in")' if stage.joins_owners else "label % 2 == 0"
+    if stage.join == LOOKUP:
+        found = f"const auto* owner = labels.find(c{KEY}); if (!owner) continue; "
+        return "", f"{found}const auto& [label] = *owner; if (!({wanted})) continue; "
     key = kept(schema, KEY, "")
     return (
-        f"using Key = {value_type(schema.columns[KEY])}; {container} even;"
-        f" for (auto [c{KEY}, label] : labels) if (label % 2 == 0) even[{key}]; ",
-        f"if (even.find({key}) == {'even.end()' if container.startswith('std::') else 'nullptr'}) continue; ",
+        f"using Key = {value_type(schema.columns[KEY])}; {stage.join} wanted;"
+        f" for (auto [c{KEY}, label] : labels) if ({wanted}) wanted[{key}]; ",
+        f"if (wanted.find({key}) == {'wanted.end()' if stage.join.startswith('std::') else 'nullptr'}) continue; ",
     )
 
 
@@ -161,7 +174,7 @@ def loop(schema: Schema, stage: Stage) -> str:
     named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
     if not any(member.by_slices for member in stage.members):
         skip = f"if (args.skip != 0 && c{SERIAL} % args.skip == 0) continue; " if stage.skips else ""
-        first, unjoined = joining(schema, stage.join) if stage.join else ("", "")
+        first, unjoined = joining(schema, stage)
         body = " ".join(adding(schema, *each, "") for each in named)
         return f"{first}for (auto [{cells}] : rows) {{ {unjoined}{skip}{body} }}"
     whole = " ".join(adding(schema, member, name, "") for member, name in named if member.by_slices)
@@ -176,7 +189,6 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
     named = list(zip(stage.members, names, strict=True))
     keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
     rows = f"{'Groups' if stage.grouped else 'Rows'}<{', '.join(f't::c{at}' for at in stage.columns)}>"
-    labels = f"Rows<t::c{KEY}, t::c{LABEL}> labels, " if stage.join else ""
     before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
     if stage.then is None:
         outcome, result = "Response", f"json(list({{{', '.join(reading(schema, *each) for each in named)}}}))"
@@ -201,7 +213,7 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
         ),
         "static Plan handle(const Request&, const Args& args) { return scan(filter(args)).keys(args.keys); }",
         "static Tuning partition_args(const Args& args) { return {args.k, args.skip, args.until}; }",
-        f"static void partition(const Tuning& args, {labels}{rows} rows, Partial& out) {{",
+        f"static void partition(const Tuning& args, {first_input(stage)}{rows} rows, Partial& out) {{",
         f"  {keeps}{before}{loop(schema, stage)}{after}",
         "}",
         f"static {outcome} reduce(const Args& args, const Partial& all) {{ return {result}; }}",
@@ -219,10 +231,15 @@ def service_source(schema: Schema, stages: list[Stage]) -> str:
         cases += (
             f"    if (at[i] == {at}) all = all && condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
         )
+    key, mark = schema.owners().columns
     until = f" && t::c{AXIS} < args.until" if schema.columns[AXIS].type is Type.TIME else ""
     return f"""{Path(__file__).with_name("guest.h").read_text()}
 namespace t {{
 {columns}}}
+namespace owners {{
+constexpr PartitionColumn<"{OWNERS}.{key.name}", {cell_type(key)}> key;
+constexpr Column<"{OWNERS}.{mark.name}", {cell_type(mark)}> mark;
+}}
 using Asked = Question<{value_type(schema.columns[KEY])}>;
 
 Filter filter(const Asked& args) {{

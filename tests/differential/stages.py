@@ -67,6 +67,8 @@ TAKES = {
 RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 4, Kind.COUNT: 1, Kind.MIN: 3, Kind.MAX: 2, Kind.DISTINCT: 1}
 ALL_KINDS = {**RANKING_KINDS, Kind.COUNT: 2, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
 JOINS = ("Map<Key, bool>", "Tally<Key, Count>", "std::map<Key, bool>")
+LOOKUP = "Lookup"
+HOLDERS = {Holder.ALONE: 4, Holder.TALLY: 3, Holder.TOP: 4, Holder.LOCAL_TOP: 2, Holder.LIST: 0.5}
 HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
 
 
@@ -99,6 +101,8 @@ class Stage:
     bound: bool = False  # It runs that stage on the rows from its first measure on, in place of the winners.
     # A first input fills this container with the partition keys that have an even label, and only their rows count.
     join: str | None = None
+    # That input is the second table, and the keys are those whose mark starts with "in". `join` may then be LOOKUP.
+    joins_owners: bool = False
 
     @property
     def grouped(self) -> bool:
@@ -177,14 +181,19 @@ def draw_stage(random: Random, schema: Schema, earlier: list[Stage]) -> Stage:
             return Stage(mode, (Member(Holder.ALONE, (), (extreme,)),), then=then, bound=True)
         return Stage(mode, (draw_member(random, schema, Holder.LOCAL_TOP, True),), then=then)
     skips = random.random() < 0.15
-    holders = {Holder.ALONE: 4, Holder.TALLY: 3, Holder.TOP: 4, Holder.LOCAL_TOP: 2, Holder.LIST: 0.5}
     count = weighted(random, {1: 5, 2: 2, 3: 1})
     joins = random.random() < 0.12
     may_slice = not skips and not joins and random.random() < 0.8
-    members = tuple(draw_member(random, schema, weighted(random, holders), may_slice) for _ in range(count))
+    members = tuple(draw_member(random, schema, weighted(random, HOLDERS), may_slice) for _ in range(count))
     if joins:
         return Stage(random.choice([Mode.PLAIN, Mode.COMBINE]), members, skips, join=random.choice(JOINS))
     return Stage(mode, members, skips)
+
+
+def draw_join_with_owners(random: Random, schema: Schema) -> Stage:
+    members = tuple(draw_member(random, schema, weighted(random, HOLDERS), False) for _ in range(random.randint(1, 2)))
+    join = LOOKUP if random.random() < 0.6 else random.choice(JOINS)
+    return Stage(random.choice([Mode.PLAIN, Mode.COMBINE]), members, join=join, joins_owners=True)
 
 
 # The first stage of every service. It tells when rows have expired.
@@ -194,6 +203,7 @@ CENSUS = Stage(Mode.PLAIN, (Member(Holder.ALONE, (), (Measure(Kind.COUNT, SERIAL
 def draw_stages(random: Random, schema: Schema, count: int) -> list[Stage]:
     stages = [CENSUS, draw_lone_sum(random, schema, Holder.TOP)]
     stages.append(draw_lone_sum(random, schema, random.choice([Holder.TOP, Holder.LOCAL_TOP])))
+    stages.append(draw_join_with_owners(random, schema))
     while len(stages) < count:
         stages.append(draw_stage(random, schema, stages))
     return stages
