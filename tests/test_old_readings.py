@@ -141,11 +141,19 @@ def test_a_float_that_only_the_old_reading_takes_is_read_with_null_nan(cluster: 
     assert "2 inserted" in cluster.cli("load", table, file, "--old-parquet", "--null=nan").stdout
 
 
-@pytest.mark.xfail(reason="only one row is looked for without the new column", raises=AssertionError, strict=True)
-def test_a_new_column_is_seen_after_the_first_row_has_gone(cluster: Cluster) -> None:
-    table, text = create(cluster, schema()), "k,item,note\n2,tea,hot\n1,bun,old\n"
-    post(cluster, table, text, "?unknown_columns=ignore").ok()
+LATER_PIECES = pytest.mark.xfail(reason="only the first piece is looked for", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("gone", "rows", "width"), [(1, 2, 9), (700, 1000, 9), pytest.param(2150, 2200, 3990, marks=LATER_PIECES)]
+)
+def test_a_new_column_is_seen_after_the_first_rows_have_gone(
+    cluster: Cluster, tmp_path: Path, gone: int, rows: int, width: int
+) -> None:
+    lines = (f"{2 if row < gone else 1},{'x' * width},hot,a\n" for row in range(rows))
+    table, file = create(cluster, schema("till")), write(tmp_path / "a.csv", "k,item,note,till\n" + "".join(lines))
+    cluster.cli("load", table, file, "--unknown-columns=ignore")
     cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
-    cluster.create_table(table, schema("note"))
-    post(cluster, table, text, "?unknown_columns=ignore")
-    assert items(cluster, table) == ["bun"]
+    cluster.create_table(table, schema("till", "note"))
+    assert "--numbered-through=till" in refusal(cluster, table, file, "--unknown-columns=ignore")
+    assert len(stored(cluster, table)) == rows - gone

@@ -14,6 +14,6 @@ not found, which that file could be storing just then.
 
 **What is left:** A deletion and a load of the very same file at once still apply row by row, as they do in a table with a key.
 
-**Test:** `test_a_deletion_that_races_the_grown_file_leaves_its_first_rows`, and `SourceHolds.*`.
+**Test:** `test_a_deletion_that_races_the_grown_file_leaves_its_first_rows`; `tests/test_deletions_that_race.py`; `SourceHolds.*`.
 
 **Cost:** One more commit for a deletion by content, and two if it finds no row. After one that failed halfway and is not repeated under its key, that file cannot grow for about two minutes. `AskSource` has a new field. Not measured.

@@ -1,9 +1,13 @@
 #include "ingest/lineage.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace th {
 namespace {
+
+// The numbers up to 16, and then eight for each doubling.
+bool is_sampled(std::uint64_t row) { return row >> static_cast<unsigned>(std::countr_zero(row)) < 16; }
 
 std::unexpected<Error> same_digest(std::uint64_t row) {
   return fail(Code::conflict, "same_start",
@@ -25,35 +29,43 @@ void Lineage::add(const Schema& schema, const ReadRow& row, std::uint32_t partit
     first_partition_ = partition;
     first_key_ = source_key(schema, row.values);
   }
-  if (altered) add_older(schema, *numbering, row, links_.back(), "", columns_with_values_, partitions);
+  if (altered) add_narrower(schema, *numbering, row, links_.back(), partitions);
 }
 
-// The digests without a column part from the present ones at the first row that has a value in it.
-void Lineage::add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
-                        std::string_view other_options, std::size_t& columns_with_values, std::uint32_t partitions) {
-  for (std::size_t at = columns_with_values; at < schema.columns.size(); ++at) {
-    if (!schema.columns[at].nullable) columns_with_values = at + 1;
+// The digests without a column part from the present ones at the first row that has a value in it. That row may have
+// expired, so later ones are looked for too, though not all: each nullable column may be a new one.
+void Lineage::add_narrower(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
+                           std::uint32_t partitions) {
+  std::size_t& with_values = reading_.columns_with_values;
+  for (std::size_t at = with_values; at < schema.columns.size(); ++at) {
+    if (!schema.columns[at].nullable) with_values = at + 1;
   }
-  for (std::size_t at = columns_with_values; at < schema.columns.size(); ++at) {
+  for (std::size_t at = with_values; at < schema.columns.size(); ++at) {
     if (row.values[at] == Value() || row.values[at] == Value(std::string_view())) continue;
-    std::vector<Value> earlier(row.values.begin(), row.values.begin() + static_cast<std::ptrdiff_t>(at));
-    earlier[numbering.row] = earlier[numbering.digest] = Value();
-    RowRun run = row.numbered_after.value_or(RowRun());
-    run.append(schema, earlier);
     const std::string& last = schema.columns[at - 1].name;
-    older_.push_back({fmt::format("without the columns after {}, as from before it had them", last),
-                      fmt::format("{}{}numbered_through={}", other_options, other_options.empty() ? "" : " and ", last),
-                      link,
-                      {run.digest}});
+    reading_.narrower.push_back({at, older_.size(), row.numbered_after.value_or(RowRun())});
+    older_.push_back(
+        {fmt::format("without the columns after {}, as from before it had them", last),
+         fmt::format("{}{}numbered_through={}", reading_.options, reading_.options.empty() ? "" : " and ", last),
+         link});
+    with_values = at + 1;
+  }
+  if (reading_.narrower.empty()) return;
+  hashes_by_column(schema, numbering, row.values, by_column_);
+  for (Narrower& narrower : reading_.narrower) {
+    RowRun& run = narrower.run;
+    run.append(RowRun{1, by_column_[narrower.columns - 1]});
+    std::vector<std::uint64_t>& digests = older_[narrower.place].digests;
+    if (!digests.empty() && !is_sampled(run.rows)) continue;
+    digests.push_back(run.digest);
     search_.seek(schema, row.values, run.rows, run.digest, partitions);
-    columns_with_values = at + 1;
   }
 }
 
 void Lineage::begin_other_reading(std::string_view options) {
-  other_ = {older_.size(), std::string(options)};
+  reading_ = {older_.size(), std::string(options)};
   older_.push_back(
-      {"as they read under other options. To store them anew, first delete them with those options", other_.options});
+      {"as they read under other options. To store them anew, first delete them with those options", reading_.options});
 }
 
 void Lineage::add_other_row(const Schema& schema, const ReadRow& row, std::uint32_t partitions, bool altered) {
@@ -61,10 +73,10 @@ void Lineage::add_other_row(const Schema& schema, const ReadRow& row, std::uint3
   if (!numbering || !row.numbered_after) return;
   const auto link = std::ranges::lower_bound(links_, row.numbered_after->rows + 1, {}, &Link::row);
   if (link == links_.end()) return;
-  if (altered) add_older(schema, *numbering, row, *link, other_.options, other_.columns_with_values, partitions);
+  if (altered) add_narrower(schema, *numbering, row, *link, partitions);
   const auto digest = static_cast<std::uint64_t>(std::get<std::int64_t>(row.values[numbering->digest]));
   if (link->digest == digest) return;
-  Older& older = older_[other_.place];
+  Older& older = older_[reading_.place];
   if (older.digests.empty()) older.parting = *link;
   older.digests.push_back(digest);
   search_.seek(schema, row.values, row.through.rows, digest, partitions);
@@ -93,10 +105,9 @@ Result<> Lineage::note_stored() {
     // Any of its own rows shows that the table holds this reading too.
     if (found != older.digests.begin() && last_stored_.rows >= older.parting.row) continue;
     return fail(Code::conflict, "same_start",
-                "the table holds these rows up to row {} {}. If they are the same rows, set {}; if they are others, "
+                "the table holds rows of this file {}. If they are the same rows, set {}; if they are others, "
                 "set source=NAME, with a name of their own",
-                older.parting.row + static_cast<std::uint64_t>(found - older.digests.begin()), older.how,
-                older.options);
+                older.how, older.options);
   }
   return {};
 }

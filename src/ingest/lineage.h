@@ -75,19 +75,25 @@ class Lineage {
     std::string how;                     // In which way the table holds the rows, if it has one of these digests.
     std::string options;                 // Those that read them so.
     Link parting;                        // The first row that gets another digest, as it is read now.
-    std::vector<std::uint64_t> digests;  // From that row on.
+    std::vector<std::uint64_t> digests;  // Of that row, and of all or some later ones.
   };
 
-  // The reading whose rows add_other_row() is getting.
-  struct Other {
+  // The rows of one reading, as they were numbered while the table had only its first columns.
+  struct Narrower {
+    std::size_t columns = 0;
     std::size_t place = 0;  // In older_.
+    RowRun run;
+  };
+  struct Reading {
+    std::size_t place = 0;  // In older_, unless it is the present one.
     std::string options;
-    std::size_t columns_with_values = 0;
+    std::size_t columns_with_values = 0;  // No row so far has a value in a later column.
+    std::vector<Narrower> narrower;
   };
 
-  // `row` is `link`'s, as it reads under `other_options`.
-  void add_older(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
-                 std::string_view other_options, std::size_t& columns_with_values, std::uint32_t partitions);
+  // `row` is `link`'s, under the reading whose rows are coming.
+  void add_narrower(const Schema& schema, NumberingColumns numbering, const ReadRow& row, const Link& link,
+                    std::uint32_t partitions);
 
   std::vector<Link> links_;
   std::vector<RowHashes> hashes_;  // Beside the links.
@@ -102,8 +108,8 @@ class Lineage {
   PartitionId first_partition_;
   SourceKey first_key_;
   std::vector<Older> older_;
-  std::size_t columns_with_values_ = 0;  // No row so far has a value in a later column.
-  Other other_;
+  Reading reading_;
+  std::vector<std::uint64_t> by_column_;  // Of the last row.
 };
 
 }  // namespace th

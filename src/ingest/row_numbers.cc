@@ -76,6 +76,15 @@ bool follows(const RowRun& before, const Schema& schema, std::span<const Value> 
                   [&](std::uint64_t hash) { return before.digest * kMultiplier + hash == digest; });
 }
 
+void hashes_by_column(const Schema& schema, NumberingColumns numbering, std::span<const Value> row,
+                      std::vector<std::uint64_t>& hashes) {
+  hashes.clear();
+  any_hash(schema, numbering, row, [&](std::uint64_t hash) {
+    hashes.push_back(hash);
+    return false;
+  });
+}
+
 std::array<std::uint64_t, 2> traces_left(std::uint64_t row, std::uint64_t digest) {
   return {digest * kMultiplier, body_of(row, digest)};
 }

@@ -50,6 +50,10 @@ RowHashes hashes_of(const Schema& schema, std::span<const Value> row);
 // values have been changed since follows nothing.
 bool follows(const RowRun& before, const Schema& schema, std::span<const Value> stored);
 
+// For each column, what the row added to a digest while the table ended with that column.
+void hashes_by_column(const Schema& schema, NumberingColumns numbering, std::span<const Value> row,
+                      std::vector<std::uint64_t>& hashes);
+
 // These show which stored row comes after which, without the file. A row comes after the row with the number before its
 // own if one of the traces that it wants is among those that the other leaves. That holds in a file unless the row has
 // been changed, and always in a keyed body.
