@@ -17,5 +17,5 @@ Nothing but the SDK sets it, and only on the absent arguments of a reducer. So a
 Its limits:
 
 - An empty optional that is computed from an absent argument has no mark either, so after a null of a like type it ends the call. The message names the spelling that passes every row.
-- `swap` of two empty optionals does nothing, so their marks stay where they were.
+- Code that chooses between an absent argument and a null gets what it chose. `std::min`, `std::max` and `std::swap` take two empty optionals for interchangeable, so the SDK has its own, which lose no null. `a < b ? b : a`, `std::ranges::max` and the member `swap` keep the argument.
 - It depends on the names within libc++ 19, the only library that services are built with. If another version changes them, the SDK does not compile, or `tests/test_absent_arguments.py` fails.

@@ -18,6 +18,8 @@ ABSENT = {
     "viewed": "optional<std::string_view> view = s; s = optional<std::string>(view);" + BY_STRING,
     "listed": "std::vector all_of{key, s}; all_of.resize(99); s = all_of[1];" + BY_STRING,
     "default_of_a_null": "n = m ? m : n;" + BY_NUMBER,
+    "greater_of_two": "n = std::max(n, std::min(n, args.least));" + BY_NUMBER,
+    "swapped_back": "std::swap(s, key); std::swap(s, key);" + BY_STRING,
     "tested": "return scan(m ? amount >= *m : Filter{}).run<Counting>({});",
     "unused_filter": "const Filter unused = amount >= m;" + BY_NUMBER,
 }
@@ -27,6 +29,9 @@ NULL = {
     "assigned_narrower": "n = Max<int>().value();" + BY_NUMBER,
     "assigned_and_carried": "if (!n) n = m;" + CARRIED,
     "made_from_a_null": "n = m ? optional<int64_t>(*m + 1) : std::nullopt;" + BY_NUMBER,
+    "greater": "n = std::max(n, m);" + BY_NUMBER,
+    "lesser": "n = std::min(n, m);" + BY_NUMBER,
+    "swapped": "std::swap(s, key);" + BY_STRING,
     "emptied": "if (m) n = *m; else n.reset();" + BY_NUMBER,
     "checked_quantile": """auto q = ApproxQuantiles<>().quantile(0.5); if (q && *q < 5) return json(0);
         if (!n) n = q;"""
@@ -36,7 +41,8 @@ NULL = {
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    stages = {name: stage(NULLS + reduce, **NULL_KEY) for name, reduce in {**ABSENT, **NULL}.items()}
+    reducers = {**ABSENT, **NULL, "chosen": "n = n < m ? m : n;" + BY_NUMBER}
+    stages = {name: stage(NULLS + reduce, **NULL_KEY) for name, reduce in reducers.items()}
     return write_service(tmp_path_factory.mktemp("absent"), stages)
 
 
@@ -49,3 +55,8 @@ def test_a_copy_of_an_absent_argument_turns_its_filter_off(service: Path, name: 
 @pytest.mark.parametrize("name", NULL)
 def test_a_null_in_the_place_of_an_absent_argument_ends_the_call(service: Path, name: str) -> None:
     assert "empty optional" in call(service, name).stderr
+
+
+@pytest.mark.xfail(reason="the reducer's own code passes over the null", raises=AssertionError, strict=True)
+def test_a_null_that_loses_a_comparison_with_an_absent_argument_ends_the_call(service: Path) -> None:
+    assert "empty optional" in call(service, "chosen").stderr

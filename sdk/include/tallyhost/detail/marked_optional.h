@@ -28,6 +28,11 @@ void mark(std::optional<T>& empty) {
 }
 inline void forget_marks() {}
 
+template <class T>
+constexpr bool kIsOptional = false;
+template <class T>
+constexpr bool kIsOptional<std::optional<T>> = true;
+
 }  // namespace tallyhost::detail
 
 // This takes the place of the layer of libc++'s optional through which all of those pass, unless they copy its bytes.
@@ -75,6 +80,31 @@ struct std::__optional_storage_base<T, false> : std::__optional_destruct_base<T>
   bool th_marked = false;  // It means nothing while there is a value.
 };
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+// The library takes two empty optionals for interchangeable. Their lesser or greater is marked only if both are.
+namespace std {  // NOLINT(cert-dcl58-cpp)
+
+template <class T>
+  requires tallyhost::detail::kIsOptional<T>
+constexpr const T& min(const T& a, const T& b) {
+  return b < a || (!a && !b && tallyhost::detail::is_marked(a)) ? b : a;
+}
+
+template <class T>
+  requires tallyhost::detail::kIsOptional<T>
+constexpr const T& max(const T& a, const T& b) {
+  return a < b || (!a && !b && tallyhost::detail::is_marked(a)) ? b : a;
+}
+
+template <class T>
+  requires is_move_constructible_v<T> && is_move_assignable_v<T>
+constexpr void swap(optional<T>& a, optional<T>& b) noexcept {
+  optional<T> first = std::move(a);
+  a = std::move(b);
+  b = std::move(first);
+}
+
+}  // namespace std
 
 #else
 
