@@ -129,6 +129,8 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   std::vector<Paths::Wanted> wanted(positions.size());
   std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
     const Way way = router_.way(group_of(plan_.targets.partitions[position]));
+    // A call that has lost time already does not try a link that the router has given up.
+    if (way.via && retries_ > 0) waves_.paths().shun(way.to, env_.loop.now());
     return Paths::Wanted{position, way.to, way.via};
   });
   for (const std::uint32_t position : positions) {
@@ -204,6 +206,9 @@ void Scatter::on_lost(std::uint32_t tag) {
   Part& part = parts_[tag];
   if (!part.legs.empty()) TH_PROBE("relay.lost");
   part.ask = {};
+  // The whole cell may be cut off, and its members are too many to be tried as relays in turn.
+  for (std::size_t leg = 0; leg < part.legs.size(); ++leg)
+    router_.doubt(group_of(part.partitions[leg_begin(part.legs, leg)]));
   ask_again_later(part.partitions, part.host, Paths::Prefer::relays);
 }
 
