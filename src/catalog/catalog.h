@@ -152,6 +152,7 @@ struct Stamp {
 struct Restoring {
   std::string backup;
   std::map<std::string, ServiceInfo> services;  // Compiled so far.
+  bool rescued = false;                         // Since the last BeginRestore, so groups may have lost steps.
 };
 
 // After a restore, rows expire only by the backup's time, so that writes can be sent again. It ends with AcceptTime, or

@@ -237,6 +237,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
   if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
+  if (declared.command.size() > 1 && catalog.restoring) catalog.restoring->rescued = true;
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
     set_state(catalog, declared.node, NodeState::dead);
   }

@@ -58,7 +58,10 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
   const auto refuse = [](std::string_view why) {
     return fail(Code::conflict, "not_empty", "the cluster {}; a restore needs a new one", why);
   };
-  if (check_restoring(catalog, begin.backup)) return {};
+  if (check_restoring(catalog, begin.backup)) {
+    catalog.restoring->rescued = false;
+    return {};
+  }
   if (catalog.restoring) return refuse("holds a part of backup " + catalog.restoring->backup);
   if (catalog.restored_from == begin.backup) return refuse("has already been restored from this backup");
   if (catalog.last_table || catalog.ever_deployed || catalog.principals.size() > 1 || !catalog.restored_from.empty()) {
@@ -83,6 +86,10 @@ Result<> run(Catalog& catalog, const RestoreVersion& restore) {
 Result<> run(Catalog& catalog, const FinishRestore& finish) {
   if (catalog.restored_from == finish.backup) return {};
   TH_TRY(check_restoring(catalog, finish.backup));
+  // An entry of an earlier release has no hold, and must keep its outcome.
+  if (catalog.restoring->rescued && finish.hold_until_us != 0)
+    return fail(Code::conflict, "rescued",
+                "disks were declared lost meanwhile, and may have taken restored rows along");
   const std::vector<TokenInfo> tokens = catalog.principals.begin()->second.tokens;
   const Catalog& saved = finish.saved;
   catalog.tables = saved.tables;
