@@ -12,4 +12,27 @@ The usual load took about two thirds of the five nodes' five cores. Each cell gi
 No answer was wrong and no acknowledged row was lost, on either commit. b4b186c stored about a tenth of the usual writes in its runs with a burst of writes. 9301c1c stored them all.
 
 Only the burst of writes meets the target in three runs of three. With both, the usual writes waited for up to 22 s, and their retries lengthen the burst.
-The cause of the late misses after a burst of calls is not known. A single second in which one call in a hundred misses is enough to count.
+A single second in which one call in a hundred misses is enough to count.
+
+## What makes a burst linger
+
+Each node's metrics were read once a second during runs of 0.4.0 and later. These ran on five cores of a shared machine at a load of 40 to 150, and the driver shared those five, so the usual load alone took 80% of them or more.
+The script's own timer was late too, and kept the nodes paused for up to 8.5 s.
+
+| Cause | Seen as | State |
+|---|---|---|
+| [Writes that could only time out](bugs/doomed-writes-keep-a-burst-going.md) | Hardly a write stored, 30 s after the burst | Fixed |
+| [A wait that doubled from pause to pause](bugs/late-hand-back-prolongs-a-burst.md) | Misses about 8 s after a run's second burst and 19 s after its third, much as in the table above | Fixed |
+| The checks of whole windows after the deploy | The first burst of a run comes about 10 s after the deploy, and calls miss until the checks end, which took 45 s or more | [Open](bugs/bursts-linger-on-a-starved-cluster.md) |
+| Elections among nodes that are catching up, and the hand-backs that follow | Leaderships keep moving for 10 to 25 s after a burst of both | Open, in the same file |
+
+| Ten times the | 0.4.0 | With the first fix alone | With both, three runs |
+|---|---|---|---|
+| writes | not within 30 | 29; not within 30 | 26, 22, not within 30 |
+| calls | 23, as a run's first burst | 8; not within 30, while the nodes got half of their cores | 5, 3, 9 |
+| both | not within 30 | 23 | 14, 29, 23 |
+
+No answer was wrong, and no acknowledged row was lost. **The target is met only for calls there, and the fixes have not been run on a quiet machine.**
+
+Bursts of other requests came from 600 clients with instant retries for 4 s, on three nodes with 240 partitions, one of which was paused for 2 s. After updates, deletes, reads of a key, changes of principals, changes of tables and deploys,
+writes, calls and reads were served again within 3.2 s, in one run.
