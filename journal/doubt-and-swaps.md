@@ -21,7 +21,7 @@ distrusts, and each hole was patched in the rule for commits. Here commits follo
    The word must be recorded in the catalog. The catalog's own group cannot record it, so it goes by one open request that names every disk, and never adds two requests up.
    A member keeps its seat until it has been silent for 3 s (or 20 heartbeats) under that word, [on every node](bugs/rescue-past-nodes-that-others-hear.md). [The first form](bugs/failed-declaration-ousts-a-running-node.md) lacked both conditions.
    "Every node" includes those that a rescue of the catalog has made it forget, until the asker restarts. The question is asked again whenever that list changes.
-8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files. Each election of an only voter adds a [reign](bugs/fork-missed-once-the-log-is-cut.md) to the membership, which shows a fork where terms cannot.
+8. **A replica that sees a leader contradict a committed entry is set aside.** It stays in doubt for good and keeps its files. Each election of an only voter that had no proof of its disk adds a [reign](bugs/fork-missed-once-the-log-is-cut.md) to the membership, which shows a fork where terms cannot.
 
 ## Why they suffice
 

@@ -4,14 +4,12 @@ import itertools
 import re
 import time
 
-import pytest
 from conftest import StartCluster
 from harness import eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
 
-@pytest.mark.xfail(reason="nothing names the disks that one command must have", raises=AssertionError, strict=True)
 def test_a_rescue_ends_though_a_former_voter_was_declared_lost_before(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=7, partitions=14)
     cluster.create_table("t", SCHEMA)

@@ -9,10 +9,9 @@ from conftest import StartCluster
 from harness import eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-ADD_UP = pytest.mark.xfail(reason="only a holder's present disk counts", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("meanwhile", ["down", pytest.param("empty", marks=ADD_UP)])
+@pytest.mark.parametrize("meanwhile", ["down", "empty", "undeclared"])
 def test_a_holder_that_was_declared_lost_by_itself_holds_up_a_rescue(
     start_cluster: StartCluster, tmp_path: Path, meanwhile: str
 ) -> None:
@@ -39,8 +38,9 @@ def test_a_holder_that_was_declared_lost_by_itself_holds_up_a_rescue(
     cluster.kill(stayer, former, newcomer)
     cluster.start(survivor)
 
-    cluster.cli("declare-lost", newcomer, "--yes")
-    if meanwhile == "empty":
+    if meanwhile != "undeclared":
+        cluster.cli("declare-lost", newcomer, "--yes")
+    if meanwhile != "down":
         cluster.data_dir(newcomer).rename(tmp_path / "disk")
         cluster.start(newcomer)
         time.sleep(2)  # It joins.
@@ -48,3 +48,7 @@ def test_a_holder_that_was_declared_lost_by_itself_holds_up_a_rescue(
     time.sleep(8)  # A rescue begins after 3 s of silence.
     answer = cluster.request("GET", f"/v1/tables/t/rows?key={key}")
     assert answer.retryable or answer.ok()["rows"] == [{"id": key}]
+    command = "declare-lost " + " ".join(map(str, sorted((stayer, former, newcomer))))
+    assert command in str(cluster.status()["problems"])
+    cluster.cli(*command.split(), "--yes")
+    assert read(key)["rows"] == []

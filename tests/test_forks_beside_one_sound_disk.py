@@ -10,10 +10,9 @@ from conftest import StartCluster
 from harness import eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-UNSEEN = pytest.mark.xfail(reason="only a leader has a fork set aside", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("sound", [2, pytest.param(1, marks=UNSEEN)])
+@pytest.mark.parametrize("sound", [2, 1])
 def test_a_fork_stops_serving_once_a_sound_node_reaches_it(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, sound: int
 ) -> None:
@@ -37,6 +36,8 @@ def test_a_fork_stops_serving_once_a_sound_node_reaches_it(
             eventually(lambda: cluster.status(2)["nodes"][0]["reachable"], "node 2 to reach node 1")
             time.sleep(10)
             answer = cluster.request("GET", "/v1/tables/t/rows?key=1", node=2)
+            problems = str(cluster.status(2)["problems"])
         finally:
             node.kill()
+    assert "A replica on node 1 contradicts" in problems
     assert answer.retryable or answer.ok()["rows"] == [{"id": 1}]

@@ -8,10 +8,9 @@ from conftest import StartCluster
 from harness import eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-SET_ASIDE = pytest.mark.xfail(reason="the copy's reign is forgotten", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("starts", [0, pytest.param(20, marks=SET_ASIDE)])
+@pytest.mark.parametrize("starts", [0, 20])
 def test_one_disk_goes_on_with_a_copy_from_many_starts_ago(
     start_cluster: StartCluster, tmp_path: Path, starts: int
 ) -> None:

@@ -2,14 +2,12 @@
 
 import time
 
-import pytest
 from conftest import StartCluster
 
 PATIENCE_S = 12
 PAUSE_S = 5
 
 
-@pytest.mark.xfail(reason="only the seconds that it has run count", raises=AssertionError, strict=False)
 def test_a_crash_loop_with_pauses_is_replaced(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=4, partitions=4, limits={"replace_absent_after": f"{PATIENCE_S}s"})
     cluster.await_healthy()

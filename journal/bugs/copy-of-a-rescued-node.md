@@ -10,8 +10,11 @@
 
 **Fix:** Boot memory notes when a new disk joins the catalog's group. A folder from before then waits for those addresses, whatever it has as lost.
 
-After a reboot, the node cannot tell this from its true folder with both disks still lost, in which case it must serve. Calling the lost seeds once before it serves would narrow that to when they are out of reach; there was no time to try it.
+A node that has too few informants also calls each lost node once before its doubt can end. So after a reboot the copy is served only if no node with a new disk answers at its old address within 2 s.
 
-**Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks`, whose case `rebooted` is expected to fail.
+What is left has no fix that is worth its price. Take two runs: in one the disks are still lost, and the survivor reboots on its true folder; in the other they were replaced and are now down, and it reboots on the copy. Its folder, its settings and all that it hears are the same, so it serves in both or in neither.
+To serve in neither would stop every cluster that is down to one node at each reboot, until an operator declared the same disks lost again. That is far commoner than putting back a copy from that time.
 
-**Cost:** None.
+**Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks`, whose case `rebooted` is expected to fail, and `Rescue.ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads`.
+
+**Cost:** After a reboot, such a survivor serves up to 2 s later.

@@ -1,6 +1,6 @@
 # Two declarations still add up to a rescue if one of the nodes runs on an empty folder
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. No fix caused it; the one for [separate declarations](separate-declarations-add-up.md) misses it.
 
@@ -10,8 +10,8 @@ It takes three nodes that fail, and a missed move.
 
 **Cause:** `Raft::is_one_loss` counts holders so as to cover a promotion that the survivor missed. But `Directory::holders` has each node's present disk, and the new one is not given up. So the disk that had the row is in neither set, and the empty one answers the review.
 
-**Fix:** None was attempted. A holder's earlier disks could count too, unless the survivor's log shows that they had left.
+**Fix:** The disks that one command must name now include the earlier disks of each holder's node, whether or not they were ever declared lost (`Raft::losses`). A disk is left out if the survivor's log has a later one of that node, as it can then hold nothing newer.
 
-**Test:** `test_a_holder_that_was_declared_lost_by_itself_holds_up_a_rescue[empty]` in `tests/test_declarations_and_empty_folders.py` is expected to fail.
+**Test:** `test_a_holder_that_was_declared_lost_by_itself_holds_up_a_rescue`, also with a node that was emptied and never declared, and `Raft.ARescueNeedsTheWordForEachEarlierDiskThatItsLogHasMissed`.
 
-**Cost:** None.
+**Cost:** If the survivor missed a move to a node that has ever had another disk, the command must name that node too. `status` prints it.

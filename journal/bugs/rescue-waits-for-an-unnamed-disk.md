@@ -1,6 +1,6 @@
 # A rescue never ends if a former voter was declared lost by itself, and `status` blames the network
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. The fix for [separate declarations](separate-declarations-add-up.md) caused it: 0.3.0 passes the test.
 
@@ -12,8 +12,8 @@ which ends the rescue in 0.3.0 and now does not. Only `declare-lost 1 3 7` ends 
 **Cause:** `Raft::is_one_loss` wants one declaration with every lost voter of the survivor's own log, which still has node 3. The operator cannot see that log, and neither `Examiner::leaderless` nor the node's log tells which disks one command must name.
 The manual's "name again a node that was declared lost before" stands in the row about the two nodes, and node 3 no longer holds the group.
 
-**Fix:** None was attempted. A replica that is stranded but for `is_one_loss` could report its set, and `status` print the whole command.
+**Fix:** A replica that lacks only that one command reports the disks that it must name (`Raft::undeclared`). `status` then says so, and prints the whole command in place of the advice about the network.
 
-**Test:** `test_a_rescue_ends_though_a_former_voter_was_declared_lost_before` in `tests/test_advice_after_a_missed_move.py` is expected to fail. It follows any such advice.
+**Test:** `test_a_rescue_ends_though_a_former_voter_was_declared_lost_before`, which follows the advice.
 
-**Cost:** None.
+**Cost:** The operator still needs a second command. To go on without it would let two declarations add up.

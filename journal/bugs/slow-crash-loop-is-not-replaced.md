@@ -1,6 +1,6 @@
 # A crash loop with pauses between its runs is replaced far too late
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the rescue's mends, at 19dbda9. The second fix for [crash loops](crash-loop-is-never-replaced.md), e3112f0, caused it, by the code. 0.3.0 never replaces such a node.
 
@@ -9,8 +9,9 @@ operations.md says that a node is dead after "restarting for as long with no run
 
 **Cause:** `Restarts` counts only the seconds that its runs have begun, and each run's answer to a sweep ends the silence. The time between runs is counted by nobody.
 
-**Fix:** None was attempted. Boot memory lasts as long as the boot's monotonic clock, which could time the streak. Otherwise the manual should say that only running time counts.
+**Fix:** The pauses count too, by the time of day. Each counts for at most a fifth of `replace_absent_after`, so neither a step of the clock nor one long stop makes a loop of a few restarts.
+`status` also called such a node "out of touch", and advised a look at the network. It now says that the node keeps restarting.
 
-**Test:** `test_a_crash_loop_with_pauses_is_replaced` in `tests/test_slow_crash_loop.py` is expected to fail.
+**Test:** `test_a_crash_loop_with_pauses_is_replaced` and `Repairs.ACrashLoopWithPausesIsReplacedInTimeAndNamed`.
 
-**Cost:** None.
+**Cost:** With the defaults, a node is `dead` from about its sixth short run if a minute or more lies between them, until a run has lasted a minute.

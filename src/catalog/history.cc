@@ -54,7 +54,7 @@ CatalogUpdate CatalogHistory::since(std::uint64_t version) const {
 }
 
 bool CatalogHistory::absorb(CatalogUpdate update) {
-  if (update.whole && update.whole->version > catalog_->version && !is_lone_fork(*update.whole, *catalog_))
+  if (update.whole && update.whole->version > catalog_->version && !is_early_fork(*update.whole, *catalog_))
     reset(*std::move(update.whole));
   const std::shared_ptr<const Catalog> had = catalog_;
   std::uint64_t before = update.version - update.commands.size();

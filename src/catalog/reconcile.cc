@@ -1,6 +1,8 @@
 #include "catalog/reconcile.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "base/contains.h"
 
@@ -44,17 +46,41 @@ bool is_split(const Catalog& copy, const Catalog& group) {
          !std::ranges::equal(copy.nodes, group.nodes, same_disk);
 }
 
-// A token that the group lacks was either revoked there, or made in the versions that it missed. Nothing tells which,
-// so it goes, unless no admin would be left.
-void keep_only_tokens_of(Catalog& merged, const Catalog& group) {
-  const std::set<Digest> known = tokens_of(group);
-  auto principals = merged.principals;
-  bool has_admin = false;
-  for (auto& [name, principal] : principals) {
-    std::erase_if(principal.tokens, [&](const TokenInfo& token) { return !known.contains(token.hash); });
-    has_admin |= principal.rights.admin && !principal.tokens.empty();
+Rights common_rights(const Rights& one, const Rights& other) {
+  if (one.admin || other.admin) return one.admin ? other : one;
+  Rights common;
+  for (const auto names : {&Rights::call, &Rights::write, &Rights::read, &Rights::deploy}) {
+    const auto is_shared = [&](const std::string& name) {
+      return contains(other.*names, "*") || contains(other.*names, name);
+    };
+    common.*names = contains(one.*names, "*") ? other.*names : one.*names;
+    std::erase_if(common.*names, std::not_fn(is_shared));
   }
-  if (has_admin) merged.principals = std::move(principals);
+  return common;
+}
+
+// A token or a right that the group lacks was either taken away there, or given in the versions that it missed. Nothing
+// tells which, so it goes, unless no admin would be left.
+void keep_only_access_of(Catalog& merged, const Catalog& group) {
+  const std::set<Digest> known = tokens_of(group);
+  const auto narrow_all = [&](auto narrow) {
+    auto principals = merged.principals;
+    bool has_admin = false;
+    for (auto& [name, principal] : principals) {
+      narrow(name, principal);
+      has_admin |= principal.rights.admin && !principal.tokens.empty();
+    }
+    if (has_admin) merged.principals = std::move(principals);
+  };
+  narrow_all([&](const std::string& /*name*/, PrincipalInfo& principal) {
+    std::erase_if(principal.tokens, [&](const TokenInfo& token) { return !known.contains(token.hash); });
+  });
+  narrow_all([&](const std::string& name, PrincipalInfo& principal) {
+    const auto other = group.principals.find(name);
+    if (other == group.principals.end()) return;
+    const Rights common = common_rights(principal.rights, other->second.rights);
+    if (std::exchange(principal.rights, common) != common) principal.narrowed_at = merged.version;
+  });
 }
 
 // The partitions may have gone back in time as well, so they are told again of every table that differs.
@@ -135,8 +161,12 @@ void take_drains(Catalog& merged, const Catalog& copy) {
 
 }  // namespace
 
-bool is_lone_fork(const Catalog& copy, const Catalog& grown) {
-  if (copy.placement.empty() || grown.placement.empty() || copy.holders(kCatalogGroup).size() != 1) return false;
+bool is_early_fork(const Catalog& copy, const Catalog& grown) {
+  if (copy.placement.empty() || grown.placement.empty()) return false;
+  // Both disks of a pair hold all that it commits, so it can have missed a node only by a rescue, or on an old disk.
+  const std::size_t holders = copy.holders(kCatalogGroup).size();
+  const bool is_small_pair = holders == 2 && copy.lost.empty() && grown.holders(kCatalogGroup).size() > holders;
+  if (holders != 1 && !is_small_pair) return false;
   return std::ranges::any_of(grown.holders(kCatalogGroup), [&](NodeId id) { return copy.find(id) == nullptr; });
 }
 
@@ -153,7 +183,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;
-  if (is_lone_fork(copy, group)) return merged;
+  if (is_early_fork(copy, group)) return merged;
 
   for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());
   take_newcomers(merged, copy);
@@ -170,7 +200,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.principals = copy.principals;
   // Releases without a lineage did not note their last edit either.
   if (is_split(copy, group) || (copy.lineage.empty() && has_outcome_unknown_to(group, copy)))
-    keep_only_tokens_of(merged, group);
+    keep_only_access_of(merged, group);
   merged.keyed_changes = copy.keyed_changes;
   merged.last_edit = copy.last_edit;
   merged.last_edit_us = copy.last_edit_us;

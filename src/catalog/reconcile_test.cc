@@ -120,11 +120,38 @@ TEST_F(Frozen, TheLastAdminKeepsItsToken) {
   EXPECT_EQ(reconcile(group, copy, 1).principals.at("admin").tokens.size(), 1);
 }
 
-// Expected to fail: see journal/bugs/upgrade-leaves-a-frozen-catalog-split.md.
 TEST_F(Frozen, RightsThatOnlyTheGroupNarrowedStayNarrow) {
   group.principals["reader"].rights = {};
-  const bool narrow = reconcile(group, copy, 1).principals.at("reader").rights.read.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(narrow), "narrow");
+  EXPECT_TRUE(reconcile(group, copy, 1).principals.at("reader").rights.read.empty());
+}
+
+// Expected to fail: see journal/bugs/upgrade-leaves-a-frozen-catalog-split.md.
+TEST_F(Frozen, AServiceThatOnlyTheGroupRemovedStaysRemoved) {
+  copy.services["removed"] = {};
+  const bool gone = !reconcile(group, copy, 1).services.contains("removed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gone), "gone");
+}
+
+TEST_F(Frozen, APrincipalKeepsTheRightsThatBothSidesGiveIt) {
+  const Rights wide{.call = {"*"}, .write = {"a", "b"}, .read = {"*"}, .deploy = {"s"}};
+  const Rights other{.call = {"s"}, .write = {"b", "c"}, .read = {"*"}};
+  const Rights both{.call = {"s"}, .write = {"b"}, .read = {"*"}};
+  const auto merge = [&](const Rights& of_group, const Rights& of_copy) {
+    group.principals["reader"].rights = of_group;
+    copy.principals["reader"].rights = of_copy;
+    return reconcile(group, copy, 1).principals.at("reader").rights;
+  };
+  EXPECT_EQ(merge(wide, other), both);
+  EXPECT_EQ(merge(other, wide), both);
+  EXPECT_EQ(merge(other, {.admin = true}), other);
+  EXPECT_EQ(merge({.admin = true}, other), other);
+}
+
+TEST_F(Frozen, TheLastAdminKeepsItsRightsAndTheRevocationsHold) {
+  group.principals["admin"].rights = {};
+  const Catalog merged = reconcile(group, copy, 1);
+  EXPECT_TRUE(merged.principals.at("admin").rights.admin);
+  EXPECT_TRUE(merged.principals.at("reader").tokens.empty());
 }
 
 TEST(Reconcile, NoGroupGoesBackToANodeThatWasRemovedSinceTheRescue) {

@@ -59,7 +59,7 @@ struct Cluster::Parts {
   cluster::ProposalHost proposal_host{context, governor};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper, lease};
-  cluster::Reporter reporter{context, joiner, steward, meter, lease, contact};
+  cluster::Reporter reporter{context, joiner, steward, meter, lease, contact, restarts};
 };
 
 Result<std::unique_ptr<Cluster>> Cluster::open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options) {

@@ -56,6 +56,7 @@ class Examiner {
       add("critical", fmt::format("The restore of backup {} is not finished", catalog_.restoring->backup),
           "Requests are refused until it is. If it was cut short, run tallyhost restore again.");
     }
+    undeclared();
     leaderless();
     unsound();
     artifacts();
@@ -113,6 +114,18 @@ class Examiner {
     problems_.push_back({std::string(severity), std::move(what), std::move(advice)});
   }
 
+  void undeclared() {
+    std::set<NodeId> nodes;
+    for (const GroupReport& group : report_.groups) {
+      if (!group.hint.leader) nodes.insert(group.undeclared.begin(), group.undeclared.end());
+    }
+    about_groups("critical", "No single command has named all the lost disks",
+                 fmt::format("Lost or earlier disks of {} may hold acknowledged writes. Put back any that you still "
+                             "have. If all are gone for good, run: tallyhost declare-lost {}",
+                             listed("node", nodes), fmt::join(nodes, " ")),
+                 [](GroupId, const GroupReport& group) { return !group.hint.leader && !group.undeclared.empty(); });
+  }
+
   void leaderless() {
     const std::vector<NodeId> away = nodes_where([](const NodeReport& node, NodeState) { return !node.reachable; });
     std::vector<GroupId> minority;
@@ -129,6 +142,8 @@ class Examiner {
       if (missing.size() * 2 >= group.replicas.size()) {
         minority.push_back(id);
         needed.insert(missing.begin(), missing.end());
+      } else if (!group.undeclared.empty()) {
+        continue;  // See undeclared().
       } else if (group.awaited.empty() && group.replaced.size() * 2 >= group.replicas.size()) {
         diskless.push_back(id);
       } else {
@@ -247,10 +262,11 @@ class Examiner {
           "meanwhile.");
     }
     if (!report_.groups.at(kCatalogGroup.value).hint.leader) return;
-    about_nodes(
-        "warning", "Running, but out of touch with the catalog's leader",
-        "If this lasts, check the network between it and the other nodes.",
-        [](const NodeReport& node, NodeState state) { return node.ready && (!node.in_touch || !expected_up(state)); });
+    about_nodes("warning", "Running, but out of touch with the catalog's leader",
+                "If this lasts, check the network between it and the other nodes.",
+                [](const NodeReport& node, NodeState state) {
+                  return node.ready && !node.looping && (!node.in_touch || !expected_up(state));
+                });
   }
 
   // A route is named once a tenth of its latest calls have failed.
@@ -291,6 +307,9 @@ class Examiner {
     about_nodes("warning", "Given up for dead",
                 "Start it again, on its old data folder or an empty one, or retire it with: tallyhost drain ID",
                 [](const NodeReport& node, NodeState state) { return !node.reachable && state == NodeState::dead; });
+    about_nodes("warning", "Restarting again and again",
+                "Its log tells why it stops. It takes part again once it has run for a while.",
+                [](const NodeReport& node, NodeState) { return node.looping; });
     about_nodes("warning", "Running on a disk that the catalog has not admitted",
                 "It joins once the catalog has a leader without it.",
                 [](const NodeReport& node, NodeState) { return node.reachable && !node.joined; });

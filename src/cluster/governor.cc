@@ -6,6 +6,7 @@
 #include "catalog/reconcile.h"
 #include "catalog/stages.h"
 #include "cluster/departures.h"
+#include "cluster/detour.h"
 
 namespace th::cluster {
 namespace {
@@ -104,7 +105,7 @@ bool Governor::overtake(const Catalog& copy) {
     return id != context_.env.self && !context_.replicas.is_lost({id, copy.nodes.at(id).incarnation});
   };
   // This replica is an old one, from before the cluster grew. The true group will have it set aside.
-  if (is_lone_fork(*group, copy) && std::ranges::any_of(copy.holders(kCatalogGroup), may_run)) {
+  if (is_early_fork(*group, copy) && std::ranges::any_of(copy.holders(kCatalogGroup), may_run)) {
     end_round();
     return true;
   }
@@ -119,7 +120,14 @@ bool Governor::look_into_strangers(const std::vector<Beat>& beats) {
     return beat.version >= context_.catalog->version && !context_.catalog->includes({beat.version, beat.hash});
   });
   if (stranger == beats.end()) return false;
-  context_.bus.ask(stranger->member.node, FetchCatalog{}, kFetchTimeout, [this](const Result<Fetched>& fetched) {
+  // Its beat may have come through a third node, so after a failure each of those is tried in turn.
+  std::vector<Way> ways{{stranger->member.node}};
+  for (const Beat& beat : beats) {
+    if (&beat != &*stranger && beat.member.node != context_.env.self) ways.push_back({ways[0].to, beat.member.node});
+  }
+  const Way way = ways[failed_looks_ % ways.size()];
+  detour::ask(context_.bus, way, FetchCatalog{}, kFetchTimeout, [this](const Result<Fetched>& fetched) {
+    failed_looks_ = fetched ? 0 : failed_looks_ + 1;
     if (!fetched || !fetched->update.whole || !overtake(*fetched->update.whole)) end_round();
   });
   return true;

@@ -49,7 +49,8 @@ class Governor {
   std::map<std::uint64_t, Instant> intents_seen_;
   Instant sample_at_;
   Term term_;
-  Term vetted_term_;  // The last in which a sweep found no later copy.
+  Term vetted_term_;              // The last in which a sweep found no later copy.
+  std::size_t failed_looks_ = 0;  // Into the copies of strangers, in a row.
   bool in_round_ = false;
   bool woken_ = false;
   Timer timer_;

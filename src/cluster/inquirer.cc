@@ -40,6 +40,7 @@ void Inquirer::tick() {
     if (!has_answered(seed)) ask_seed(seed);
   }
   resolve_the_gone();
+  for (const NodeId node : uncalled()) ask(node);
   const auto& nodes = context_.catalog->nodes;
   for (std::size_t count = 0; count < std::min(kAskedAtOnce, nodes.size()); ++count) {
     const auto next = nodes.upper_bound(last_asked_ ? last_asked_ : context_.env.self);
@@ -110,6 +111,7 @@ void Inquirer::ask(NodeId node) {
   if (heard_ || answered_.contains(node) || !asking_.insert(node).second) return;
   context_.bus.ask(node, context_.catalog.request(false), kFetchTimeout, [this, node](Result<Fetched> fetched) {
     asking_.erase(node);
+    called_.insert(node);
     if (!fetched) return;
     if (fetched->update.version != 0) informants_.insert(node);
     context_.catalog.absorb(std::move(fetched->update));
@@ -121,6 +123,19 @@ void Inquirer::ask(NodeId node) {
 bool Inquirer::matters(NodeId node) const {
   const NodeInfo& info = *context_.catalog->find(node);
   return node != context_.env.self && !dismissed(info.state) && !context_.replicas.is_lost({node, info.incarnation});
+}
+
+// An old copy may have a disk as lost whose node runs on a new one by now. So unless enough others have shown their
+// catalogs, each such node is called once, though none need answer.
+std::vector<NodeId> Inquirer::uncalled() const {
+  const Catalog& catalog = *context_.catalog;
+  std::vector<NodeId> nodes;
+  if (informants_.size() >= catalog.replicas / 2) return nodes;
+  for (const Member& lost : catalog.lost) {
+    if (lost.node != context_.env.self && catalog.names(lost) && !called_.contains(lost.node))
+      nodes.push_back(lost.node);
+  }
+  return nodes;
 }
 
 bool Inquirer::has_answered(const std::string& seed) const {
@@ -162,7 +177,7 @@ bool Inquirer::has_heard_enough() const {
 }
 
 void Inquirer::review() {
-  if (heard_ || !has_heard_enough()) return;
+  if (heard_ || !uncalled().empty() || !has_heard_enough()) return;
   heard_ = true;
   publish();
 }
@@ -174,6 +189,14 @@ void Inquirer::publish() {
     if (group.value >= catalog->placement.size()) return holders;
     for (const NodeId node : catalog->holders(group)) holders.push_back({node, catalog->find(node)->incarnation});
     return holders;
+  };
+  directory.replaced = [catalog = context_.catalog.shared()](GroupId group) {
+    std::vector<Member> disks;
+    if (group.value >= catalog->placement.size()) return disks;
+    for (const NodeId node : catalog->holders(group)) {
+      for (const Incarnation disk : catalog->find(node)->former) disks.push_back({node, disk});
+    }
+    return disks;
   };
   directory.seats = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;

@@ -27,6 +27,7 @@ class Inquirer {
   void resolve_the_gone();
   void ask(NodeId node);
   bool matters(NodeId node) const;
+  std::vector<NodeId> uncalled() const;
   bool has_answered(const std::string& seed) const;
   bool has_heard_enough() const;
   void review();
@@ -40,6 +41,7 @@ class Inquirer {
   std::set<std::string> resolving_;
   std::set<std::string> identifying_;
   std::set<NodeId> asking_;
+  std::set<NodeId> called_;  // With or without an answer.
   std::set<NodeId> answered_;
   std::set<NodeId> informants_;  // Those of them that have a catalog.
   // The catalog never drops a node, unless its own rescue takes it back. Such a node may still hold groups.

@@ -219,8 +219,9 @@ struct ReplicaReport {
   LeaderHint hint;  // Empty unless it leads.
   Membership members;
   LogIndex committed;
-  std::vector<NodeId> behind;  // See GroupStatus, as for the next four.
+  std::vector<NodeId> behind;  // See GroupStatus, as for the next five.
   std::vector<NodeId> awaited;
+  std::vector<NodeId> undeclared;
   bool damaged = false;
   bool set_aside = false;
   bool awaits_seeds = false;

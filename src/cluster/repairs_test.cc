@@ -59,6 +59,25 @@ TEST(Repairs, ANodeInACrashLoopIsReplacedUntilItRunsSteadily) {
   EXPECT_TRUE(bed.settle());
 }
 
+TEST(Repairs, ACrashLoopWithPausesIsReplacedInTimeAndNamed) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 10));
+  for (int restart = 0; restart < 7; ++restart) {
+    bed.host(5).crash();
+    bed.world.run_for(1min);
+    bed.boot(5);
+    bed.world.run_for(3s);
+    if (restart == 3) EXPECT_NE(state_of(bed, 5), NodeState::dead);
+  }
+  EXPECT_EQ(state_of(bed, 5), NodeState::dead);
+  bed.world.run_for(20s);
+  const auto says = [&](std::string_view words) {
+    return std::ranges::any_of(bed.problems(1), [&](const Problem& one) { return one.what.contains(words); });
+  };
+  EXPECT_TRUE(says("Restarting again and again: node 5"));
+  EXPECT_FALSE(says("out of touch"));
+}
+
 TEST(Repairs, AStepOfItsClockDoesNotMakeAFewRestartsACrashLoop) {
   TestBed bed;
   ASSERT_TRUE(bed.start(5, 10));

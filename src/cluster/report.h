@@ -23,11 +23,12 @@ struct GroupReport {
   std::uint64_t run_us = 0;  // All the time that functions have run over it on its leader's node.
   // The voters that could stand in for any other now: running on their disks, undamaged, and up to date.
   std::vector<NodeId> sound;
-  std::vector<NodeId> damaged;    // Voters that cannot read their files.
-  std::vector<NodeId> replaced;   // Voters whose nodes now run on other disks.
-  std::vector<NodeId> set_aside;  // Nodes whose replica a leader has contradicted.
-  std::vector<NodeId> unseeded;   // Nodes whose replica is in doubt until they have seen another node's catalog.
-  bool stalled = false;           // The leader has entries that it has not been able to commit or apply for seconds.
+  std::vector<NodeId> damaged;     // Voters that cannot read their files.
+  std::vector<NodeId> replaced;    // Voters whose nodes now run on other disks.
+  std::vector<NodeId> set_aside;   // Nodes whose replica a leader has contradicted.
+  std::vector<NodeId> unseeded;    // Nodes whose replica is in doubt until they have seen another node's catalog.
+  bool stalled = false;            // The leader has entries that it has not been able to commit or apply for seconds.
+  std::vector<NodeId> undeclared;  // Nodes that one declare-lost must name before the group goes on without a majority.
 
   bool serving() const { return hint.leader && !stalled && !contains(damaged, hint.leader); }
 };
@@ -69,6 +70,7 @@ struct NodeReport {
   bool doubts_results = false;                     // A file of its result store could not be read.
   std::uint64_t reserve_bytes = 0;                 // Its disk_reserve_bytes.
   std::vector<NodeId> of_other_wire_version;       // As it found when it last dialled them.
+  bool looping = false;                            // See Restarts.
 };
 
 struct ClusterReport {

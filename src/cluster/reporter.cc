@@ -28,13 +28,14 @@ Inspections answered(Replies<Inspect> replies) {
 }  // namespace
 
 Reporter::Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter, const Lease& lease,
-                   const Contact& contact)
+                   const Contact& contact, const Restarts& restarts)
     : context_(context),
       joiner_(joiner),
       steward_(steward),
       meter_(meter),
       lease_(lease),
       contact_(contact),
+      restarts_(restarts),
       disk_timer_(context.env.loop),
       progress_timer_(context.env.loop) {
   detour::serve<Inspect>(context.bus, [this](NodeId, Inspect, Done<Inspection> reply) { reply(inspect()); });
@@ -83,6 +84,7 @@ Inspection Reporter::inspect() {
                         .incarnation = context_.replicas.self().incarnation};
   if (fill_in_) fill_in_(inspection.node);
   inspection.node.reserve_bytes = context_.env.limits.disk_reserve_bytes;
+  inspection.node.looping = restarts_.looping();
   inspection.node.wall_us = context_.env.loop.wall_us();
   inspection.node.in_touch = lease_.held() && !contact_.cut_off();
   if (context_.replicas.leads(kCatalogGroup) && steward_.bulletin() != nullptr)
@@ -109,6 +111,7 @@ ReplicaReport Reporter::inspect(const GroupStatus& status) {
       .committed = status.committed,
       .behind = status.behind,
       .awaited = status.awaited,
+      .undeclared = status.undeclared,
       .damaged = status.damaged,
       .set_aside = status.set_aside,
       .awaits_seeds = status.awaits_seeds,

@@ -4,6 +4,7 @@
 #include "cluster/joiner.h"
 #include "cluster/lease.h"
 #include "cluster/load_meter.h"
+#include "cluster/restarts.h"
 #include "cluster/steward.h"
 #include "cluster/survey.h"
 
@@ -13,7 +14,7 @@ namespace th::cluster {
 class Reporter {
  public:
   Reporter(Context context, const Joiner& joiner, Steward& steward, const LoadMeter& meter, const Lease& lease,
-           const Contact& contact);
+           const Contact& contact, const Restarts& restarts);
 
   bool ready();
   void set_loading(bool loading) { loading_ = loading; }
@@ -45,6 +46,7 @@ class Reporter {
   const LoadMeter& meter_;
   const Lease& lease_;
   const Contact& contact_;
+  const Restarts& restarts_;
   std::map<GroupId, Progress> progress_;
   bool awaits_repair_ = false;  // Some replica here is damaged, and another node leads its group.
   bool caught_up_ = false;      // It stays true, so that an election does not take the node out of a load balancer.

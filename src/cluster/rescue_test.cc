@@ -66,5 +66,49 @@ TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
   for (const std::uint32_t id : bed.running()) EXPECT_EQ(bed.catalog(id).services.size(), 2);
 }
 
+TEST(Rescue, FetchesALaterCopyOfTheCatalogThroughAThirdNode) {
+  constexpr std::size_t kChanges = 40;
+  TestBed bed;
+  bed.gateways = {4, 5};
+  ASSERT_TRUE(bed.start(5, kPartitions));
+  for (const std::uint32_t id : {1U, 5U}) bed.host(id).crash();
+  for (std::size_t change = 0; change < kChanges; ++change)
+    ASSERT_TRUE(bed.change(4, ActivateService{fmt::format("s{}", change)}));
+  for (const std::uint32_t id : {2U, 3U, 4U}) bed.host(id).crash();
+  for (const std::uint32_t id : {1U, 5U}) bed.boot(id);
+  bed.cluster(1).change(DeclareLost{NodeId(2)}, [](const Result<Unheard>&) {}, {.lost_with = {NodeId(3), NodeId(4)}});
+  ASSERT_TRUE(bed.eventually([&] { return !bed.catalog(1).lost.empty(); }));
+  bed.world.net().cut(NodeId(1), NodeId(4));
+  bed.boot(4);
+  EXPECT_TRUE(bed.eventually([&] { return bed.catalog(1).services.size() == kChanges; }, 30s));
+}
+
+TEST(Rescue, ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, kPartitions));
+  for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
+  ASSERT_TRUE(declare(bed, 1, 2, 3));
+  ASSERT_TRUE(declare(bed, 1, 3, 2));
+  bed.world.run_for(10s);
+  bed.host(1).power_loss();
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  bed.boot(1);
+  ASSERT_TRUE(bed.write_everywhere(1, "alone")) << "its true folder does not wait for the lost";
+  for (const std::uint32_t id : {2U, 3U}) {
+    bed.host(id).disk().wipe();
+    bed.boot(id);
+  }
+  ASSERT_TRUE(bed.eventually([&] { return bed.catalog(1).voters(kCatalogGroup).size() == 3; }));
+  ASSERT_TRUE(bed.settle());
+  ASSERT_TRUE(bed.write_everywhere(1, "together"));
+
+  bed.host(1).power_loss();
+  bed.host(1).disk().restore(copy);
+  bed.world.net().conditions.least_delay = bed.world.net().conditions.most_delay = 20ms;
+  bed.boot(1);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("together"), 3 * kPartitions);
+}
+
 }  // namespace
 }  // namespace th::cluster

@@ -1,5 +1,7 @@
 #include "cluster/restarts.h"
 
+#include <algorithm>
+
 #include "base/limits.h"
 #include "base/log.h"
 #include "cluster/notes.h"
@@ -17,23 +19,27 @@ constexpr Duration kTick = 1s;
 Restarts::Restarts(Env& env)
     : env_(env), streak_(read_note<Streak>(env.boot_memory, kPath)), tick_(env.loop), steady_(env.loop) {
   ++streak_.starts;
+  const Duration steady_run = env.limits.replace_absent_after / kSteadyRunsPerPatience;
+  // A pause counts for no more than a steady run, since the time of day may have stepped in it.
+  if (streak_.starts > 1)
+    streak_.spent_us += std::clamp(env.loop.wall_us() - streak_.until_wall_us, std::int64_t{0}, steady_run.count());
   count_tick();
   if (looping()) log::warn("this node keeps restarting, so it counts as dead until it has run for a while");
-  steady_.start(env.limits.replace_absent_after / kSteadyRunsPerPatience, [this] {
+  steady_.start(steady_run, [this] {
     tick_.cancel();
     write_note(env_.boot_memory, kPath, streak_ = {});
   });
 }
 
-// Only time that the node has run counts, since the time of day may step between its runs.
 void Restarts::count_tick() {
-  ++streak_.ticks;
+  streak_.spent_us += kTick.count();
+  streak_.until_wall_us = env_.loop.wall_us() + kTick.count();
   write_note(env_.boot_memory, kPath, streak_);
   tick_.start(kTick, [this] { count_tick(); });
 }
 
 bool Restarts::looping() const {
-  return streak_.starts >= kLeastStarts && kTick * streak_.ticks >= env_.limits.replace_absent_after;
+  return streak_.starts >= kLeastStarts && Duration(streak_.spent_us) >= env_.limits.replace_absent_after;
 }
 
 }  // namespace th::cluster

@@ -10,13 +10,14 @@ class Restarts {
  public:
   explicit Restarts(Env& env);
 
-  // Whether the node's runs add up to `replace_absent_after`, and none has lasted a fifth of that.
+  // Whether the node's runs and pauses add up to `replace_absent_after`, and no run has lasted a fifth of that.
   bool looping() const;
 
  private:
   struct Streak {
-    std::uint32_t ticks = 0;  // The seconds that its runs have begun.
     std::uint32_t starts = 0;
+    std::int64_t spent_us = 0;       // The seconds that its runs have begun, and the pauses between them.
+    std::int64_t until_wall_us = 0;  // When the last of those seconds ends.
   };
 
   void count_tick();

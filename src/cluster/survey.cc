@@ -35,6 +35,7 @@ GroupReport survey_group(const Catalog& catalog, GroupId group, const Inspection
   GroupReport report{.preferred = catalog.placement[group.value].front()};
   for (const auto& [node, seen] : sightings) {
     for (const NodeId voter : seen->awaited) add_new(report.awaited, voter);
+    for (const NodeId lost : seen->undeclared) add_new(report.undeclared, lost);
     if (seen->set_aside) report.set_aside.push_back(node);
     if (seen->awaits_seeds) report.unseeded.push_back(node);
   }

@@ -1,5 +1,7 @@
 // How a Raft without a leader gets one: doubt, pre-vote and vote.
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/contains.h"
@@ -39,25 +41,49 @@ void Raft::ask_if_removed(const std::vector<Member>& others) {
 
 bool Raft::may_vote_for(Position last) const { return !state_.in_doubt && last >= log_.last() && last >= state_.floor; }
 
-// Whether this replica is a voter, and so many others are given up that no quorum is left. Voters that the catalog does
-// not name have slept through their removal, and their rows may be of any age. So a survivor must be named, but it need
-// not be this one: the vote of that survivor shows that this log is no older than its own.
-bool Raft::stranded() const {
-  const auto survives = [&](Member voter) { return !roster_.is_given_up(voter); };
+// If this replica is a voter, and no quorum is left without the `gone`, returns the disks whose writes a rescue may
+// lose.
+//
+// Voters that the catalog does not name have slept through their removal, and their rows may be of any age. So a
+// survivor must be named, but it need not be this one: the vote of that survivor shows that this log is no older than
+// its own.
+std::optional<std::set<Member>> Raft::losses(const std::vector<Member>& gone) const {
+  const auto survives = [&](Member voter) { return !contains(gone, voter); };
   const auto is_surviving_holder = [&](Member voter) { return survives(voter) && contains(roster_.holders, voter); };
-  if (!roster_.holders.empty() && std::ranges::none_of(members().voters, is_surviving_holder)) return false;
-  return members().has_voter(self_) && survives(self_) && !members().is_quorum(survives) && is_one_loss();
+  if (!roster_.holders.empty() && std::ranges::none_of(members().voters, is_surviving_holder)) return std::nullopt;
+  if (!members().has_voter(self_) || !survives(self_) || members().is_quorum(survives)) return std::nullopt;
+
+  // A holder may have become a voter in entries that this log lacks.
+  std::set<Member> disks(members().voters.begin(), members().voters.end());
+  disks.insert(roster_.holders.begin(), roster_.holders.end());
+  std::erase_if(disks, survives);
+  // So may an earlier disk of its node, unless this log has that disk or a later one.
+  std::set<NodeId> known{self_.node};
+  for (const Member holder : roster_.holders) {
+    if (members().has(holder)) known.insert(holder.node);
+  }
+  for (const Member disk : roster_.replaced | std::views::reverse) {
+    if (members().has_voter(disk)) known.insert(disk.node);
+    if (!known.contains(disk.node)) disks.insert(disk);
+  }
+  return disks;
 }
 
-// Two commands never add up to a rescue: each may be a mistake that costs nothing by itself. Holders count too, as they
-// may have become voters in entries that this log lacks.
-bool Raft::is_one_loss() const {
-  std::set<Member> gone(members().voters.begin(), members().voters.end());
-  gone.insert(roster_.holders.begin(), roster_.holders.end());
-  std::erase_if(gone, [&](Member member) { return !roster_.is_given_up(member); });
-  return gone.size() == 1 || std::ranges::any_of(roster_.declarations, [&](const std::vector<Member>& declared) {
-           return std::ranges::all_of(gone, [&](Member member) { return contains(declared, member); });
+// Two commands never add up to a rescue: each may be a mistake that costs nothing by itself.
+bool Raft::is_one_loss(const std::set<Member>& disks) const {
+  return disks.size() == 1 || std::ranges::any_of(roster_.declarations, [&](const std::vector<Member>& declared) {
+           return std::ranges::all_of(disks, [&](Member member) { return contains(declared, member); });
          });
+}
+
+bool Raft::stranded() const {
+  const std::optional<std::set<Member>> disks = losses(roster_.given_up);
+  return disks && is_one_loss(*disks);
+}
+
+std::set<Member> Raft::undeclared() const {
+  const std::optional<std::set<Member>> disks = leader_.node ? std::nullopt : losses(roster_.lost);
+  return disks && !is_one_loss(*disks) ? *disks : std::set<Member>();
 }
 
 // Returns whether the votes elect this replica: a quorum that includes its own, or in a rescue all that are left.
@@ -115,8 +141,6 @@ void Raft::on(Member from, Term /*term*/, const PreVoteGranted& grant) {
 
 // The requests wait for the sync, so that a voter in doubt can learn from the candidate of any vote that it gave.
 void Raft::seek_votes() {
-  // The lost may have led in terms that no survivor has seen, and those are part of call ids and of routers' hints.
-  constexpr std::uint64_t kTermsSkippedByRescue = 1000;
   observe(Term(state_.term.value + (may_rescue_ ? kTermsSkippedByRescue : 1)));
   role_ = Role::candidate;
   standing_ = true;
@@ -161,9 +185,11 @@ void Raft::take_office() {
     next = {.reigns = next.reigns};
     for (const Member voter : members().voters) (roster_.is_given_up(voter) ? ousted_ : next.voters).push_back(voter);
   }
-  const bool alone = next.voters.size() == 1;
-  if (alone) add_reign(next.reigns, {log_.last_index().next(), ++nonce_});
-  const bool changed = alone || next != members();
+  // Doubt leaves the floor at the end of the log. A disk that has proved itself since its last entry begins no fork.
+  const bool may_fork = next != members() || next.reigns.empty() || state_.floor >= log_.last();
+  const bool begins_reign = next.voters.size() == 1 && may_fork;
+  if (begins_reign) add_reign(next.reigns, {log_.last_index().next(), ++nonce_});
+  const bool changed = begins_reign || next != members();
   append(Entry::of(state_.term, changed, changed ? encode(next) : Bytes()));
   match_followers_to_members();
   term_start_ = log_.last_index();
@@ -185,7 +211,7 @@ void Raft::begin_doubt() {
 
 void Raft::set_roster(Roster roster) {
   if (roster.lost != roster_.lost || roster.given_up != roster_.given_up || roster.everyone != roster_.everyone ||
-      roster.declarations != roster_.declarations) {
+      roster.declarations != roster_.declarations || roster.replaced != roster_.replaced) {
     may_rescue_ = false;
     if (!state_.in_doubt) doubt_.reset();
   }
@@ -222,7 +248,7 @@ void Raft::on(Member from, Term term, const Answer& answer) {
   const std::vector<Member> known = awaited();
   // A fork's log would make a floor that no sound replica reaches. It counts as if it were set aside already.
   const bool is_fork = answer.latest.members.voters == std::vector{from} && contradicts(answer.held, answer.latest) &&
-                       prevails_over(from);
+                       prevails_over(from, 1);
   doubt_->take(from, is_fork ? Term() : term, is_fork ? Answer{.nonce = answer.nonce, .in_doubt = true} : answer);
   try_to_end_doubt();
   if (doubt_ && doubt_->nonce() != round) return ask_questions();
@@ -273,12 +299,13 @@ void Raft::tell_if_removed(Member sender) {
 
 void Raft::on(Member from, Term /*term*/, const Inquiry& /*inquiry*/) { tell_if_removed(from); }
 
-void Raft::on(Member /*from*/, Term /*term*/, const Removed& removed) {
-  // No leader would ever reach the fork of a group that has left its node.
-  const bool is_lone_stranger = members().voters == std::vector{self_} && roster_.is_stranger(self_);
-  if (is_lone_stranger && !state_.set_aside && removed.commit.index && contradicts(removed.commit, removed.by))
-    return set_aside();
-  if (leader_.node || state_.set_aside || contradicts(removed.commit, removed.by)) return;
+void Raft::on(Member from, Term term, const Removed& removed) {
+  if (state_.set_aside) return;
+  if (contradicts(removed.commit, removed.by)) {
+    if (removed.commit.index) on_other_history(from, term, removed);
+    return;
+  }
+  if (leader_.node) return;
   if (removed.by.members.has(self_) || !removed.whole) {
     if (removed.by.index > inquired_) inquire(removed.by);
     return;

@@ -43,7 +43,7 @@ struct Append {
   bool take_over = false;     // With these entries the receiver has all, and should act as on a TakeOver.
   std::vector<EntryView> entries;
   std::optional<Reigns> reigns;  // The leader's, until the receiver has acknowledged something.
-  bool alone = false;            // The leader is the only voter.
+  std::uint32_t voters = 0;      // How many the leader's group has. Only a learner is told.
 };
 
 struct Appended {
@@ -80,6 +80,7 @@ struct Answer {
 struct Inquiry {};
 
 // A committed configuration that leaves out the receiver, or else the sender, who thereby says whom to ask instead.
+// It also shows the sender's history to a fork.
 struct Removed {
   Configuration by;
   Position commit;  // The sender's, if it has a log.

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "raft/reigns.h"
 
 namespace th::raft {
 
@@ -30,7 +29,7 @@ void Raft::found(const std::vector<Member>& voters) {
 void Raft::receive(Member from, Term term, const Body& body) {
   if (doubt_) doubt_->hear_from(from);
   const auto* append = std::get_if<Append>(&body);
-  if (append != nullptr && append->alone && contradicts(*append) && prevails_over(from)) return tell_if_removed(from);
+  if (append != nullptr && rebuffs(from, term, *append)) return show_history(from);
   std::visit(
       [&]<class Message>(const Message& message) {
         if constexpr (requires { this->on(from, term, message); }) {
@@ -86,8 +85,8 @@ void Raft::observe(Term term) {
 
 void Raft::follow(Member leader, Term term) {
   observe(term);
-  if (term < state_.term) return;
-  if (leading()) set_aside();  // The term has two leaders.
+  // If the term has two leaders, their entries will show which of them is a fork.
+  if (term < state_.term || leading()) return;
   role_ = Role::follower;
   standing_ = false;
   set_leader(leader);
@@ -128,30 +127,6 @@ Answer Raft::describe(std::uint64_t nonce) const {
           .leading = leading(),
           .in_doubt = state_.in_doubt,
           .held = log_.last()};
-}
-
-bool Raft::contradicts(Position position) const {
-  if (position.index > commit_) return position.term < log_.position(commit_).term;
-  return position.index < log_.base().index ? position.term > log_.base().term : !log_.contains(position);
-}
-
-// A reign is final as soon as it is in a log, as its voter needs nobody to commit it. An only voter that cannot be
-// shown to share the other's history counts as forked, since its writes may be nowhere else.
-bool Raft::contradicts(const Reigns& reigns, LogIndex through) const {
-  const Reigns& own = members().reigns;
-  const LogIndex settled = own.empty() ? commit_ : std::max(commit_, own.back().index);
-  const Kinship kinship = compare_reigns(own, reigns, std::min(settled, through));
-  return kinship == Kinship::forked || (kinship == Kinship::unknown && members().voters == std::vector{self_});
-}
-
-bool Raft::contradicts(Position position, const Configuration& settled) const {
-  return contradicts(position) || contradicts(settled.members.reigns, std::max(position.index, settled.index));
-}
-
-// Which of the two histories is the right one cannot be told from here, so nothing is undone.
-void Raft::set_aside() {
-  state_.set_aside = true;
-  begin_doubt();
 }
 
 bool Raft::sync_awaited() const {

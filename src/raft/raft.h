@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "raft/doubt.h"
@@ -102,6 +103,8 @@ class Raft {
   void ask_if_removed(const std::vector<Member>& others);
   const Roster& roster() const { return roster_; }
   std::vector<Member> awaited() const;
+  // The disks that one command has yet to name together, if the group can go on only without them.
+  std::set<Member> undeclared() const;
   // The lost voters that this leader has gone on without. The owner must never listen to them again.
   std::vector<Member> take_ousted() { return std::exchange(ousted_, {}); }
   // Whether no log can hold both this committed entry, at which `settled` is in force, and those committed here.
@@ -153,6 +156,9 @@ class Raft {
   bool install(const SnapshotPoint& point);
 
  private:
+  // The lost may have led in terms that no survivor has seen, and those are part of call ids and of routers' hints.
+  static constexpr std::uint64_t kTermsSkippedByRescue = 1000;
+
   struct Held {
     std::uint64_t version;
     Outgoing message;
@@ -165,16 +171,26 @@ class Raft {
   void append(Entry entry);
   Answer describe(std::uint64_t nonce) const;
   const Configuration& settled_configuration() const;
+
+  // forks.cc
   bool contradicts(Position position) const;
   bool contradicts(const Reigns& reigns, LogIndex through) const;
-  bool prevails_over(Member only_voter) const;
+  bool contradicts(const Append& request) const;
   void set_aside();
+  bool can_go_on(const Membership& group) const;
+  bool prevails_over(Member other, std::size_t its_voters) const;
+  static bool suggests_rescue(Term term, Term other);
+  bool went_back(Member other, Term term) const;
+  void show_history(Member other);
+  bool rebuffs(Member leader, Term term, const Append& request) const;
+  void on_other_history(Member from, Term term, const Removed& notice);
 
   // election.cc
   bool may_vote_for(Position last) const;
   bool yields_to(Member rival, Position last) const;
   bool stranded() const;
-  bool is_one_loss() const;
+  std::optional<std::set<Member>> losses(const std::vector<Member>& gone) const;
+  bool is_one_loss(const std::set<Member>& disks) const;
   bool count(std::vector<Member>& votes, Member from) const;
   void stand_for_better_log(Term term, Position rival);
   void seek_pre_votes();
@@ -203,7 +219,6 @@ class Raft {
   LogIndex quorum_match(LogIndex own);
   void advance_commit();
   void try_to_hand_over();
-  bool contradicts(const Append& request) const;
   void take_entries(const Append& request);
   void acknowledge();
   void on(Member from, const Append& request);

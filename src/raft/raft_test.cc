@@ -1,5 +1,6 @@
 #include "raft/raft.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -132,6 +133,27 @@ TEST(Raft, SeparateDeclarationsDoNotAddUpToARescue) {
     EXPECT_FALSE(leads_after({{B, D}, {C, D}}));
     EXPECT_TRUE(leads_after({{B, D}, {C, B}}));
   }
+}
+
+TEST(Raft, ARescueNeedsTheWordForEachEarlierDiskThatItsLogHasMissed) {
+  const Member old_b{B.node, Incarnation(7)};
+  const Member old_d{D.node, Incarnation(7)};
+  const Member new_b{B.node, Incarnation(9)};
+  Group group({A, B, C});
+  group.elect(B);
+  group.only({A, D});
+  group.add(D);
+  Roster roster{.holders = {A, new_b, D}, .replaced = {old_b, B, old_d}};
+  const auto leads_after = [&](const std::vector<Member>& declared) {
+    roster.given_up = roster.lost = declared;
+    roster.declarations = {declared};
+    group[A].set_roster(roster);
+    for (int tries = 0; tries < 4; ++tries) group.elect(A);
+    return group[A].leading();
+  };
+  EXPECT_FALSE(leads_after({B, new_b, C}));
+  EXPECT_EQ(group[A].undeclared(), (std::set{B, new_b, C, old_d}));
+  EXPECT_TRUE(leads_after({B, new_b, C, old_d}));
 }
 
 TEST(Raft, TwoCandidatesAtOnceDoNotSplitTheVote) {
@@ -418,9 +440,10 @@ class Fork : public testing::Test {
     group.only({A});
   }
 
-  void lead_alone() {
-    group.boot(A, group[A], false);
-    group.elect(A);
+  // A copy never has proof of its disk, and nor has a node that reboots.
+  void lead_alone(bool in_doubt = true) {
+    group.boot(A, group[A], in_doubt);
+    for (int tries = 0; tries < 3; ++tries) group.elect(A);
     group.beat();
     ASSERT_TRUE(group[A].leading());
   }
@@ -480,8 +503,152 @@ TEST_F(Fork, ThatLeadsInAHigherTermSetsNoVoterAside) {
   EXPECT_LT(group[C].term(), group[A].term());
 }
 
+TEST_F(Fork, ThatLeadsInTheSameTermDoesNotSetTheLeaderAside) {
+  grow(0);
+  group[B].follow(A, group[B].term());
+  EXPECT_TRUE(group[B].leading());
+}
+
+TEST_F(Fork, IsNoneHoweverOftenTheOriginalHasRestartedAndAfterManyReboots) {
+  for (int restart = 0; restart < 1000; ++restart) lead_alone(/*in_doubt=*/false);
+  grow(200);
+  group.boot(A, *copy, false);
+  meet();
+  EXPECT_FALSE(group[A].state().set_aside);
+  EXPECT_TRUE(group[A].snapshot_needed());
+}
+
+TEST_F(Fork, IsSeenThoughItRestartedBetweenItsDoubtAndItsElection) {
+  grow(0);
+  group.boot(A, *copy, true);
+  group[A].set_roster({});
+  group[A].set_roster({});
+  ASSERT_FALSE(group[A].state().in_doubt);
+  lead_alone(/*in_doubt=*/false);
+  meet();
+  EXPECT_TRUE(group[A].state().set_aside);
+}
+
+// B alone is left of the sound group. The fork has taken an empty disk for its second voter, or it has not.
+class ForkBesideOneDisk : public Fork, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    Fork::SetUp();
+    grow(0);
+    group[B].resign();
+    group.boot(A, *copy, false);
+    while (group[A].term() <= group[B].term()) lead_alone();
+    group.add(D);
+    group.only({A, D});
+    if (GetParam()) group[A].change_members({{A, D}});
+    group.beat();
+    group.only({A, B, D});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Grown, ForkBesideOneDisk, testing::Bool());
+
+TEST_P(ForkBesideOneDisk, IsSetAsideWhenItIsAskedForItsVote) {
+  group[B].campaign();
+  group.settle();
+  EXPECT_TRUE(group[A].state().set_aside);
+  EXPECT_FALSE(group[B].state().set_aside);
+}
+
+TEST_P(ForkBesideOneDisk, IsSetAsideWhenItSendsItsEntries) {
+  group[A].change_members({group[A].members().voters, {B}});
+  group.beat();
+  EXPECT_TRUE(group[A].state().set_aside);
+  EXPECT_FALSE(group[B].state().set_aside);
+}
+
+TEST_P(ForkBesideOneDisk, GoesOnIfItKnowsThatTheOthersWereDeclaredLost) {
+  group[A].set_roster({.lost = {B, C}});
+  group[B].campaign();
+  group.settle();
+  EXPECT_TRUE(group[A].leading());
+}
+
+TEST_F(Fork, ThatHasGrownTakesNoGroupThatHasLeftItsNodes) {
+  grow(0);
+  group.boot(A, *copy, false);
+  lead_alone();
+  group.add(D);
+  group.only({A, D});
+  group[A].change_members({{A, D}});
+  group.beat();
+  group.only({B, C});
+  group[B].change_members({{B, C}});
+  group.beat();
+  for (const Member who : {A, B, C, D}) group[who].set_roster({.holders = {B, C}});
+  group.only({});
+  group[A].change_members({{A, D}, {B, C}});
+  group.beat();
+  EXPECT_TRUE(group[A].state().set_aside);
+  EXPECT_TRUE(group[B].leading());
+  EXPECT_FALSE(group[C].state().set_aside);
+}
+
+TEST_F(Fork, ThatIsLedByTheDiskThatJoinedItGivesWayToMoreVoters) {
+  grow(0);
+  group.boot(A, *copy, false);
+  lead_alone();
+  group.add(D);
+  group.only({A, D});
+  group[A].change_members({{A, D}});
+  group.beat();
+  group[A].begin_transfer(D);
+  group.beat();
+  ASSERT_TRUE(group[D].may_change_members());
+  group.only({A, C, D});
+  group[D].change_members({{A, D}, {C}});
+  group.beat();
+  EXPECT_TRUE(group[D].state().set_aside);
+  EXPECT_FALSE(group[C].state().set_aside);
+}
+
+// Expected to fail: see journal/bugs/grown-fork-sets-sound-replicas-aside.md.
+TEST_F(Fork, AsLargeAsTheGroupSetsNoSoundReplicaAside) {
+  grow(0);
+  group.boot(A, *copy, false);
+  while (group[A].term() <= group[B].term()) lead_alone();
+  for (const Member other : {D, E}) group.add(other);
+  group.only({A, D, E});
+  for (const std::vector<Member>& voters : {std::vector{A, D}, {A, D, E}}) {
+    group[A].change_members({voters});
+    group.beat();
+  }
+  group[A].begin_transfer(D);
+  group.beat();
+  group.only({A, C, D, E});
+  group[D].change_members({{A, D, E}, {C}});
+  group.beat();
+  const bool sound = !group[C].state().set_aside;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound), "sound");
+}
+
+// D joined in entries that A missed, and was itself away when A went on alone.
+TEST(Raft, ARescuedGroupDoesNotGiveWayToAReplicaThatMissedTheRescue) {
+  Group group({A, B, C});
+  group.add(D);
+  group.elect(B);
+  group.only({B, C, D});
+  group[B].change_members({.voters = {A, B, C, D}, .swap = Swap{C, D}});
+  group.beat();
+  group[B].change_members({{A, B, D}});
+  for (int beats = 0; beats < 3; ++beats) group.beat();
+  group.only({A});
+  group[A].set_roster({.lost = {B, C}, .given_up = {B, C}, .declarations = {{B, C}}});
+  for (int tries = 0; tries < 3; ++tries) group.elect(A);
+  ASSERT_TRUE(group[A].leading());
+  group.only({A, D});
+  group[D].lose_leader();
+  group[D].ask_if_removed({A});
+  group.settle();
+  EXPECT_TRUE(group[A].leading());
+}
+
 TEST_F(Fork, IsAssumedIfTheLeaderNoLongerKnowsTheReign) {
-  grow(40);
+  grow(300);
   group.boot(A, *copy, false);
   lead_alone();
   meet();

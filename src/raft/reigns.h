@@ -3,10 +3,10 @@
 #include "raft/types.h"
 
 // Terms tell two histories apart only while both logs still reach back to where they parted, and only if they differ.
-// An only voter needs nobody's vote, so an old copy of its disk can begin a second history in the same terms. Each time
-// that it is elected it therefore adds a Reign to the membership, which no cut of the log removes.
+// An only voter needs nobody's vote, so an old copy of its disk can begin a second history in the same terms. When it
+// is elected after a start without proof, it therefore adds a Reign to the membership, which no cut of the log removes.
 //
-// A has the reigns [x], and its folder is copied. It restarts, and grows a group with [x, y]. The copy's [x] agrees
+// A has the reigns [x], and its folder is copied. It reboots, and grows a group with [x, y]. The copy's [x] agrees
 // with that until the copy is elected too, and has [x, z].
 namespace th::raft {
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/contains.h"
 #include "raft/raft.h"
 
 namespace th::raft {
@@ -91,7 +92,8 @@ Append Raft::next_append(Follower& follower, std::uint64_t max_bytes, std::uint6
   Append request{log_.position(previous), commit_, follower.attempt, skips || previous == log_.base().index};
   request.awaited = follower.probing || (!follower.spare && follower.match < log_.last_index());
   if (follower.probing || !follower.match) request.reigns = members().reigns;
-  request.alone = members().voters.size() == 1;
+  if (contains(members().learners, follower.member))
+    request.voters = static_cast<std::uint32_t>(members().voters.size());
   follower.probe_due = false;
   follower.quiet_ticks = 0;
   follower.told_commit = commit_;
@@ -223,24 +225,6 @@ void Raft::on(Member from, const Append& request) {
   ack_awaited_ |= request.awaited;
   if (durable_ >= verified_ || request.entries.empty()) acknowledge();
   if (request.take_over) on(from, TakeOver{});
-}
-
-// An only voter elects itself, so its term says nothing. Its history gives way to one that several voters keep, and to
-// one that is where the catalog places the group.
-bool Raft::prevails_over(Member only_voter) const {
-  const Membership& settled = settled_configuration().members;
-  const auto remains = [&](Member voter) { return !roster_.is_lost(voter); };
-  return roster_.is_stranger(only_voter) || (settled.voters.size() > 1 && settled.is_quorum(remains));
-}
-
-bool Raft::contradicts(const Append& request) const {
-  if (request.reigns && contradicts(*request.reigns, log_.last_index())) return true;
-  Position position = request.previous;
-  for (const EntryView& entry : request.entries) {
-    if (position.index >= commit_ || contradicts(position)) break;
-    position = {entry.term, position.index.next()};
-  }
-  return contradicts(position);
 }
 
 void Raft::take_entries(const Append& request) {

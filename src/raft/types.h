@@ -18,7 +18,7 @@ struct Swap {
   bool operator==(const Swap&) const = default;
 };
 
-// One election of an only voter. See raft/reigns.h.
+// An election of an only voter that may be on an old disk. See raft/reigns.h.
 struct Reign {
   LogIndex index;  // Of its first entry.
   std::uint64_t nonce = 0;
@@ -101,6 +101,7 @@ struct Roster {
   std::vector<Member> lost;      // Gone for good, on the operator's word. No doubt waits for them.
   std::vector<Member> given_up;  // Those of them without which the group may go on, though no quorum is left.
   std::vector<std::vector<Member>> declarations;  // What single commands of the operator have declared lost.
+  std::vector<Member> replaced;                   // The earlier disks of the holders' nodes, oldest first.
 
   bool is_stranger(Member member) const { return !holders.empty() && std::ranges::count(holders, member) == 0; }
   bool is_lost(Member member) const { return std::ranges::count(lost, member) != 0; }

@@ -73,7 +73,8 @@ raft::Roster Replicas::Parts::roster_of(GroupId group) {
           .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
           .lost = lost,
           .given_up = forfeits.of(group),
-          .declarations = forfeits.declarations_for(group)};
+          .declarations = forfeits.declarations_for(group),
+          .replaced = directory.replaced && !lost.empty() ? directory.replaced(group) : std::vector<Member>()};
 }
 
 void Replicas::Parts::hand_out_rosters() {

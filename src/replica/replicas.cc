@@ -120,6 +120,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
     if (parts_->steward.is_silent(follower.member)) status.silent.push_back(follower.member.node);
   }
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
+  for (const Member disk : raft.undeclared()) status.undeclared.push_back(disk.node);
   status.set_aside = raft.state().set_aside;
   status.awaits_seeds = raft.state().in_doubt && !raft.roster().heard;
   status.committed = raft.commit();

@@ -33,6 +33,7 @@ struct GroupStatus {
   bool set_aside = false;      // A leader contradicted what is committed here. It takes no part, and keeps its files.
   bool awaits_seeds = false;   // In doubt, and no other node's copy of the catalog has been seen yet.
   std::vector<NodeId> silent;  // On a leader: members that it has not heard for seconds.
+  std::vector<NodeId> undeclared;  // Without a quorum: those whose lost disks one command must name together.
 };
 
 // What the cluster's catalog says of the groups. Their own logs may be old ones.
@@ -42,6 +43,7 @@ struct Directory {
   Fn<std::size_t(GroupId)> seats;            // How many voters it should have. May be null.
   std::vector<Member> everyone;              // The nodes that are neither removed nor dead.
   std::map<NodeId, std::string> zones;
+  Fn<std::vector<Member>(GroupId)> replaced;  // The earlier disks of the holders' nodes, oldest first. May be null.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.

@@ -1,0 +1,20 @@
+# A fork that an emptied node has joined sets sound replicas aside, and takes the catalog
+
+**Status:** Fixed in part
+
+**Found by:** the tester of the rescue's mends, by reading, at 19dbda9.
+
+**How it showed:** Five nodes were stopped. Node 1 came back on a copy from when it was alone, rebooted and without seeds, and node 2 on an empty folder, so it joined node 1. When the other three returned, sound replicas on them were set aside, or they took the fork's catalog.
+
+**Cause:** Every rule against forks knew only those with one voter. And a leader set itself aside as soon as another claimed its term, whichever of them was the fork.
+
+**Fix:** A fork can have a sound replica only as a learner, so a leader tells its learners how many voters it has. A learner turns down contradicting entries if its own history has more voters, or has the sender as a voter, or if the catalog does not place the group on the sender.
+It answers with its configuration, and the smaller group's leader sets itself aside. A claim of the same term decides nothing; the entries that follow it do. A catalog that is kept on two nodes, and has never heard of a node of a larger one, counts as a fork too (`is_early_fork`).
+
+A fork that has grown as large as the cluster is not told from it: each has a reign that the other lacks, and a majority of its own. That takes two emptied or new nodes beside the old copy.
+
+**Test:** `test_a_fork_that_has_grown_harms_no_sound_node`, `Fork.ThatHasGrownTakesNoGroupThatHasLeftItsNodes`, `Fork.ThatIsLedByTheDiskThatJoinedItGivesWayToMoreVoters` and `Fork.ThatLeadsInTheSameTermDoesNotSetTheLeaderAside`. `Fork.AsLargeAsTheGroupSetsNoSoundReplicaAside` is expected to fail.
+
+**Cost:** None was measured.
+
+**What failed:** Turning the entries down without an answer. The sound replicas followed the fork's claim to lead, so they never elected a leader that would have set it aside, and reads lacked rows.
