@@ -114,13 +114,18 @@ std::size_t coordinators_for(std::size_t nodes) {
 }
 
 // Returns the coordinators.
-Nodes plan_results(const Catalog& catalog, const PlanOptions& options, const Nodes& data, Groups results,
-                   Groups partitions) {
+Nodes plan_results(const Catalog& catalog, const PlanOptions& options, Nodes data, Groups results, Groups partitions) {
   std::set<NodeId> leading;
   for (const Nodes& group : results) {
     if (!group.empty()) leading.insert(group.front());
   }
   const Nodes gateways = nodes_in(catalog, NodeRole::gateway, {NodeState::active, NodeState::absent});
+  // A dead or leaving node, which comes last, may have to keep its partitions. Gateways can take its results.
+  const auto is_kept_for_want_of_others = [&](NodeId id) {
+    return contains(std::array{NodeState::dead, NodeState::draining}, catalog.nodes.at(id).state);
+  };
+  while (!data.empty() && data.size() + gateways.size() > catalog.replicas && is_kept_for_want_of_others(data.back()))
+    data.pop_back();
   std::size_t count = options.coordinators != 0 ? options.coordinators : coordinators_for(data.size());
   if (!gateways.empty()) count = gateways.size();
   count = std::min<std::size_t>(count, kResultGroups);
@@ -208,11 +213,14 @@ Moves moves_to_take_back(const Catalog& catalog, const Moves& voters) {
     Nodes members = placed;
     std::erase_if(members, is_given_up);
     if (members == placed) continue;
-    std::ranges::sort(leaving, {}, [&](NodeId id) {
-      return std::tuple(!catalog.nodes.at(id).up(), is_dead_end(catalog, group, id), id);
-    });
-    leaving.resize(std::min(leaving.size(), placed.size() - members.size()));
-    members.insert(members.end(), leaving.begin(), leaving.end());
+    const auto zone_of = [&](NodeId id) { return catalog.nodes.at(id).profile.zone; };
+    while (members.size() < placed.size() && !leaving.empty()) {
+      members.push_back(std::ranges::min(leaving, {}, [&](NodeId id) {
+        return std::tuple(!catalog.nodes.at(id).up(), std::ranges::count(members, zone_of(id), zone_of),
+                          is_dead_end(catalog, group, id), id);
+      }));
+      std::erase(leaving, members.back());
+    }
     moves[group] = std::move(members);
   }
   return moves;

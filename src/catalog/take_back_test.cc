@@ -21,5 +21,15 @@ TEST(TakeBack, LetsAMoveBetweenTwoDrainingNodesEnd) {
   EXPECT_EQ(moves_to_take_back(catalog, voters), voters);
 }
 
+TEST(TakeBack, KeepsTheVoterOfTheZoneThatLosesItsNewcomer) {
+  Catalog catalog{.replicas = 3};
+  for (std::uint32_t id = 1; id <= 6; ++id) catalog.nodes[NodeId(id)].profile.zone = std::to_string(id % 3);
+  catalog.placement = {{NodeId(1), NodeId(5), NodeId(6)}};
+  catalog.moving[kCatalogGroup] = {NodeId(1), NodeId(2), NodeId(3)};
+  catalog.nodes[NodeId(6)].state = NodeState::draining;
+  EXPECT_THAT(moves_to_take_back(catalog, catalog.moving).at(kCatalogGroup),
+              testing::ElementsAre(NodeId(1), NodeId(5), NodeId(3)));
+}
+
 }  // namespace
 }  // namespace th

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "cluster/testing/test_bed.h"
 
 namespace th::cluster {
@@ -89,6 +91,23 @@ TEST(Diagnosis, ATimeThatWasAcceptedFromOneWrongClockIsNamed) {
   EXPECT_THAT(told(bed, 1), HasSubstr("is ahead of most clocks"));
   ASSERT_TRUE(bed.change(1, AcceptTime{now_us}));
   EXPECT_THAT(told(bed, 1), Not(HasSubstr("is ahead of most clocks")));
+}
+
+TEST(Diagnosis, AbsentNodesOfALargeClusterReturnBesideCutLinks) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(43, 43));
+  const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+  // A sweep has squads of seven. These are one whole squad, and the node that is alone in the last.
+  for (std::uint32_t id = 36; id <= 43; ++id) bed.host(id).crash();
+  const auto are_all = [&](NodeState state) {
+    return std::ranges::all_of(std::views::iota(36U, 44U),
+                               [&](std::uint32_t id) { return bed.catalog(leader).find(NodeId(id))->state == state; });
+  };
+  ASSERT_TRUE(bed.eventually([&] { return are_all(NodeState::absent); }));
+  for (std::uint32_t id = 36; id <= 43; ++id) bed.world.net().cut(NodeId(leader), NodeId(id));
+  bed.boot(36, 43);
+  EXPECT_TRUE(bed.eventually([&] { return are_all(NodeState::active); }, 30s));
+  EXPECT_EQ(bed.leader_of(kCatalogGroup), leader);
 }
 
 TEST(Diagnosis, ACutLinkIsNamedAndEvictsNobody) {

@@ -70,10 +70,7 @@ void Sweeper::sweep(News news, const std::vector<NodeId>& nodes, Fn<void(Beats)>
   const auto round = std::make_shared<Round>(std::move(news));
   // A node that has gone silent is tried both directly and through the bridge, in case only one link is cut.
   std::vector<NodeId> suspects = nodes;
-  std::erase_if(suspects, [&](NodeId id) {
-    const bool long_gone = nodes.size() > kMostDirect && !expected_up(context_.catalog->nodes.at(id).state);
-    return !silent_.contains(id) || id == context_.env.self || long_gone;
-  });
+  std::erase_if(suspects, [&](NodeId id) { return !silent_.contains(id) || id == context_.env.self; });
   const NodeId bridge = suspects.empty() ? NodeId() : choose_bridge(nodes);
   round->done = [this, weak = std::weak_ptr(round), nodes, suspects, done = std::move(done)](
                     Beats beats, std::int64_t quickest_us) mutable {
