@@ -293,11 +293,23 @@ struct Refers {
   const std::string& name;
   TH_FIELDS(flag, name)
 };
+struct RefersAndMisses {
+  const std::string& name;
+  std::int32_t y;
+  bool z;
+  TH_FIELDS(name, y)
+};
+struct RefersOnNothing : Nothing {
+  const std::string& name;
+  std::optional<std::string> other;
+  TH_FIELDS(name, other)
+};
 template <class T>
 constexpr bool kCovered = detail::covers<T>(std::type_identity<decltype(std::declval<T&>().th_fields())>{});
 static_assert(kCovered<Whole> && kCovered<Listed> && kCovered<Same> && kCovered<NoArgs>);
 static_assert(kCovered<Relisted> && !kCovered<HalfRelisted> && !kCovered<MissesInherited>);
 static_assert(kCovered<OnMade> && !kCovered<MissesOnMade> && kCovered<Nested> && kCovered<Refers>);
+static_assert(!kCovered<RefersAndMisses> && kCovered<RefersOnNothing>);
 static_assert(!kCovered<Short> && !kCovered<Grown> && !kCovered<HalfListed>);
 
 }  // namespace

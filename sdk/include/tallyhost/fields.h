@@ -62,11 +62,28 @@ constexpr std::size_t count_members() {
   return counter.members;
 }
 
-// Whether the list has room for every member. A struct that holds a reference cannot be counted, so it is weighed.
+// Stands for any member of `Whole`, but for no base. Never called.
+template <class Whole, std::size_t Place>
+struct AnyMember {
+  template <class Member>
+    requires(!std::is_base_of_v<Member, Whole>)
+  operator Member&() const;
+};
+
+// Unlike braces, parentheses take one value for each member, also for an array.
+template <class T, std::size_t... Place>
+constexpr bool takes_members(std::index_sequence<Place...> /*places*/) {
+  return std::is_aggregate_v<T> && std::is_constructible_v<T, AnyMember<T, Place>...>;
+}
+
+// Whether the list has room for every member. A struct that holds a reference cannot be dumped. It must take no further
+// initialiser, and since only a plain aggregate shows that, it is weighed too.
 template <class T, class... Members>
 constexpr bool covers(std::type_identity<std::tuple<Members&...>> /*members*/) {
   if constexpr (requires { typename std::integral_constant<std::size_t, count_members<T>()>; }) {
     return count_members<T>() <= sizeof...(Members);
+  } else if constexpr (takes_members<T>(std::make_index_sequence<sizeof...(Members) + 1>{})) {
+    return false;
   } else {
     return (0 + ... + ((std::max(sizeof(Members), sizeof(void*)) + alignof(T) - 1) / alignof(T) * alignof(T))) >=
            sizeof(T);
