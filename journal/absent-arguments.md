@@ -17,5 +17,6 @@ Nothing but the SDK sets it, and only on the absent arguments of a reducer. So a
 Its limits:
 
 - An empty optional that is computed from an absent argument has no mark either, so after a null of a like type it ends the call. The message names the spelling that passes every row.
-- Code that chooses between an absent argument and a null gets what it chose. `std::min`, `std::max` and `std::swap` take two empty optionals for interchangeable, so the SDK has its own, which lose no null. `a < b ? b : a`, `std::ranges::max` and the member `swap` keep the argument.
+- Code that orders an absent argument against a null may go on to choose either. So each argument's mark has a number, and such a comparison voids it on all copies. That also [refuses a reducer that only tests them](bugs/tested-absent-argument-is-refused.md).
+  The SDK's own `std::min`, `std::max` and `std::swap` keep the null and void nothing. The member `swap` keeps the argument.
 - It depends on the names within libc++ 19, the only library that services are built with. If another version changes them, the SDK does not compile, or `tests/test_absent_arguments.py` fails.

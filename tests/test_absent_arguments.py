@@ -9,6 +9,7 @@ NULLS = "auto m = Max<>().value(); auto key = all.n.keys()[0]; auto n = args.lea
 BY_NUMBER = "return scan(amount >= n).run<Counting>({});"
 BY_STRING = "return scan(land == s).run<Counting>({});"
 CARRIED = "return scan().run<Replaced>({n, s});"
+GUARD = "if (n > m) return json(0);"
 ABSENT = {
     "number": BY_NUMBER,
     "string": BY_STRING,
@@ -21,6 +22,11 @@ ABSENT = {
     "greater_of_two": "n = std::max(n, std::min(n, args.least));" + BY_NUMBER,
     "swapped_back": "std::swap(s, key); std::swap(s, key);" + BY_STRING,
     "tested": "return scan(m ? amount >= *m : Filter{}).run<Counting>({});",
+    "equal_to_a_null": "if (n != m || s != key) return json(0);" + BY_NUMBER,
+    "ordered_with_others": "if (n < args.least || n > optional(5) || n > 5) return json(0);" + BY_NUMBER,
+    "another_was_ordered": "if (s > key) return json(0);" + BY_NUMBER,
+    "ordered_once_tested": "if (n && n > m) return json(0);" + BY_NUMBER,
+    "beside_its_greater": "if (std::max(n, m)) return json(0);" + BY_NUMBER,
     "unused_filter": "const Filter unused = amount >= m;" + BY_NUMBER,
 }
 NULL = {
@@ -31,6 +37,12 @@ NULL = {
     "made_from_a_null": "n = m ? optional<int64_t>(*m + 1) : std::nullopt;" + BY_NUMBER,
     "greater": "n = std::max(n, m);" + BY_NUMBER,
     "lesser": "n = std::min(n, m);" + BY_NUMBER,
+    "chosen": "n = n < m ? m : n;" + BY_NUMBER,
+    "chosen_the_other_way": "n = m <= n ? n : m;" + BY_NUMBER,
+    "chosen_for_a_copy": "if (args.least > m) n = m;" + BY_NUMBER,
+    "chosen_from_narrower": "auto narrow = Max<int>().value(); if (!(n >= narrow)) n = narrow;" + BY_NUMBER,
+    "chosen_in_a_pair": "n = std::max(std::pair(n, 1), std::pair(m, 1)).first;" + BY_NUMBER,
+    "chosen_and_carried": "n = std::ranges::max(n, m);" + CARRIED,
     "swapped": "std::swap(s, key);" + BY_STRING,
     "emptied": "if (m) n = *m; else n.reset();" + BY_NUMBER,
     "checked_quantile": """auto q = ApproxQuantiles<>().quantile(0.5); if (q && *q < 5) return json(0);
@@ -41,7 +53,7 @@ NULL = {
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    reducers = {**ABSENT, **NULL, "chosen": "n = n < m ? m : n;" + BY_NUMBER}
+    reducers = {**ABSENT, **NULL, "member_swap": "n.swap(m);" + BY_NUMBER, "guard": GUARD + BY_NUMBER}
     stages = {name: stage(NULLS + reduce, **NULL_KEY) for name, reduce in reducers.items()}
     return write_service(tmp_path_factory.mktemp("absent"), stages)
 
@@ -57,6 +69,11 @@ def test_a_null_in_the_place_of_an_absent_argument_ends_the_call(service: Path, 
     assert "empty optional" in call(service, name).stderr
 
 
-@pytest.mark.xfail(reason="the reducer's own code passes over the null", raises=AssertionError, strict=True)
-def test_a_null_that_loses_a_comparison_with_an_absent_argument_ends_the_call(service: Path) -> None:
-    assert "empty optional" in call(service, "chosen").stderr
+@pytest.mark.xfail(reason="the library swaps nothing if both are empty", raises=AssertionError, strict=True)
+def test_a_null_that_is_swapped_in_by_the_member_function_ends_the_call(service: Path) -> None:
+    assert "empty optional" in call(service, "member_swap").stderr
+
+
+@pytest.mark.xfail(reason="a test cannot be told from a choice", raises=AssertionError, strict=True)
+def test_an_absent_argument_that_was_only_tested_against_a_null_turns_its_filter_off(service: Path) -> None:
+    assert call(service, "guard").stdout.strip() == "2"

@@ -8,10 +8,10 @@
 
 **Cause:** Two empty optionals are equal, and the code then chooses the first. What reaches the filter is the absent argument.
 
-**Fix:** The SDK has its own `std::min`, `std::max` and `std::swap` for optionals, which keep the null. A choice that is written out, as `a < b ? b : a`, or made by `std::ranges::max`, still takes the argument. Every release does the same if the argument is given.
+**Fix:** The SDK has its own `std::min`, `std::max` and `std::swap` for optionals, which keep the null. Any other ordering of an absent argument against an unmarked empty optional voids the mark of that argument and its copies, so a filter by it ends the call. What is left is the member `swap`, which does nothing with two empty optionals and has no layer that the SDK could replace.
 
-**Test:** The cases `greater`, `lesser` and `swapped` in `tests/test_absent_arguments.py`. `test_a_null_that_loses_a_comparison_with_an_absent_argument_ends_the_call` is expected to fail.
+**Test:** The cases `greater`, `lesser`, `swapped` and `chosen*` in `tests/test_absent_arguments.py`. `test_a_null_that_is_swapped_in_by_the_member_function_ends_the_call` is expected to fail.
 
-**Cost:** None.
+**Cost:** [A reducer that only tests the two is refused too](tested-absent-argument-is-refused.md). Ordering two empty optionals reads their marks, which was not measured.
 
-**What failed:** Taking the mark off an argument that is compared with a null was weighed, and not tried. It would refuse a right reducer that only tests `args.least > high` and then filters by its argument.
+**What failed:** Overloads of `min` and `max` alone [missed the other algorithms](null-is-lost-among-several.md), and choices that are written out.

@@ -2,8 +2,13 @@
 
 // Lets an empty std::optional carry a mark, which copies, moves, assignments and conversions take with them. Any other
 // way of making an optional empty leaves it unmarked. empty_optionals.h marks absent arguments so.
+// Code that orders a marked optional against an unmarked empty one may go on to choose either, as they are equal. That
+// voids the mark, on all of its copies.
 
 #include <algorithm>
+#include <array>
+#include <compare>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -13,20 +18,38 @@
 
 namespace tallyhost::detail {
 
+// Marks are numbered from 1, and those past the last number share it.
+using Mark = std::uint8_t;
+inline constinit Mark last_mark = 0;
+inline constinit std::array<bool, UINT8_MAX + 1> void_marks{};
+
 // Only a cast in this form reaches a private base.
 template <class T>
-constexpr bool is_marked(const std::optional<T>& empty) {
-  return ((const std::__optional_storage_base<T>&)empty).th_marked;
+constexpr Mark mark_of(const std::optional<T>& empty) {
+  return ((const std::__optional_storage_base<T>&)empty).th_mark;
 }
 template <class T>
-constexpr bool is_marked(const std::__optional_storage_base<T, false>& layer) {
-  return layer.th_marked;
+constexpr Mark mark_of(const std::__optional_storage_base<T, false>& layer) {
+  return layer.th_mark;
+}
+template <class T>
+constexpr bool is_marked(const std::optional<T>& empty) {
+  return mark_of(empty) != 0 && !void_marks[mark_of(empty)];
 }
 template <class T>
 void mark(std::optional<T>& empty) {
-  ((std::__optional_storage_base<T>&)empty).th_marked = true;
+  if (last_mark != UINT8_MAX) ++last_mark;
+  ((std::__optional_storage_base<T>&)empty).th_mark = last_mark;
 }
-inline void forget_marks() {}
+inline void forget_marks() {
+  last_mark = 0;
+  void_marks = {};
+}
+
+template <class T, class U>
+constexpr void note_tie(const std::optional<T>& a, const std::optional<U>& b) {
+  if (!a && !b && is_marked(a) != is_marked(b)) void_marks[is_marked(a) ? mark_of(a) : mark_of(b)] = true;
+}
 
 template <class T>
 constexpr bool kIsOptional = false;
@@ -50,7 +73,7 @@ struct std::__optional_storage_base<T, false> : std::__optional_destruct_base<T>
 
   constexpr void reset() noexcept {
     Storage::reset();
-    th_marked = false;
+    th_mark = 0;
   }
 
   template <class... Given>
@@ -61,13 +84,13 @@ struct std::__optional_storage_base<T, false> : std::__optional_destruct_base<T>
 
   template <class Other>
   constexpr void __construct_from(Other&& other) {
-    th_marked = tallyhost::detail::is_marked(other);
+    th_mark = tallyhost::detail::mark_of(other);
     if (other.has_value()) __construct(std::forward<Other>(other).__get());
   }
 
   template <class Other>
   constexpr void __assign_from(Other&& other) {
-    th_marked = tallyhost::detail::is_marked(other);
+    th_mark = tallyhost::detail::mark_of(other);
     if (!other.has_value()) {
       Storage::reset();
     } else if (has_value()) {
@@ -77,23 +100,46 @@ struct std::__optional_storage_base<T, false> : std::__optional_destruct_base<T>
     }
   }
 
-  bool th_marked = false;  // It means nothing while there is a value.
+  tallyhost::detail::Mark th_mark = 0;  // It means nothing while there is a value.
 };
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
-// The library takes two empty optionals for interchangeable. Their lesser or greater is marked only if both are.
 namespace std {  // NOLINT(cert-dcl58-cpp)
 
+// These have more constraints than the library's own, so they are preferred.
+#define TH_NOTE_TIES(op)                                                     \
+  template <class T, class U>                                                \
+    requires requires(const T& a, const U& b) { static_cast<bool>(a op b); } \
+  constexpr bool operator op(const optional<T>& a, const optional<U>& b) {   \
+    if (a && b) return static_cast<bool>(*a op * b);                         \
+    tallyhost::detail::note_tie(a, b);                                       \
+    return a.has_value() op b.has_value();                                   \
+  }
+TH_NOTE_TIES(<)
+TH_NOTE_TIES(<=)
+TH_NOTE_TIES(>)
+TH_NOTE_TIES(>=)
+#undef TH_NOTE_TIES
+
+template <class T, three_way_comparable_with<T> U>
+  requires true
+constexpr compare_three_way_result_t<T, U> operator<=>(const optional<T>& a, const optional<U>& b) {
+  if (a && b) return *a <=> *b;
+  tallyhost::detail::note_tie(a, b);
+  return a.has_value() <=> b.has_value();
+}
+
+// The lesser or greater of two empty optionals is marked only if both are, so these need void no mark.
 template <class T>
   requires tallyhost::detail::kIsOptional<T>
 constexpr const T& min(const T& a, const T& b) {
-  return b < a || (!a && !b && tallyhost::detail::is_marked(a)) ? b : a;
+  return (a || b ? b < a : tallyhost::detail::is_marked(a)) ? b : a;
 }
 
 template <class T>
   requires tallyhost::detail::kIsOptional<T>
 constexpr const T& max(const T& a, const T& b) {
-  return a < b || (!a && !b && tallyhost::detail::is_marked(a)) ? b : a;
+  return (a || b ? a < b : tallyhost::detail::is_marked(a)) ? b : a;
 }
 
 template <class T>

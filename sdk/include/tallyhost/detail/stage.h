@@ -264,8 +264,9 @@ using ReduceOnce = Decision(std::string_view args, std::string_view doubts, std:
   Decision decision = decide_exactly(decide, !lower.empty(), false);
   if (const Plan* const plan = std::get_if<Plan>(&decision); plan != nullptr && plan->filter().unsure) {
     fail(
-        "a filter got an empty optional that may be a null key or a measure of no values, and would pass every row: "
-        "test it first, and use is_null() to select nulls. To pass every row, write `x ? column >= *x : Filter{}`");
+        "a filter got an empty optional that may be a null key or a measure of no values, or was ordered against one, "
+        "and would pass every row: test it first, and use is_null() to select nulls. To pass every row, write `x ? "
+        "column >= *x : Filter{}`");
   }
   return decision;
 }
