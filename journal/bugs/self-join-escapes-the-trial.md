@@ -1,6 +1,6 @@
 # A table's join with itself, and one under a string argument, escaped the trial
 
-**Status:** Fixed
+**Status:** Fixed in part
 
 **Found by:** the SDK fix tester
 
@@ -8,8 +8,8 @@
 
 **Cause:** The made-up rows had only the module's own strings, and the trial needs two tables.
 
-**Fix:** The rows also hold the texts within the stage's arguments. A table that two inputs read is tried whole and in halves. An answer that also changes when only one input gets the rows is meant to depend on the partitions, and is let through.
+**Fix:** The rows also hold the texts within the stage's arguments. A table that two inputs read is tried whole and in halves. An answer that also changes when only one input gets the rows is meant to depend on the partitions, and is let through. So is a reducer that returns a plan, which [may rightly depend on them](two-passes-are-taken-for-a-self-join.md). Only running the later rounds on the made-up rows could judge it, and that was not tried.
 
-**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`, `test_a_wrong_join_of_a_table_with_itself_is_refused`, and the cases `one_table_*` in `tests/test_trial_values.py`.
+**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`, `test_a_wrong_join_of_a_table_with_itself_is_refused`, and the cases `one_table_*` in `tests/test_trial_values.py`. `test_a_wrong_join_of_one_table_before_a_further_round_is_refused` is expected to fail.
 
 **Cost:** A stage that joins a table with itself by an id alone, because related rows share a partition key, must add that key when it is built again. Modules of earlier SDKs are not tried so.

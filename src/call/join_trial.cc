@@ -20,6 +20,8 @@ constexpr std::uint32_t kFirstRevisionTriedOnOneTable = 3;
 // partial that would take long to merge.
 constexpr std::uint64_t kCpuShare = 10;
 constexpr std::uint64_t kLeastCpuMs = 50;
+// The further sets of rows hold extreme values, on which loops are likelier to run long, so their runs get less.
+constexpr std::uint64_t kFurtherCpuMs = 10;
 constexpr std::size_t kMostPartialBytes = 2 << 20;
 
 // Equal, but for the last digits of fractions. A service's own sums of doubles round otherwise in another order.
@@ -70,12 +72,14 @@ bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 class Trial {
  public:
   // `sides` are the tables that the rows are dealt to. One table twice stands for its join with itself.
+  // `extreme` says that the constants may be so large that the rounding of their sums outweighs the other rows.
   Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> sides,
-        std::span<const Constant> constants, const Allowance& allowance)
+        std::span<const Constant> constants, bool extreme, const Allowance& allowance)
       : scope_(scope),
         plan_(plan),
         stage_(scope.program->manifest().stages[plan.stage]),
         sides_(std::move(sides)),
+        extreme_(extreme),
         allowance_(allowance),
         rows_(static_cast<std::uint32_t>(sides_.size()), constants, columns_of(scope, stage_)) {}
 
@@ -95,17 +99,22 @@ class Trial {
     std::vector<std::vector<std::uint32_t>> partitions;  // The rows of each.
     const abi::Input* only = nullptr;                    // If it is set, the other inputs get no rows.
   };
+  struct Outcome {
+    Bytes decision;  // Empty for a trap.
+    bool is_plan = false;
+  };
   static constexpr std::size_t kNowhere = SIZE_MAX;
 
   bool is_of_one_table() const { return sides_[0] == sides_[1]; }
 
   Result<bool> depends_on_meeting() const {
     const std::size_t count = sides_.size();
-    if (TH_TRY(
-            agree(place(count, [](auto /*row*/) { return 0; }), place(count, [&](auto row) { return row % count; }))))
-      return false;
+    const Placement together = place(count, [](auto /*row*/) { return 0; });
+    const Placement apart = place(count, [&](auto row) { return row % count; });
+    if (TH_TRY(agree(together, apart, /*exactly=*/false))) return false;
     // An answer that depends on where the rows of one side lie, as a list of the partitions' sizes does, proves
-    // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show.
+    // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show. Nor does any
+    // rounding of extreme values, which is all that is left of them if one side is subtracted from the other.
     for (const std::size_t stride : {1, 2, 3, 5, 7, 11, 13}) {
       for (const abi::Input& input : stage_.inputs) {
         const auto side = static_cast<std::size_t>(std::ranges::find(sides_, input.table) - sides_.begin());
@@ -115,7 +124,7 @@ class Trial {
               2, [&](auto row) { return row % step == side ? row / step % parts : kNowhere; },
               is_of_one_table() ? &input : nullptr);
         };
-        if (!TH_TRY(agree(split(1), split(2)))) return false;
+        if (!TH_TRY(agree(split(1), split(2), /*exactly=*/extreme_))) return false;
       }
     }
     return true;
@@ -132,22 +141,26 @@ class Trial {
     return placement;
   }
 
-  Result<bool> agree(const Placement& one, const Placement& other) const {
+  Result<bool> agree(const Placement& one, const Placement& other, bool exactly) const {
     const Result<Bytes> first = merged(one);
     if (!first && !is_trap(first.error())) return std::unexpected(first.error());
     const Result<Bytes> second = merged(other);
     if (first && second && *first == *second) return true;
-    return nearly_equal(TH_TRY(outcome(first)), TH_TRY(outcome(second)));
+    const Outcome a = TH_TRY(outcome(first));
+    const Outcome b = TH_TRY(outcome(second));
+    // Two passes over a table may choose each partition's candidates for the next round, and neither shows that alone.
+    if (is_of_one_table() && (a.is_plan || b.is_plan)) return true;
+    return exactly ? a.decision == b.decision : nearly_equal(a.decision, b.decision);
   }
 
-  // The reducer's decision, or nothing for a trap.
-  Result<Bytes> outcome(const Result<Bytes>& partial) const {
+  Result<Outcome> outcome(const Result<Bytes>& partial) const {
     const Result<abi::Decision> decision =
         partial ? scope_.program->reduce(plan_.stage, {plan_.state, *partial}, allowance_)
                 : std::unexpected(partial.error());
-    if (!decision) return is_trap(decision.error()) ? Result<Bytes>() : std::unexpected(decision.error());
+    if (!decision) return is_trap(decision.error()) ? Result<Outcome>() : std::unexpected(decision.error());
     const auto* const response = std::get_if<abi::Response>(&*decision);
-    return response != nullptr ? fmt::format("{} {}", response->status, response->body) : encode(*decision);
+    if (response == nullptr) return Outcome{.decision = encode(*decision), .is_plan = true};
+    return Outcome{.decision = fmt::format("{} {}", response->status, response->body)};
   }
 
   Result<Bytes> merged(const Placement& placement) const {
@@ -180,6 +193,7 @@ class Trial {
   const abi::Plan& plan_;
   const abi::Stage& stage_;
   std::vector<std::string> sides_;
+  bool extreme_;
   Allowance allowance_;
   MadeUpRows rows_;
   bool backwards_ = false;
@@ -236,20 +250,23 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
   const std::vector<std::vector<std::string>> trials = sides_to_try(scope, plan);
   if (trials.empty()) return {};
   Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
-  allowed.budget.cpu_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
-  const Duration enough = Watch::thread_cpu() + allowed.budget.cpu_ms * 1ms;
-  const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
-  if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
+  const std::uint64_t share_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
+  const Duration enough = Watch::thread_cpu() + share_ms * 1ms;
+  bool further = false;
   const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
   for (const std::vector<Constant>& constants : trial_values(*scope.program, stage, plan.args)) {
+    allowed.budget.cpu_ms = further ? std::min(share_ms, kFurtherCpuMs) : share_ms;
+    const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
+    if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
     for (const std::vector<std::string>& sides : trials) {
-      const Result<bool> joins = Trial(scope, plan, sides, constants, allowed).shows_join();
+      const Result<bool> joins = Trial(scope, plan, sides, constants, further, allowed).shows_join();
       if (joins && *joins) return wrong_join(stage, sides);
       if (joins) continue;
       // Made-up rows may well pass a cap, which shows nothing.
       if (joins.error().retryable() || (is_cut && deserves_more(joins.error()))) return std::unexpected(joins.error());
     }
     if (Watch::thread_cpu() >= enough) break;
+    further = true;
   }
   return {};
 }

@@ -7,8 +7,8 @@
 
 namespace th {
 
-// One list for each set of rows to try. A function may fail on some values, as on negative ones, and then the other
-// sets still show its join. `args` are a plan's, as the C++ SDK encodes them.
+// One list for each set of rows to try, and the first holds only small numbers. A function may fail on some values, as
+// on negative ones, and then the other sets still show its join. `args` are a plan's, as the C++ SDK encodes them.
 std::vector<std::vector<Constant>> trial_values(const Program& program, const abi::Stage& stage, std::string_view args);
 
 }  // namespace th
