@@ -12,16 +12,15 @@ namespace {
 // A repair that takes longer stops counting against the others, as it may be stuck.
 constexpr Duration kRepairSlot = 30s;
 constexpr Duration kRefreshTimeout = 1s;
-constexpr Duration kTurnToReachALearner = 4s;
+constexpr Duration kLeastPatience = 2s;
 
 }  // namespace
 
-std::vector<NodeId> running_learners(const Catalog& catalog, const GroupStatus& status) {
-  std::vector<NodeId> nodes;
-  for (const Member& wanted : catalog.voters(status.group)) {
-    if (contains(status.members.learners, wanted) && catalog.find(wanted.node)->up()) nodes.push_back(wanted.node);
-  }
-  return nodes;
+std::vector<Member> running_learners(const Catalog& catalog, const GroupStatus& status) {
+  std::vector<Member> learners = catalog.voters(status.group);
+  std::erase_if(learners,
+                [&](Member one) { return !contains(status.members.learners, one) || !catalog.find(one.node)->up(); });
+  return learners;
 }
 
 Mover::Mover(Context context, Refresher& refresher) : context_(context), refresher_(refresher) {
@@ -54,8 +53,16 @@ bool Mover::may_steer(GroupId group) {
 // A learner gets entries only from its leader. If the link between them is cut, the voters take turns at leading.
 void Mover::get_out_of_the_way(GroupId group) {
   const GroupStatus status = *context_.replicas.status(group);
+  const Instant now = context_.env.loop.now();
+  Move& move = started_.at(group);
   if (std::ranges::find_first_of(status.silent, running_learners(*context_.catalog, status)) == status.silent.end())
-    return;
+    move.heard_at = now;
+  // A copy starts over under the next leader, so one that is far along outwaits a learner that only stalls. And the
+  // catalog's leader must stay for long enough to find out that the learner is dead.
+  const Duration until_absent = 2 * context_.env.limits.absent_after;
+  const Duration patience =
+      group == kCatalogGroup ? until_absent : std::min(move.heard_at - move.began_at, until_absent);
+  if (now - move.heard_at < std::max(patience, kLeastPatience)) return;
   TH_PROBE("cluster.learner_out_of_reach");
   std::vector<Member> voters = status.members.voters;
   std::ranges::rotate(voters, std::ranges::find(voters, context_.replicas.self()));
@@ -80,18 +87,16 @@ void Mover::tick() {
   // The catalog's leader paces moves between nodes. Repairs after a node changed its disk are paced here.
   const Instant now = context_.env.loop.now();
   std::size_t running =
-      std::ranges::count_if(started_, [&](const auto& start) { return now < start.second + kRepairSlot; });
+      std::ranges::count_if(started_, [&](const auto& start) { return now < start.second.began_at + kRepairSlot; });
   for (const GroupId group : unchecked_) {
     if (!may_steer(group)) continue;
     if (!started_.contains(group)) {
       if (!catalog.moving.contains(group) && running >= context_.env.limits.moves_per_node) continue;
-      started_[group] = now;
+      started_[group] = {now, now};
       ++running;
     }
     replicas.reconfigure(group, catalog.voters(group));
-    // The catalog's leader must stay for long enough to find out that the learner is dead.
-    const Duration turn = group == kCatalogGroup ? 2 * context_.env.limits.absent_after : 0s;
-    if (now >= started_[group] + turn + kTurnToReachALearner) get_out_of_the_way(group);
+    get_out_of_the_way(group);
   }
 }
 

@@ -8,7 +8,7 @@
 namespace th::cluster {
 
 // The group's learners that the catalog wants, and takes to be running.
-std::vector<NodeId> running_learners(const Catalog& catalog, const GroupStatus& status);
+std::vector<Member> running_learners(const Catalog& catalog, const GroupStatus& status);
 
 // Steers the groups that this node leads towards the voters that the catalog wants. Loop thread only.
 class Mover {
@@ -21,6 +21,11 @@ class Mover {
   void report(Beat& beat) const;
 
  private:
+  struct Move {
+    Instant began_at;
+    Instant heard_at;  // When no running learner was last silent.
+  };
+
   bool in_place(GroupId group) const;
   bool may_steer(GroupId group);
   void get_out_of_the_way(GroupId group);
@@ -31,7 +36,7 @@ class Mover {
   std::map<GroupId, Term> refreshed_in_;  // The term that was led here when the last refresh began.
   bool check_all_ = true;
   std::set<GroupId> unchecked_;
-  std::map<GroupId, Instant> started_;
+  std::map<GroupId, Move> started_;
 };
 
 }  // namespace th::cluster

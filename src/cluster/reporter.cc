@@ -94,8 +94,9 @@ Inspection Reporter::inspect() {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (!status) continue;
     inspection.groups[group] = inspect(*status);
-    for (const NodeId silent : status->silent) {
-      if (!contains(inspection.node.unreached, silent)) inspection.node.unreached.push_back(silent);
+    for (const Member silent : status->silent) {
+      if (context_.catalog->names(silent) && !contains(inspection.node.unreached, silent.node))
+        inspection.node.unreached.push_back(silent.node);
     }
   }
   return inspection;

@@ -117,7 +117,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   for (const raft::Follower& follower : raft.followers()) {
     if (!parts_->steward.keeps_up(*replica, follower.member)) status.lagging.push_back(follower.member.node);
     if (parts_->steward.is_behind(*replica, follower.member)) status.behind.push_back(follower.member.node);
-    if (parts_->steward.is_silent(follower.member)) status.silent.push_back(follower.member.node);
+    if (parts_->steward.is_silent(follower.member)) status.silent.push_back(follower.member);
   }
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
   for (const Member disk : raft.undeclared()) status.undeclared.push_back(disk.node);

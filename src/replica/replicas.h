@@ -32,7 +32,7 @@ struct GroupStatus {
   bool damaged = false;        // The log is sound, but the state machine needs a peer's copy.
   bool set_aside = false;      // A leader contradicted what is committed here. It takes no part, and keeps its files.
   bool awaits_seeds = false;   // In doubt, and no other node's copy of the catalog has been seen yet.
-  std::vector<NodeId> silent;  // On a leader: members that it has not heard for seconds.
+  std::vector<Member> silent;  // On a leader: members that it has not heard for seconds.
   std::vector<NodeId> undeclared;  // Without a quorum: those whose lost disks one command must name together.
 };
 
