@@ -30,7 +30,7 @@ def relay(
                 copies.append(send)
             with turn:
                 admitted = admit(self.command, self.path, body)
-            status, answer = 500, b'{"detail": "cut short"}'
+            status, answer = 500, b'{"detail": "cut short", "retryable": false}'
             if admitted:
                 try:
                     response = send()

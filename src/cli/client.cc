@@ -79,13 +79,14 @@ Code code_of(unsigned status) {
       return Code::unsupported_media_type;
     case 408:
     case 429:
-    case 502:
-    case 503:
       return Code::unavailable;
     case 504:
       return Code::deadline;
-    default:
+    case 501:
+    case 505:
       return Code::failed;
+    default:  // A gateway may fail after the node has acted. A node's own answer says whether to retry.
+      return status >= 500 ? Code::unavailable : Code::failed;
   }
 }
 
@@ -198,7 +199,8 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
     if (stays) current_ = (current_ + nodes_.size() - 1) % nodes_.size();
     if (!is_down(error) || outlast_restarts_) reached = Clock::now();
     if (error.reason == "timeout") silence = std::min(2 * silence, patience);
-    unanswered = unanswered || error.reason == "timeout" || error.reason == "broken";
+    // A gateway gives no reason.
+    unanswered = unanswered || error.reason == "timeout" || error.reason == "broken" || error.reason.empty();
     if (Clock::now() + 2 * pause > give_up || Clock::now() - reached > kUnreachablePatience) {
       if (acts && unanswered) error.detail += "; the request may yet apply, so wait 30 s before you send another";
       return response;

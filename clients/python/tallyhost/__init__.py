@@ -31,7 +31,8 @@ _LONGEST_REPEATED_PATH = 4096  # A longer one would count twice towards the limi
 _LARGE_BODY_BYTES = 1 << 20
 _SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line is not taken for silence.
 _MOST_OPEN_KEYS = 4096
-_PASSING_STATUSES = (408, 429, 502, 503, 504)
+# For answers that do not say whether to retry, as a node's always do. A gateway may fail after the node has acted.
+_PASSING_STATUSES = frozenset((408, 429, *range(500, 600))) - {501, 505}
 
 
 class TallyhostError(Exception):
@@ -279,11 +280,12 @@ class Client:
         timeout_s = deadline_ms / 1000 + _GRACE_S
         return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
 
-    def result(self, call_id: str) -> Answer:
-        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}", None)
+    def result(self, call_id: str, *, deadline_ms: int | None = None) -> Answer:
+        """A large result on a slow link may need more than the node's default deadline."""
+        return self._read_call(call_id, "", None, deadline_ms)
 
-    def receipt(self, call_id: str) -> Any:
-        return self._request("GET", f"/v1/calls/{quote(call_id, safe='')}/receipt", "partitions").json()
+    def receipt(self, call_id: str, *, deadline_ms: int | None = None) -> Any:
+        return self._read_call(call_id, "/receipt", "partitions", deadline_ms).json()
 
     def erase_result(self, call_id: str) -> None:
         """Leaves only its tombstone: its id and its key get 410 from now on."""
@@ -341,6 +343,13 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _read_call(self, call_id: str, part: str, field: str | None, deadline_ms: int | None) -> Answer:
+        path = f"/v1/calls/{quote(call_id, safe='')}{part}"
+        if deadline_ms is None:
+            return self._request("GET", path, field)
+        headers = {"Tallyhost-Deadline-Ms": str(deadline_ms)}
+        return self._request("GET", path, field, headers=headers, timeout_s=deadline_ms / 1000 + _GRACE_S)
 
     def _write(self, path: str, field: str, rows: Iterable[Row], key: str | None) -> Any:
         listed = list(rows)
