@@ -8,7 +8,7 @@
 
 **Cause:** A follower without room gets no entries, and so never hears of the delete. It takes a copy only if that is a 32nd smaller than its own files.
 
-**Fix:** None was tried. Taking copies of the same size would not do: the other replicas go on taking rows, so their copies soon are larger and would eat the reserve, and the node would copy all of its data every interval. The other way is to give such a replica up, which leaves its partition with one copy less.
+**Fix:** None was tried. Taking copies of the same size would not do: the other replicas go on taking rows, so their copies soon are larger and would eat the reserve, and the node would copy all of its data every interval. The other way is to give such a replica up, which leaves its partition with one copy less. The failed purge now names the full disk (`SlowCopies.AreNotTakenByAFullDiskWhichAPurgeNames`).
 
 **Test:** `test_a_deleted_row_leaves_a_node_whose_disk_is_short` in `tests/test_erasure_on_a_short_disk.py` is expected to fail. It waits out four intervals, which takes 45 s.
 

@@ -30,9 +30,9 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
       shipper(env, node_bus, groups, store, peers),
       machines(env, groups, store, std::move(make_machine), [this](Replica& replica) { checkpoints.request(replica); }),
       checkpoints(env, groups, store, machines),
-      purger(env, groups, store, machines, checkpoints),
       snapshot_server(env, node_bus, groups, store, machines, checkpoints),
       snapshot_fetcher(env, node_bus, groups, store, machines, gauge),
+      purger(env, groups, store, machines, checkpoints, snapshot_fetcher),
       steward(env, groups, peers),
       bus(node_bus),
       ticker(env.loop) {}

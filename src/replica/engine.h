@@ -34,9 +34,9 @@ struct Replicas::Parts {
   replica::Shipper shipper;
   replica::Machines machines;
   replica::Checkpoints checkpoints;
-  replica::Purger purger;
   replica::SnapshotServer snapshot_server;
   replica::SnapshotFetcher snapshot_fetcher;
+  replica::Purger purger;
   replica::Steward steward;
 
   bool willing = true;

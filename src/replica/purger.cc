@@ -42,12 +42,14 @@ struct Purger::Purge {
 };
 
 // Nodes start together, and should not all make their checkpoints at once.
-Purger::Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints)
+Purger::Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints,
+               const SnapshotFetcher& fetcher)
     : env_(env),
       groups_(groups),
       store_(store),
       machines_(machines),
       checkpoints_(checkpoints),
+      fetcher_(fetcher),
       close_at_(env.loop.now() + between_cuts(env.limits) - between_cuts(env.limits) * (env.self.value % 16) / 32) {}
 
 void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant give_up) {
@@ -67,6 +69,8 @@ void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> don
   };
   await(fmt::format("group {} to catch up", replica->id), caught_up,
         [this, replica, done = std::move(done)](Result<> waited) mutable {
+          if (!waited && !fetcher_.has_room_for(replica->id))
+            waited.error().detail += ", for which its disk is too full; free some room there";
           if (!waited || replica->health == Health::leaving) return done(std::move(waited));
           step(std::make_shared<Shedding>(replica, replica->restores, replica->machine->shed(), std::move(done)));
         });
@@ -125,7 +129,7 @@ void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
 }
 
 void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
-  if (purge->shed.empty()) return cut_log(purge);
+  if (purge->shed.empty()) return await_copies(purge);
   Replica& replica = *purge->shed.front().first;
   const auto saved = [this, &replica] { return !replica.busy && !checkpoints_.is_due(replica); };
   await(fmt::format("a checkpoint of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
@@ -135,6 +139,13 @@ void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
     purge->shed.pop_front();
     await_checkpoints(purge);
   });
+}
+
+// A replica may catch up from the log while a copy that it no longer needs is still arriving.
+void Purger::await_copies(const std::shared_ptr<Purge>& purge) {
+  const auto ended = [this] { return !fetcher_.is_receiving(); };
+  await("the copy of a replica to end", ended,
+        [this, purge](Result<> waited) { waited ? cut_log(purge) : purge->done(std::move(waited)); });
 }
 
 void Purger::cut_log(const std::shared_ptr<Purge>& purge) {

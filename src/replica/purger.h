@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/checkpoints.h"
+#include "replica/snapshot_fetcher.h"
 
 namespace th::replica {
 
@@ -11,7 +12,8 @@ namespace th::replica {
 // that a stored checkpoint covers are dropped, as at any other time, so no acknowledged write depends on a purge.
 class Purger {
  public:
-  Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints);
+  Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints,
+         const SnapshotFetcher& fetcher);
 
   // Succeeds once no file holds what was deleted up to these entries, which are by GroupId. Errors are retryable.
   void purge(std::vector<LogIndex> through, Done<> done);
@@ -30,6 +32,7 @@ class Purger {
   void await_backups(const std::shared_ptr<Shedding>& shedding);
   void shed_next(const std::shared_ptr<Purge>& purge);
   void await_checkpoints(const std::shared_ptr<Purge>& purge);
+  void await_copies(const std::shared_ptr<Purge>& purge);
   void cut_log(const std::shared_ptr<Purge>& purge);
 
   Env& env_;
@@ -37,6 +40,7 @@ class Purger {
   Store& store_;
   Machines& machines_;
   Checkpoints& checkpoints_;
+  const SnapshotFetcher& fetcher_;
   Instant close_at_;
   std::uint64_t closed_segment_ = 0;
   bool had_replicas_ = false;

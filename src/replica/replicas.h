@@ -98,7 +98,7 @@ class Replicas {
   void purge(std::vector<LogIndex> through, Done<> done);
   // Erases the results of every group that has no replica here. Call it only while every group has a majority.
   void discard_stray_results();
-  // It rises whenever a replica here is made or takes a copy, which may hold what was purged.
+  // It rises whenever a replica here is made, or begins or ends a copy, which may hold what was purged.
   std::uint64_t restores() const;
 
   // Both take constant time. hint() has no leader while an election is due or running.

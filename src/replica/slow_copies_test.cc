@@ -41,6 +41,39 @@ TEST_F(SlowCopies, EndUnderALowRate) {
   EXPECT_TRUE(catches_up_within(60s));
 }
 
+TEST_F(SlowCopies, AreAwaitedByAPurgeThoughTheyAreNoLongerNeeded) {
+  world.limits().snapshot_bytes_per_second = 16_KiB;
+  world.limits().transfer_chunk_bytes = 4_KiB;
+  nodes.found(kGroup, {A, B, C});
+  ASSERT_EQ(nodes.await_leader(), A);
+  world.host(C).crash();
+  for (int count = 0; count < 16; ++count) ASSERT_TRUE(nodes.write(Bytes(16_KiB, 'x')));
+  cut_logs({A});
+  nodes.boot(C);
+  const auto is_arriving = [&] { return !world.host(C).disk().paths("incoming/").empty(); };
+  ASSERT_TRUE(world.run_until(is_arriving, 10s));
+  nodes[A].transfer(kGroup, B);
+  ASSERT_TRUE(catches_up_within(5s));
+  ASSERT_TRUE(is_arriving());
+  cut_logs({C});
+  EXPECT_FALSE(is_arriving());
+}
+
+TEST_F(SlowCopies, AreNotTakenByAFullDiskWhichAPurgeNames) {
+  world.limits().disk_reserve_bytes = 1_MiB;
+  nodes.found(kGroup, {A, B, C});
+  world.host(C).disk().set_free_bytes(world.limits().disk_reserve_bytes / 2);
+  world.run_for(3s);
+  ASSERT_TRUE(nodes.write("one"));
+  const std::vector<LogIndex> through(kGroup.value + 1, nodes[nodes.leader()].status(kGroup)->committed);
+  std::optional<Result<>> purged;
+  nodes[C].purge(through, [&](Result<> outcome) { purged = std::move(outcome); });
+  ASSERT_TRUE(world.run_until([&] { return purged.has_value(); }, 60s));
+  const Result<> outcome = purged.value_or(Result<>());
+  ASSERT_FALSE(outcome);
+  EXPECT_TRUE(outcome.error().detail.contains("disk is too full")) << outcome.error().detail;
+}
+
 TEST_F(SlowCopies, GoOnAfterAStall) {
   world.limits().transfer_chunk_bytes = 16_KiB;
   leave_c_behind(512_KiB);

@@ -69,7 +69,11 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
 // room.
 bool SnapshotFetcher::wants_snapshot(const Replica& replica) const {
   return needs_snapshot(replica) ||
-         (!takes(room_, kind_of(replica.id)) && replica.health == Health::ready && !replica.raft.leading());
+         (!has_room_for(replica.id) && replica.health == Health::ready && !replica.raft.leading());
+}
+
+bool SnapshotFetcher::is_receiving() const {
+  return std::ranges::any_of(needs_, [](const auto& need) { return need.second.receiving; });
 }
 
 void SnapshotFetcher::set_room(Room room) {
@@ -186,7 +190,11 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   // A sound replica is copied again only for a gain that is worth it.
   if (partition)
     fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
-  if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) return next_chunk(fetch);
+  if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) {
+    needs_[replica.id].receiving = true;
+    ++copies_begun_;
+    return next_chunk(fetch);
+  }
   const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
   if (!partition || !could_make_room(*fetch)) return finish(fetch, refusal);
   // Its own blocks can serve nothing any more, and a peer has shown that it has the rows.
@@ -341,7 +349,7 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
       env_, Pool::storage, [&disk = env_.disk, group] { return disk.remove(staging_of(group)); },
       [this, group](const Result<>& /*left for the next start to remove*/) {
         Need& need = needs_[group];
-        need.fetching = false;
+        need.fetching = need.receiving = false;
         need.try_at = std::max(need.try_at, env_.loop.now() + kRetryDelay * std::min(++need.tries, 10U));
         --fetching_;
         tick();

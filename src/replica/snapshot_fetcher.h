@@ -21,12 +21,18 @@ class SnapshotFetcher {
   void set_room(Room room);
   void tick();
 
+  bool has_room_for(GroupId group) const { return takes(room_, kind_of(group)); }
+  // Whether "incoming/" may hold rows, and how many copies have begun to put some there.
+  bool is_receiving() const;
+  std::uint64_t copies_begun() const { return copies_begun_; }
+
  private:
   struct Need {
     Instant try_at;
     unsigned tries = 0;
     std::map<NodeId, unsigned> timeouts;  // By source, so that one that is gone does not slow the others.
     bool fetching = false;
+    bool receiving = false;
     bool leader_next = false;
   };
   struct Fetch {
@@ -72,6 +78,7 @@ class SnapshotFetcher {
   RoomGauge& gauge_;
   std::map<GroupId, Need> needs_;
   unsigned fetching_ = 0;
+  std::uint64_t copies_begun_ = 0;
   Room room_ = Room::ample;
   GroupId refused_;
   Instant results_resume_at_;
