@@ -20,7 +20,8 @@ Result<FolderColumns> FolderColumns::open(const Schema& schema, const ReadOption
                   quoted_text(name));
     }
     const Column& column = schema.columns[*at];
-    columns.constants_.push_back({&column, *at, text ? CellReader(options).read(column, *text) : Value()});
+    const bool is_null = !text || (column.nullable && means_null(text, options));
+    columns.constants_.push_back({&column, *at, is_null ? Value() : CellReader(options).read(column, *text)});
   }
   return columns;
 }

@@ -46,6 +46,9 @@ std::vector<OtherReading> other_readings(const Schema& schema, Format format, co
   const bool numbered = numbering_columns(schema).has_value();
   const bool csv = format == Format::csv;
   add(numbered && !options.folders.empty(), "folders=ignore", [](ReadOptions& old) { old.folders.clear(); });
+  const auto is_made_null = [&](const auto& folder) { return folder.second && means_null(folder.second, options); };
+  add(numbered && std::ranges::any_of(options.folders, is_made_null), "null_folders=keep",
+      [](ReadOptions& old) { old.keep_null_folders = true; });
   add(numbered && csv && options.backslashes == Backslashes::escape, "backslashes=text",
       [](ReadOptions& old) { old.backslashes = Backslashes::text; });
   add(numbered && csv && options.space_rows == SpaceRows::keep, "space_rows=skip",

@@ -95,8 +95,8 @@ Result<std::string> SchemaProposer::add_folders(const FolderValues& folders) {
     const auto in_file = [&](const Seen& seen) { return seen.last_file == files_ && column_name(seen.name) == name; };
     if (std::ranges::any_of(columns_, in_file)) continue;
     Seen& column = columns_[TH_TRY(column_named(File{undeclared}, name))];
-    for (std::uint64_t row = rows_before_file_; row < rows_ && text; ++row)
-      add_value(column, *text, Written::csv_field);
+    for (std::uint64_t row = rows_before_file_; row < rows_ && !means_null(text, options_); ++row)
+      add_value(column, text.value_or(""), Written::csv_field);
     added = name;
   }
   return added;

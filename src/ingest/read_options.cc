@@ -15,7 +15,7 @@
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 19> kNames{{
+constexpr std::array<ReadOptionName, 20> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
     {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
@@ -25,6 +25,7 @@ constexpr std::array<ReadOptionName, 19> kNames{{
     {"epoch", "s|ms|us|ns", "What numbers in timestamp columns count since 1970"},
     {"nanoseconds", "reject|truncate", "For times finer than a microsecond"},
     {"null", "TEXT", "Unquoted text that stands for no value, such as NA"},
+    {"null_folders", "null|keep", "Whether that text also stands for no value in a folder such as country=NA/"},
     {"spaces", "keep|trim|untrimmed", "Around unquoted text; keep goes by the header"},
     {"space_rows", "reject|skip|keep", "For a line with nothing but spaces in its fields"},
     {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
@@ -142,6 +143,8 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
   }
   if (name == "unknown_columns")
     return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
+  if (name == "null_folders")
+    return choose<bool, bool>(options.keep_null_folders, value, {{"null", false}, {"keep", true}});
   if (name == "null") options.null_text = value;
   if (name == "source") options.source = value;
   if (name == "numbered_through") options.numbered_through = value;
@@ -185,8 +188,12 @@ void read_as_before(ReadOptions& options) {
   options.backslashes = Backslashes::text;
   options.space_rows = SpaceRows::skip;
   options.keep_near_1970 = options.keep_totals = options.keep_headers = options.twins_are_unknown = true;
-  options.any_year_or_digits = options.any_title = true;
+  options.any_year_or_digits = options.any_title = options.keep_null_folders = true;
   options.quoted_names_pad = false;
+}
+
+bool means_null(const std::optional<std::string>& folder_value, const ReadOptions& options) {
+  return !folder_value || (!options.keep_null_folders && !folder_value->empty() && folder_value == options.null_text);
 }
 
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {

@@ -64,6 +64,7 @@ struct ReadOptions {
   bool any_year_or_digits = false;
   bool any_title = false;
   FolderValues folders;
+  bool keep_null_folders = false;  // `null_text` does not apply to them.
 
   // For a table that numbers its rows.
   std::optional<std::string> source;        // Sets these rows apart from equal ones. Empty leaves that to the content.
@@ -96,6 +97,9 @@ std::string spell_mark(const FileMark& mark);
 
 // Turns off the doubts that releases before 0.3.0 did not have, and reads headers as they did.
 void read_as_before(ReadOptions& options);
+
+// Whether the value of a folder stands for none, if its column can do without one.
+bool means_null(const std::optional<std::string>& folder_value, const ReadOptions& options);
 
 // Whether every row must have the column.
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options);
