@@ -22,7 +22,7 @@ lacks. The command now does it in memory.
 
 The holds are not taken at one instant, so a table could be copied to another and dropped between two of them. The node reads the catalog
 before and after, in the same request, and the command starts anew if a table has gone or [has been altered](bugs/backup-saves-a-later-catalog.md). So it does if a principal has [lost a right](bugs/backup-saves-later-rights.md). Creating a table in that time is
-harmless, since the later catalog covers it.
+harmless, since the later catalog covers it. The first attempt also starts anew if a table was replaced since the command began.
 
 ## What is left
 

@@ -1,5 +1,8 @@
 """What a backup caught in its first moment can be sent again, even if a table was replaced in that moment."""
 
+import datetime
+import re
+
 import pytest
 from harness import tallyhost
 from relay import relay
@@ -45,3 +48,22 @@ def test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_g
     new.cli("restore", tmp_path / "backup")
     work(new)
     assert items(new) == ["kept"]
+
+
+@pytest.mark.parametrize("made_before", [True, False])
+def test_the_start_that_restore_prints_follows_a_replacement_that_the_backup_has(start_cluster, tmp_path, made_before):
+    def admit(_verb, path, _body):
+        if "/holds/" in path and not ended:
+            if not made_before:
+                cluster.create_table("prices", PRICES)
+            work(cluster)
+            ended.append(datetime.datetime.now(datetime.UTC))
+        return True
+
+    cluster, ended = start_cluster(nodes=1, partitions=2), []
+    if made_before:
+        cluster.create_table("prices", PRICES)
+    with relay(cluster, admit) as url:
+        tallyhost("backup", tmp_path / "backup", "--url", url, "--token", cluster.token)
+    printed = re.search(r" of (\S+) is whole", tallyhost("restore", "--check", tmp_path / "backup").stdout)[1]
+    assert datetime.datetime.fromisoformat(printed) > ended[0], "so none of that work is to be sent again"

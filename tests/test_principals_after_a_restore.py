@@ -1,5 +1,7 @@
 """A principal that is made again after a restore gives its rows the `_digest` that they had at first."""
 
+import json
+
 import pytest
 from harness import tallyhost
 from relay import relay
@@ -9,6 +11,7 @@ SALES = {
     "partition_by": "cents",
     "primary_key": ["cents", "_digest", "_row"],
 }
+SHIFTS = pytest.mark.xfail(reason="the principal gets a later id", raises=AssertionError, strict=True)
 
 
 def make_principal(cluster, name, rights):
@@ -16,15 +19,30 @@ def make_principal(cluster, name, rights):
     return cluster.retrying("POST", f"/v1/principals/{name}/tokens").ok()["token"]
 
 
+def let_a_guest_come_and_go(cluster):
+    make_principal(cluster, "guest", {})
+    cluster.retrying("DELETE", "/v1/principals/guest", headers={"Idempotency-Key": "go"}).ok()
+
+
 def sales(cluster):
     return cluster.retrying("GET", "/v1/tables/sales/rows?key=500").ok()["rows"]
 
 
-@pytest.mark.parametrize("made", ["during", "after"])
+@pytest.mark.parametrize(
+    "made",
+    [
+        "during",
+        "after",
+        pytest.param("after_a_guest", marks=SHIFTS),
+        pytest.param("without_admin", marks=SHIFTS),
+    ],
+)
 def test_a_deletion_is_sent_again_for_the_rows_of_a_principal_that_came_after_the_backup(start_cluster, tmp_path, made):
     def admit(_verb, path, _body):
         if made == "during" and "/groups/" in path and not tokens:
             tokens.append(make_principal(old, "till", {"write": ["sales"]}))
+        if made == "after_a_guest" and "/groups/" in path and due:
+            due.pop()(old)
         return True
 
     def write(cluster, token, path, rows):
@@ -33,6 +51,12 @@ def test_a_deletion_is_sent_again_for_the_rows_of_a_principal_that_came_after_th
 
     old, tokens = start_cluster(nodes=1, partitions=2), []
     old.create_table("sales", SALES)
+    due = [let_a_guest_come_and_go]
+    if made == "without_admin":
+        boss = make_principal(old, "boss", {"admin": True})
+        old.retrying("DELETE", "/v1/principals/admin", token=boss).ok()
+        file = old.dir / "cluster.json"
+        file.write_text(json.dumps({**json.loads(file.read_text()), "token": boss}))
     with relay(old, admit) as url:
         tallyhost("backup", tmp_path / "backup", "--url", url, "--token", old.token)
     token = tokens[0] if tokens else make_principal(old, "till", {"write": ["sales"]})
@@ -43,6 +67,8 @@ def test_a_deletion_is_sent_again_for_the_rows_of_a_principal_that_came_after_th
 
     new = start_cluster(nodes=1, partitions=2)
     new.cli("restore", tmp_path / "backup")
+    if made == "after_a_guest":
+        let_a_guest_come_and_go(new)
     token = make_principal(new, "till", {"write": ["sales"]})
     write(new, token, "rows", [{"cents": 500}])
     again = write(new, token, "deletions", stored)

@@ -1,6 +1,6 @@
 # An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again
 
-**Status:** Open.
+**Status:** Fixed in part.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The key of a write belongs to its table, and ends with it. The keys of changes do not.
 
-**Fix:** None was found that is safe. Saving the catalog without the drop's key would run the drop again, but a replace or delete that was caught in the new table then gets `422 earlier_table`, and is lost. Starting anew only moves the moment, and the same happens to an operator who sends again from a little too early. It takes a write's key that outlives its table. The manual now says which time is the backup's start.
+**Fix:** If a table was replaced between the command's first look at the catalog and its holds, the backup starts anew, and `restore` prints its start to the microsecond. The replacement then lies before that time, and is not to be sent again. This is done once, so a table that is replaced at every start is still caught. So is an operator who sends again from too early; step 5 of the restore says what to do.
 
-**Test:** `test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone[holds]` in `tests/test_first_moment_of_a_backup.py` is expected to fail.
+**What failed:** Starting anew each time would let a scratch table stop every backup. Dating the start on the node would lose writes if its clock is ahead. Saving the catalog without the drop's key would run the drop again, but a replace or delete that was caught in the new table then gets `422 earlier_table`, and is lost. A key that outlives its table would swallow the insert of one who makes a table again and refills it under the same keys, and a restored cluster cannot tell that insert from this one.
 
-**Cost:** None.
+**Test:** `test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone[holds]` in `tests/test_first_moment_of_a_backup.py` is expected to fail. `test_the_start_that_restore_prints_follows_a_replacement_that_the_backup_has` shows the fix.
+
+**Cost:** At most one more round of holds.

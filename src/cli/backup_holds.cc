@@ -33,6 +33,21 @@ std::optional<std::string> find_changed_table(const Catalog& before, const Catal
   return std::nullopt;
 }
 
+// A write to the earlier table of such a name would go into the later one when it is sent again. Nothing tells the name
+// of a table that came and went between the two catalogs.
+std::optional<std::string> find_replaced_table(const Catalog& before, const Catalog& after) {
+  std::map<TableId, std::string> made;
+  for (const auto& [name, table] : after.tables) made.emplace(table.id, name);
+  for (const auto& [name, job] : after.table_jobs) made.emplace(job.table.id, name);
+  made.erase(made.begin(), made.upper_bound(before.last_table));
+  TableId expected = before.last_table;
+  for (const auto& [id, name] : made) {
+    expected = expected.next();
+    if (id != expected || before.tables.contains(name) || before.table_jobs.contains(name)) return name;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_narrowed_principal(const Catalog& before, const Catalog& after) {
   for (const auto& [name, principal] : before.principals) {
     const auto found = after.principals.find(name);
@@ -53,7 +68,8 @@ Holds::~Holds() {
 
 std::string Holds::target() const { return fmt::format("/v1/backup/holds/{}", start_.backup); }
 
-Result<Holds::Start> Holds::take() {
+Result<Holds::Start> Holds::take(Catalog earlier) {
+  earlier_ = std::move(earlier);
   TH_TRY(persist([this] { return attempt(); }));
   renewer_ = std::jthread([this](const std::stop_token& stop) { renew_until(stop); });
   return start_;
@@ -70,7 +86,11 @@ Result<> Holds::attempt() {
   if (!before_) before_ = std::move(held.before);
   if (held.after.cluster != before_->cluster)
     return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
-  if (const auto changed = find_changed_table(*before_, held.after)) {
+  std::optional<std::string> changed = find_changed_table(*before_, held.after);
+  // Only once, or a table that is replaced all the time would stop every backup.
+  if (!changed && earlier_) changed = find_replaced_table(*earlier_, held.after);
+  if (changed) {
+    earlier_.reset();
     before_.reset();
     return fail(Code::unavailable, "tables_changed", "tables are changed without a moment's pause, last {}", *changed);
   }

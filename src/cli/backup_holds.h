@@ -20,8 +20,8 @@ class Holds {
   explicit Holds(Client client) : client_(std::move(client)) {}
   ~Holds();
 
-  // Call it once. A thread then renews the holds.
-  Result<Start> take();
+  // Call it once, with a catalog that was read before. A thread then renews the holds.
+  Result<Start> take(Catalog earlier);
   // For a partition that has been copied. Safe from any thread.
   void release(Client& client, PartitionId partition) const;
 
@@ -34,7 +34,8 @@ class Holds {
 
   Client client_;
   Start start_;
-  std::optional<Catalog> before_;  // From before the first of the present holds.
+  std::optional<Catalog> earlier_;  // From before the first start.
+  std::optional<Catalog> before_;   // From before the first of the present holds.
   std::jthread renewer_;
 };
 

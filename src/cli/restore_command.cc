@@ -3,7 +3,7 @@
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
-#include "cli/printing.h"
+#include "ingest/timestamps.h"
 #include "os/posix_files.h"
 #include "partition/restore.h"
 #include "replica/snapshot_files.h"
@@ -170,7 +170,7 @@ Result<> restore(const Arguments& arguments) {
     return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
   }
   const backup::Index& index = source.index();
-  fmt::print("Backup {} of {} is whole: {} partitions, {:.1f} MiB.\n", index.id, utc_time(index.began_us),
+  fmt::print("Backup {} of {} is whole: {} partitions, {:.1f} MiB.\n", index.id, format_timestamp(index.began_us),
              index.catalog.partitions, static_cast<double>(index.size_bytes()) / 1_MiB);
   std::fflush(stdout);
   if (arguments.check_only) return {};
