@@ -37,6 +37,7 @@ std::vector<Nemesis::Kind> Nemesis::all_kinds() {
           {"fail_sync", &Nemesis::fail_sync},
           {"wipe", &Nemesis::wipe},
           {"start_without_disk", &Nemesis::start_without_disk},
+          {"start_under_wrong_ids", &Nemesis::start_under_wrong_ids},
           {"roll_back", &Nemesis::roll_back},
           {"restore_any_copy", &Nemesis::restore_any_copy},
           {"roll_back_in_ambush", &Nemesis::roll_back_in_ambush},

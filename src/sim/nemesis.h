@@ -70,6 +70,7 @@ class Nemesis {
   bool may_destroy(NodeId node);
   void wipe();
   void start_without_disk();
+  void start_under_wrong_ids();
   void roll_back();
   void restore_later(NodeId node, Duration delay);
   void restore(NodeId node, const fake::Disk::Image& image);

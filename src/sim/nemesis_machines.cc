@@ -134,6 +134,26 @@ void Nemesis::start_without_disk() {
   bed_.host(node).disk().wipe();
 }
 
+// Two nodes are started on each other's folders. That destroys nothing, so it may strike a majority.
+void Nemesis::start_under_wrong_ids() {
+  // A folder without replicas is known only by the file of its id, which the simulated disk lacks.
+  const std::vector<NodeId> voters = bed_.voters(any_group());
+  if (voters.size() < 2) return;
+  const std::array pair{voters[0], voters[1]};
+  if (std::ranges::any_of(pair, [&](NodeId node) { return !bed_.host(node).up() || destroyed_.contains(node); }))
+    return;
+  const auto swap_folders = [&] {
+    for (const NodeId node : pair) bed_.host(node).crash();
+    bed_.host(pair[0]).disk().swap_contents(bed_.host(pair[1]).disk());
+  };
+  swap_folders();
+  for (const NodeId node : pair) {
+    if (bed_.start(node)) bed_.verdict().violate("P1", "node {} has started on another node's folder", node);
+    keep_down(node, any_span());
+  }
+  swap_folders();
+}
+
 void Nemesis::roll_back() { restore_later(victim(), random_.one_of({1, 2, 10}) * any_span()); }
 
 void Nemesis::restore_later(NodeId node, Duration delay) {
