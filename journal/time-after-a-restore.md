@@ -22,7 +22,7 @@ judge a stored row by that, so they agree. A row that has expired by today serve
 ## What cannot be known
 
 Two histories can give the same backup and the same writes, and differ only in whether a write came before an expiry. No rule is right for both.
-This one then keeps data: an insert that was first skipped or stale is stored, and a late upsert keeps the expired row's other values. A retention that was shortened and
+This one then keeps data: an insert that was first skipped or stale is stored, and an upsert keeps the expired row's other values. A retention that was shortened and
 lengthened again after the backup leaves the rows that had expired in between.
 
 ## Costs

@@ -80,7 +80,7 @@ def test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does(
         (1, "skip", 3000, 0, "inserted"),
         (2, "replace", 3000, 0, "inserted"),
         (3, "update", 3000, 0, "inserted"),
-        (4, "update", 0, 6, "inserted"),
+        (4, "update", 0, 6, "updated"),
         (5, "update", 3000, 6, "updated"),
         (6, "replace", RETENTION_S + 1300, 4, "stale"),
         (7, "skip", 0, 6, "skipped"),
@@ -90,4 +90,4 @@ def test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does(
     target.cli("accept-time")
     await_expiry(target)
     kept = [(one["n"], one["cents"], one["note"]) for one in rows_of(target)]
-    assert sorted(kept) == [*((n, 700, None) for n in range(1, 5)), (5, 700, "old"), (7, 100, "old")]
+    assert sorted(kept) == [*((n, 700, None) for n in range(1, 4)), (4, 700, "old"), (5, 700, "old"), (7, 100, "old")]

@@ -3,6 +3,7 @@
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
 #include "api/json.h"
+#include "base/contains.h"
 #include "partition/commands.h"
 
 namespace th {
@@ -40,6 +41,21 @@ Result<Body> decode_body(const Exchange& exchange) {
 Result<> check_table(const std::string& name, const TableInfo& table) {
   TH_TRY(check_name(name));
   return validate(table.schema);
+}
+
+// Nodes hear of a declaration before the catalog records it, and with it that a restore may have lost steps.
+Result<> check_no_rescue(const ApiParts& parts) {
+  const Catalog& catalog = *parts.cluster.catalog();
+  if (!catalog.restoring) return {};
+  for (const auto& [id, node] : catalog.nodes) {
+    std::vector<Incarnation> disks = node.former;
+    disks.push_back(node.incarnation);
+    for (const Incarnation disk : disks) {
+      if (parts.replicas.is_lost({id, disk}) && !contains(catalog.lost, Member{id, disk}))
+        return fail(Code::unavailable, "rescue_pending", "the declare-lost of node {} has yet to end", id);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -82,8 +98,9 @@ Result<> restore_version(ApiParts& parts, Exchange& exchange) {
       {.service = exchange.parameters[1],
        .wasm = std::move(wasm),
        .restored = RestoreVersion{exchange.parameters[0], exchange.parameters[1], std::move(version)}},
-      exchange.answer<ServiceVersion>(
-          [](const ServiceVersion& restored) { return json_response({{"artifact", to_hex(restored.artifact)}}); }));
+      exchange.answer<ServiceVersion>([](const ServiceVersion& restored) {
+        return json_response({{"artifact", to_hex(restored.artifact)}});
+      }));
   return {};
 }
 
@@ -95,7 +112,15 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   for (const auto& [name, job] : finish.saved.table_jobs) {
     if (!job.drop) TH_TRY(check_table(name, job.table));
   }
-  return change_catalog(parts, exchange, std::move(finish));
+  finish.now_us = std::min(finish.now_us, parts.env.loop.wall_us());
+  // A change that waited for the catalog's leader could be the first that a rescued one takes.
+  parts.cluster.refresh(kStepTimeout,
+                        [&parts, exchange = std::move(exchange), finish = std::move(finish)](Result<> ready) mutable {
+                          if (ready) ready = check_no_rescue(parts);
+                          if (ready) ready = change_catalog(parts, exchange, std::move(finish));
+                          if (!ready) exchange.respond(problem(ready.error()));
+                        });
+  return {};
 }
 
 }  // namespace th

@@ -80,6 +80,7 @@ struct FinishRestore {
   Catalog saved;
   Term newest_term;                // Of all the restored call ids.
   std::int64_t hold_until_us = 0;  // See ExpiryHold. Zero in the entries of earlier releases.
+  std::int64_t now_us = 0;         // The earlier of the command's clock and the node's. Zero likewise.
 };
 
 // An operator's word on what time it is, which lets the expiry of rows jump there.

@@ -96,6 +96,8 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   catalog.table_jobs = saved.table_jobs;
   // Also if no table has a retention yet, since changes of tables are sent again too.
   if (saved.time_us != 0) catalog.expiry_hold = {saved.expiry_time_us(), finish.hold_until_us};
+  // The time of a spare cluster stands still while it is stopped, and would show no row as overdue.
+  if (catalog.holds_expiry()) catalog.time_us = std::max(catalog.time_us, finish.now_us);
   catalog.last_table = saved.last_table;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;

@@ -156,10 +156,11 @@ Result<> send_all(Client& client, const Arguments& arguments, const std::string&
       std::ignore = TH_TRY(put(client, fmt::format("{}/services/{}", path, name), encode(saved), kCompileTimeout));
     }
   }
-  const FinishRestore finish{
-      .saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
-      .newest_term = source.newest_term(),
-      .hold_until_us = (std::chrono::system_clock::now() + kExpiryHold).time_since_epoch() / 1us};
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  const FinishRestore finish{.saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
+                             .newest_term = source.newest_term(),
+                             .hold_until_us = (now + kExpiryHold) / 1us,
+                             .now_us = now / 1us};
   std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
   return {};
 }

@@ -94,12 +94,10 @@ class Planner {
     return {};
   }
 
-  // In doubt the overdue row's other values are kept, unless that would make the update stale.
+  // An overdue row's other values are kept, unless that would make the update stale.
   Result<bool> starts_anew(Place stored, std::uint32_t index, std::span<const Value> row) {
-    const Overdue::Standing standing = TH_TRY(overdue_.judge(reader_, stored, row));
-    if (standing == Overdue::Standing::present || !is_whole(index, row)) return false;
-    return standing == Overdue::Standing::gone ||
-           (shape_.version && !is_newer(row[*shape_.version], current_[*shape_.version]));
+    if (!TH_TRY(overdue_.yields(reader_, stored, row)) || !is_whole(index, row)) return false;
+    return shape_.version && !is_newer(row[*shape_.version], current_[*shape_.version]);
   }
 
   bool is_whole(std::uint32_t index, std::span<const Value> row) const {

@@ -65,7 +65,7 @@ class Planner {
     for (Rival& rival : rivals_) {
       const std::span<const Value> row = rows_.row(rival.row, scratch_);
       if (!rival.compared) rival.equal = TH_TRY(reader.equals(rival.stored, row));
-      rival.yields = TH_TRY(overdue_.judge(reader, rival.stored, row)) != Overdue::Standing::present;
+      rival.yields = TH_TRY(overdue_.yields(reader, rival.stored, row));
       if (versioned_ && !rival.equal)
         rival.newer = is_newer(row[*shape_.version], TH_TRY(reader.cell(rival.stored, *shape_.version)));
     }
