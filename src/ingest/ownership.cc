@@ -44,7 +44,7 @@ std::optional<Link> Ownership::place_in_doubt() const {
 }
 
 Result<> Ownership::check_later_pieces(bool rejects) const {
-  if (lineage_->look() != Look::offered || lineage_->last_stored().rows != lineage_->last_row()) return {};
+  if (lineage_->look() != Look::offered || lineage_->last_stored().rows == 0) return {};
   if (!is_vouched_for()) return fail(Code::conflict, kLookNeeded, "its later pieces need look=checks first");
   if (!rejects || !swap()) return {};
   return fail(Code::conflict, kLookForConflicts, "its later pieces need look=checks and same_file=true first");

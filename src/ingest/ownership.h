@@ -30,7 +30,7 @@ class Ownership {
   std::optional<Link> place_in_doubt() const;
   // `shared` is the row before the last fork at those places, or zero.
   Result<SourceFinding> judge(std::uint64_t shared) const;
-  // Asks the sender of a first piece that ends in stored rows to show the later ones, if one of them could get the file
+  // Asks the sender of a first piece that has stored rows to show the later ones, if one of them could get the file
   // refused after it has taken the claim. `rejects` is whether a changed row would.
   Result<> check_later_pieces(bool rejects) const;
   // The claim of a file that is deleted while its first row stays for another.

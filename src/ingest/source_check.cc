@@ -16,6 +16,9 @@ constexpr std::size_t kPlacesInARound = 524288;
 constexpr std::size_t kPlacesSentToAll = 1024;
 // This bounds an answer.
 constexpr std::size_t kMostTraces = 262144;
+// Between the looks for a row without a predecessor. Each is four times the last, so there are four looks in all.
+constexpr Duration kFirstPause = 50ms;
+constexpr Duration kLastPause = 800ms;
 
 std::uint64_t as_count(const Value& value) { return static_cast<std::uint64_t>(std::get<std::int64_t>(value)); }
 
@@ -59,12 +62,16 @@ Fn<std::optional<FindNumbered>()> to_all(FindNumbered request, std::uint32_t par
   };
 }
 
-bool all_come_after_a_row(Numbered found) {
+// The rows that come after no stored row, each by its first trace, which no update changes. Sorted.
+std::vector<std::uint64_t> find_orphans(Numbered found) {
   std::ranges::sort(found.traces_left);
-  return std::ranges::all_of(found.traces_wanted, [&](const std::vector<std::uint64_t>& wanted) {
-    return std::ranges::any_of(wanted,
-                               [&](auto trace) { return std::ranges::binary_search(found.traces_left, trace); });
-  });
+  const auto is_left = [&](std::uint64_t trace) { return std::ranges::binary_search(found.traces_left, trace); };
+  std::vector<std::uint64_t> orphans;
+  for (const std::vector<std::uint64_t>& wanted : found.traces_wanted) {
+    if (std::ranges::none_of(wanted, is_left)) orphans.push_back(wanted.empty() ? 0 : wanted.front());
+  }
+  std::ranges::sort(orphans);
+  return orphans;
 }
 
 Proposal ask_source(const SourceCheck::Question& question, std::optional<SourceClaim> release,
@@ -225,21 +232,38 @@ void SourceCheck::settle_doubt(Question question, const Ownership& ownership, st
                                Done<SourceFinding> done) {
   const std::optional<Link> place = shared == 0 ? ownership.place_in_doubt() : std::nullopt;
   if (!place) return conclude(question, ownership, shared, std::move(done));
-  FindNumbered request = spanning(question.table, place->row - 1, place->row);
-  request.traces = true;
-  auto then = [this, question, ownership, place = *place, done = std::move(done)](Result<bool> clear) mutable {
-    if (!clear) return done(std::unexpected(clear.error()));
-    *clear ? conclude(question, ownership, 0, std::move(done)) : done(may_be_another_file(place));
+  auto then = [this, question, ownership, place = *place, done = std::move(done)](Result<bool> orphaned) mutable {
+    if (!orphaned) return done(std::unexpected(orphaned.error()));
+    *orphaned ? done(may_be_another_file(place)) : conclude(question, ownership, 0, std::move(done));
   };
-  ask_all(to_all(std::move(request), question.partitions), question.deadline,
-          [this, then = std::move(then)](Result<Numbered> found) mutable {
-            offload(
-                env_, Pool::storage,
-                [found = std::move(found)]() mutable -> Result<bool> {
-                  return all_come_after_a_row(TH_TRY(std::move(found)));
-                },
-                std::move(then));
-          });
+  seek_lasting_orphan(question, place->row, {}, kFirstPause, std::move(then));
+}
+
+// A write that is under way has reached only some partitions, so a row counts only if it stays without a predecessor.
+void SourceCheck::seek_lasting_orphan(Question question, std::uint64_t row, std::vector<std::uint64_t> suspects,
+                                      Duration pause, Done<bool> done) {
+  using Orphans = std::vector<std::uint64_t>;
+  auto then = [this, question, row, suspects = std::move(suspects), pause,
+               done = std::move(done)](Result<Orphans> orphans) mutable {
+    if (!orphans) return done(std::unexpected(orphans.error()));
+    if (!suspects.empty())
+      std::erase_if(*orphans, [&](std::uint64_t one) { return !std::ranges::binary_search(suspects, one); });
+    if (orphans->empty() || pause > kLastPause) return done(!orphans->empty());
+    env_.loop.start_timer(
+        pause, [this, question, row, suspects = *std::move(orphans), pause, done = std::move(done)]() mutable {
+          seek_lasting_orphan(question, row, std::move(suspects), 4 * pause, std::move(done));
+        });
+  };
+  FindNumbered request = spanning(question.table, row - 1, row);
+  request.traces = true;
+  ask_all(
+      to_all(std::move(request), question.partitions), question.deadline,
+      [this, then = std::move(then)](Result<Numbered> found) mutable {
+        offload(
+            env_, Pool::storage,
+            [found = std::move(found)]() mutable -> Result<Orphans> { return find_orphans(TH_TRY(std::move(found))); },
+            std::move(then));
+      });
 }
 
 void SourceCheck::conclude(Question question, const Ownership& ownership, std::uint64_t shared,

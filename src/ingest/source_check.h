@@ -73,6 +73,9 @@ class SourceCheck {
   // The steps after the body's own rows have been looked up.
   void judge(Question question, Claim claim, Done<SourceFinding> done);
   void settle_doubt(Question question, const Ownership& ownership, std::uint64_t shared, Done<SourceFinding> done);
+  // `suspects` are those of the last look, and empty at the first.
+  void seek_lasting_orphan(Question question, std::uint64_t row, std::vector<std::uint64_t> suspects, Duration pause,
+                           Done<bool> done);
   void conclude(Question question, const Ownership& ownership, std::uint64_t shared, Done<SourceFinding> done);
 
   void ask_claim(const Question& question, Claim release, Done<Claim> done);

@@ -77,7 +77,9 @@ bool is_blank_line(const Schema& schema, const ReadRow& row) {
   for (std::size_t at = 0; at < schema.columns.size(); ++at) {
     if (row.given[at] == 0) continue;
     if (row.values[at] != Value() && row.values[at] != Value(std::string_view())) return false;
-    lacks_value = lacks_value || (row.values[at] == Value() && !schema.columns[at].nullable);
+    // A load reads an empty field as the empty text, if the column needs a value.
+    const Column& column = schema.columns[at];
+    lacks_value = lacks_value || (!column.nullable && column.type != ColumnType::string);
   }
   return lacks_value;
 }

@@ -92,7 +92,9 @@ void Replicas::purge(std::vector<LogIndex> through, Done<> done) {
 
 void Replicas::discard_stray_results() { parts_->machines.discard_stray_results(); }
 
-std::uint64_t Replicas::restores() const { return parts_->machines.restores() + parts_->snapshot_fetcher.copies_begun(); }
+std::uint64_t Replicas::restores() const {
+  return parts_->machines.restores() + parts_->snapshot_fetcher.copies_begun();
+}
 
 bool Replicas::leads(GroupId group) const { return hint(group).leader == parts_->env.self; }
 

@@ -49,6 +49,12 @@ Result<std::uint64_t> SampleTables::load(const std::string& table, const std::st
   }
   const WriteOutcome total = TH_TRY(write.total(outcomes));
   if (total.conflicts != 0) return std::unexpected(write.explain(total));
+  if (!write.lineage().empty() && total.duplicates != 0 && total.inserted != 0) {
+    return fail(Code::conflict, "same_start",
+                "its first {} rows are those of another sample, so the two would count as one source; put both into "
+                "one file, or leave out the one that this file has grown from",
+                total.duplicates);
+  }
   return total.inserted;
 }
 

@@ -70,7 +70,7 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
   return fail(Code::conflict, "same_start", "other loads of files that start like it are under way; load it again");
 }
 
-// Up to the first that ends in a new row.
+// Up to the first that has no stored row. One that only ends without any may have had those deleted.
 Result<> FileSender::show_later_pieces(bool same_file) {
   std::size_t piece = 0;
   bool enough = false;
@@ -78,13 +78,13 @@ Result<> FileSender::show_later_pieces(bool same_file) {
     if (piece++ == 0) return {};
     query.insert({{"look", "checks"}, {"check_source", "true"}, {"on_conflict", to_.on_conflict}});
     if (same_file) query["same_file"] = "true";
-    const std::uint64_t new_before = uploader_.totals().seen_new;
+    const std::uint64_t stored_before = uploader_.totals().seen_stored;
     HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
     if (!uploader_.add(
             {.file = file_.path(), .parquet = file_.parquet(), .request = std::move(request), .only_look = true}) ||
         !uploader_.settle())
       return stopped();
-    enough = uploader_.totals().seen_new > new_before;
+    enough = uploader_.totals().seen_stored == stored_before;
     return enough ? stopped() : Result<>();
   });
   return enough ? Result<>() : shown;

@@ -133,9 +133,13 @@ Result<std::optional<Parting>> find_parting(const Schema& schema, std::uint64_t 
     for (const auto& [part, at] : chosen) samples[part] = {place(before, at), place(now, at)};
   }
   if (samples.empty()) return std::nullopt;
+  const bool numbered = numbering_columns(schema).has_value();
+  const auto is_time = [&](ColumnId column) { return schema.find(column)->type == ColumnType::timestamp; };
   Parting parting{
       .how = "as an earlier release read them, with other values for floats as text, the text nan or Spark's times",
-      .way_on = numbering_columns(schema) ? "source=NAME, with a name of their own" : "--new-parquet"};
+      .way_on = numbered ? "source=NAME, with a name of their own"
+                         : "--new-parquet, which is right whenever no release before 0.3.0 has loaded this table",
+      .shifts_keys = !numbered && now.options.timezone && std::ranges::any_of(schema.primary_key, is_time)};
   for (const auto& [part, lines] : samples) {
     parting.old_lines.push_back(lines.first);
     parting.new_lines.push_back(lines.second);

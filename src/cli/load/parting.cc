@@ -9,7 +9,7 @@ namespace {
 
 struct Sighting {
   bool key = false;     // A row has its key,
-  bool values = false;  // and also its values, unless it is known by a digest or has only some of them.
+  bool values = false;  // and also its values, unless it is known by a digest.
   std::string refusal;  // If the table holds it without the columns that it has gained.
 };
 
@@ -23,8 +23,23 @@ Result<Sighting> look_for(Client& client, const std::string& table, const Placed
   const auto counts = nlohmann::json::parse(TH_TRY(answer).body, nullptr, /*allow_exceptions=*/false);
   if (!counts.is_object()) return not_from_a_node();
   const auto has = [&counts](const char* count) { return counts.contains(count) && counts.at(count) != 0; };
-  const bool key = has("duplicates") || has("skipped");
-  return Sighting{key, query.contains("on_conflict") ? key : has("duplicates")};
+  return Sighting{has("duplicates") || has("skipped"), has("duplicates")};
+}
+
+std::unexpected<Error> stored_so(const Parting& parting) {
+  return fail(Code::conflict, "same_start",
+              "the table holds its rows {}. To keep those, set {}; to store them anew, first delete them in that "
+              "way. If they are other rows, set {}",
+              parting.how, parting.flags, parting.way_on);
+}
+
+Result<> refuse_if_all_stored_so(Client& client, const std::string& table, const Parting& parting) {
+  for (std::size_t at = 0; at < parting.old_lines.size(); ++at) {
+    if (!TH_TRY(look_for(client, table, parting.old_lines[at])).values ||
+        TH_TRY(look_for(client, table, parting.new_lines[at])).key)
+      return {};
+  }
+  return stored_so(parting);
 }
 
 }  // namespace
@@ -36,15 +51,15 @@ PlacedLine place_line(std::string line, Query query, const RowRun& before) {
 }
 
 Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting) {
+  if (parting.shifts_keys) return refuse_if_all_stored_so(client, table, parting);
   for (std::size_t at = 0; at < parting.old_lines.size(); ++at) {
     const Sighting old = TH_TRY(look_for(client, table, parting.old_lines[at]));
-    if (!old.values && old.refusal.empty()) continue;
+    // The row of an update need not have the stored values.
+    const bool stored = parting.old_lines[at].query.contains("on_conflict") ? old.key : old.values;
+    if (!stored && old.refusal.empty()) continue;
     if (TH_TRY(look_for(client, table, parting.new_lines[at])).key) return {};
-    if (!old.values) return fail(Code::conflict, "same_start", "as read with {}, {}", parting.flags, old.refusal);
-    return fail(Code::conflict, "same_start",
-                "the table holds its rows {}. To keep those, set {}; to store them anew, first delete them in that "
-                "way. If they are other rows, set {}",
-                parting.how, parting.flags, parting.way_on);
+    if (stored) return stored_so(parting);
+    return fail(Code::conflict, "same_start", "as read with {}, {}", parting.flags, old.refusal);
   }
   return {};
 }

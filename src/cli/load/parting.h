@@ -22,6 +22,8 @@ struct Parting {
   std::string how;     // In which way the table holds the rows, if it has an old line.
   std::string flags;   // Those that give the old reading,
   std::string way_on;  // and what to set if the stored rows are others.
+  // The old reading shifts times in the key, so in a regular series an old line may well be a row of another file.
+  bool shifts_keys = false;
 };
 
 // Refuses the file if the table has such a row only as it was read then.

@@ -87,7 +87,7 @@ void Uploader::work(Client& client) {
       continue;
     }
     if (upload.only_look) {
-      totals_.seen_new += counts->contains("inserted") ? counts->at("inserted") : 0;
+      totals_.seen_stored += counts->contains("duplicates") ? counts->at("duplicates") : 0;
     } else if (!upload.skipped_before) {
       for (const auto& [name, count] : *counts) totals_.counts[name] += count;
     } else {

@@ -23,7 +23,7 @@ struct Upload {
 struct Totals {
   std::map<std::string, std::uint64_t> counts;  // As the cluster names them: inserted, duplicates and so on.
   double share = 0;
-  std::uint64_t seen_new = 0;  // The rows that looks would have inserted.
+  std::uint64_t seen_stored = 0;  // The rows that looks have counted as stored.
 };
 
 struct Failure {

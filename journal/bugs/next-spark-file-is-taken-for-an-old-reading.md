@@ -1,0 +1,15 @@
+# The next day's Parquet file from Spark was refused as an old reading
+
+**Status:** Fixed in part.
+
+**Found by:** the tester of the loading fixes, at 098f4d9.
+
+**How it showed:** A table has a time in its key, and gets a file of hourly rows each day with `--timezone`. The second was refused if its first row had the values of the hour before, and always with `--on-conflict=update`. The first advice, `--old-parquet`, stored shifted times.
+
+**Cause:** The [guard for old keys](old-reading-of-a-key-doubles-rows.md) took one sample for proof. In a regular series, a shifted time is the key of another row.
+
+**Fix:** Where the old reading shifts a time in the key, every sample must be stored in the old way with its values, and none under its new key. The refusal says when `--new-parquet` is right. A file that repeats the stored rows of exactly one offset earlier is still refused, since the table is then as an old load would have left it.
+
+**Test:** `tests/test_next_spark_file.py`. Its last two tests are expected to fail.
+
+**Cost:** As in 0.4.0, such a file of a release before 0.3.0 is stored again if one of its samples has since gone or changed.
