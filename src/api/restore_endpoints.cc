@@ -98,9 +98,8 @@ Result<> restore_version(ApiParts& parts, Exchange& exchange) {
       {.service = exchange.parameters[1],
        .wasm = std::move(wasm),
        .restored = RestoreVersion{exchange.parameters[0], exchange.parameters[1], std::move(version)}},
-      exchange.answer<ServiceVersion>([](const ServiceVersion& restored) {
-        return json_response({{"artifact", to_hex(restored.artifact)}});
-      }));
+      exchange.answer<ServiceVersion>(
+          [](const ServiceVersion& restored) { return json_response({{"artifact", to_hex(restored.artifact)}}); }));
   return {};
 }
 

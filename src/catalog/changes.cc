@@ -133,7 +133,7 @@ Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
 
 bool takes_away(const Rights& before, const Rights& after) {
   if (after.admin) return false;
-  const auto loses = [&](std::vector<std::string> Rights::*names) {
+  const auto loses = [&](std::vector<std::string> Rights::* names) {
     return !contains(after.*names, "*") &&
            !std::ranges::all_of(before.*names, [&](const std::string& name) { return contains(after.*names, name); });
   };
@@ -252,9 +252,7 @@ Result<> run(Catalog& catalog, const AcceptTime& accept) {
 
 template <class Change>
 constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std::is_same_v<Change, DeclareLost> ||
-                                        requires(Change change) {
-  change.backup;
-};
+                                        requires(Change change) { change.backup; };
 
 }  // namespace
 

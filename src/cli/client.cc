@@ -245,8 +245,7 @@ Error to_error(const HttpResponse& response) {
   if (const auto location = header_value(response.headers, "location"); location && error.detail.empty())
     error.detail = fmt::format("the server redirects to {}, which a node never does; check the URL", *location);
   if (error.detail.empty()) error.detail = fmt::format("the server answered with status {}", response.status);
-  std::ranges::replace_if(
-      error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
+  std::ranges::replace_if(error.detail, [](char c) { return c != '\n' && absl::ascii_iscntrl(c); }, '?');
   return error;
 }
 

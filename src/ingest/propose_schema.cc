@@ -50,8 +50,7 @@ Result<std::pair<char, std::size_t>> guess_layout(std::string_view text, const R
 std::string column_name(std::string_view written) {
   std::string name(trimmed(written));
   absl::AsciiStrToLower(&name);
-  std::ranges::replace_if(
-      name, [](char c) { return c == ' ' || c == '-'; }, '_');
+  std::ranges::replace_if(name, [](char c) { return c == ' ' || c == '-'; }, '_');
   return name;
 }
 

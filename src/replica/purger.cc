@@ -157,8 +157,7 @@ void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
     if (!waited) return purge->done(std::move(waited));
     // The files go with the batch that records the drop.
     store_.after_sync([this, purge] {
-      offload(
-          env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
+      offload(env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
     });
   });
 }
