@@ -113,6 +113,22 @@ std::vector<NodeId> Catalog::holders(GroupId group) const {
   return all;
 }
 
+std::vector<Member> Catalog::former_holders(GroupId group) const {
+  const auto newcomers = chosen.find(group);
+  std::vector<Member> disks;
+  for (const NodeId node : holders(group)) {
+    const auto was_chosen = [&](Incarnation disk) {
+      return newcomers != chosen.end() && contains(newcomers->second, Member{node, disk});
+    };
+    const NodeInfo& info = nodes.at(node);
+    if (was_chosen(info.incarnation)) continue;
+    const auto first = std::ranges::find_if(info.former, was_chosen);
+    for (auto disk = first != info.former.end() ? first : info.former.begin(); disk != info.former.end(); ++disk)
+      disks.push_back({node, *disk});
+  }
+  return disks;
+}
+
 std::set<Digest> Catalog::artifacts() const {
   std::set<Digest> listed;
   const auto list = [&](const std::map<std::string, ServiceInfo>& named) {

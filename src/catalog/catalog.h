@@ -208,6 +208,8 @@ struct Catalog {
   std::vector<std::vector<Member>> declarations;
   std::int64_t last_edit_us = 0;  // When `last_edit` was asked for, or else just after the edit before it.
   ExpiryHold expiry_hold;
+  // For moving groups, the disks that their new nodes had when they were chosen. No earlier disk has had the group.
+  std::map<GroupId, std::vector<Member>> chosen;
 
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   bool holds_expiry() const { return time_us < expiry_hold.until_us; }
@@ -240,6 +242,8 @@ struct Catalog {
   std::vector<Member> voters(GroupId group) const;
   // Every node that may hold a replica of the group.
   std::vector<NodeId> holders(GroupId group) const;
+  // The earlier disks of those nodes that may have had a replica of it, oldest first.
+  std::vector<Member> former_holders(GroupId group) const;
   // The .wasm and the native code of every version, also of those that a restore has brought so far.
   std::set<Digest> artifacts() const;
   // The most of a group's `width` replicas that one zone must hold, if they are spread over these nodes.

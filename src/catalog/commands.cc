@@ -145,6 +145,11 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
   // The process that had the id may run on, and honour its tokens. A dismissed one gets no new lease.
   if (known != nullptr && (!same_disk || known->profile.address != join.profile.address))
     node.replaced_at = dismissed(node.state) ? std::max(node.replaced_at, node.dismissed_at) : catalog.version + 1;
+  // A disk that returns may have later ones among its formers.
+  if (contains(node.former, join.member.incarnation)) {
+    for (auto& [group, disks] : catalog.chosen)
+      std::erase_if(disks, [&](Member disk) { return disk.node == join.member.node; });
+  }
   if (!same_disk) replace_incarnation(node, join.member.incarnation);
   node.profile = join.profile;
   std::erase_if(catalog.lost, [&](const Member& lost) {
@@ -165,10 +170,17 @@ Result<> run(Catalog& catalog, const Govern& govern) {
   if (govern.lease) catalog.lease = *govern.lease;
   for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
   if (govern.time_us) catalog.time_us = *govern.time_us;
-  for (const GroupId group : govern.settled) catalog.moving.erase(group);
+  for (const GroupId group : govern.settled) {
+    catalog.moving.erase(group);
+    catalog.chosen.erase(group);
+  }
   for (const auto& [group, nodes] : govern.placed) {
     std::vector<NodeId>& placed = catalog.placement.at(group.value);
-    if (!std::ranges::is_permutation(placed, nodes)) catalog.moving.insert_or_assign(group, catalog.holders(group));
+    const std::vector<NodeId> holders = catalog.holders(group);
+    for (const NodeId node : nodes) {
+      if (!contains(holders, node)) catalog.chosen[group].push_back({node, catalog.nodes.at(node).incarnation});
+    }
+    if (!std::ranges::is_permutation(placed, nodes)) catalog.moving.insert_or_assign(group, holders);
     placed = nodes;
   }
   ++catalog.version;

@@ -183,6 +183,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.narrowed_at = merged.version;
+  merged.chosen.clear();
   if (is_early_fork(copy, group)) return merged;
 
   for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());

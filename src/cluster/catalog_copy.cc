@@ -93,6 +93,9 @@ Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
   return [this, asked = env_.loop.now(), had = shared()->version,
           done = std::move(done)](Result<Fetched> fetched) mutable {
     if (!fetched) return done(std::move(fetched));
+    if (replicas_.is_ousted(fetched->member))
+      return done(
+          fail(Code::unavailable, "no_leader", "node {} runs on a disk that was declared lost", fetched->member.node));
     const Stamp offered = fetched->update.stamp();
     absorb(std::exchange(fetched->update, {}));
     // What a fence lacks of the copy that was here before it, the catalog's group has lost.
@@ -106,7 +109,7 @@ Done<Fetched> CatalogCopy::absorbing(Done<Fetched> done) {
 }
 
 Fetched CatalogCopy::offer(std::uint64_t version) const {
-  Fetched fetched{.update = history_.since(version)};
+  Fetched fetched{.update = history_.since(version), .member = replicas_.self()};
   if (confirmed_) fetched.confirmed_ago_us = (env_.loop.now() - *confirmed_).count();
   return fetched;
 }

@@ -103,7 +103,10 @@ void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
 void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
   parts_->steward.on_coming_partitions(std::move(prepare));
 }
-void Cluster::step_aside(Task done) { parts_->steward.step_aside(std::move(done)); }
+void Cluster::step_aside(Task done) {
+  parts_->restarts.note_stop();
+  parts_->steward.step_aside(std::move(done));
+}
 
 void Cluster::on_inspection(Fn<void(NodeReport&)> fill_in) { parts_->reporter.on_inspection(std::move(fill_in)); }
 

@@ -117,7 +117,8 @@ bool Governor::overtake(const Catalog& copy) {
 // Returns whether the round goes on with a look at some node's copy.
 bool Governor::look_into_strangers(const std::vector<Beat>& beats) {
   const auto stranger = std::ranges::find_if(beats, [&](const Beat& beat) {
-    return beat.version >= context_.catalog->version && !context_.catalog->includes({beat.version, beat.hash});
+    return !context_.replicas.is_ousted(beat.member) && beat.version >= context_.catalog->version &&
+           !context_.catalog->includes({beat.version, beat.hash});
   });
   if (stranger == beats.end()) return false;
   // Its beat may have come through a third node, so after a failure each of those is tried in turn.

@@ -112,7 +112,7 @@ void Inquirer::ask(NodeId node) {
   context_.bus.ask(node, context_.catalog.request(false), kFetchTimeout, [this, node](Result<Fetched> fetched) {
     asking_.erase(node);
     called_.insert(node);
-    if (!fetched) return;
+    if (!fetched || context_.replicas.is_ousted(fetched->member)) return;
     if (fetched->update.version != 0) informants_.insert(node);
     context_.catalog.absorb(std::move(fetched->update));
     answered_.insert(node);
@@ -191,12 +191,7 @@ void Inquirer::publish() {
     return holders;
   };
   directory.replaced = [catalog = context_.catalog.shared()](GroupId group) {
-    std::vector<Member> disks;
-    if (group.value >= catalog->placement.size()) return disks;
-    for (const NodeId node : catalog->holders(group)) {
-      for (const Incarnation disk : catalog->find(node)->former) disks.push_back({node, disk});
-    }
-    return disks;
+    return group.value < catalog->placement.size() ? catalog->former_holders(group) : std::vector<Member>();
   };
   directory.seats = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;

@@ -68,6 +68,7 @@ struct Fetched {
   bool fenced = false;
   LeaderHint hint;
   std::optional<std::int64_t> confirmed_ago_us;  // See CatalogCopy::confirmed().
+  Member member;                                 // Whose copy it is.
 };
 
 struct FetchCatalog {

@@ -21,7 +21,7 @@ Restarts::Restarts(Env& env)
   ++streak_.starts;
   const Duration steady_run = env.limits.replace_absent_after / kSteadyRunsPerPatience;
   // A pause counts for no more than a steady run, since the time of day may have stepped in it.
-  if (streak_.starts > 1)
+  if (!std::exchange(streak_.was_stopped, false) && streak_.starts > 1)
     streak_.spent_us += std::clamp(env.loop.wall_us() - streak_.until_wall_us, std::int64_t{0}, steady_run.count());
   count_tick();
   if (looping()) log::warn("this node keeps restarting, so it counts as dead until it has run for a while");
@@ -29,6 +29,11 @@ Restarts::Restarts(Env& env)
     tick_.cancel();
     write_note(env_.boot_memory, kPath, streak_ = {});
   });
+}
+
+void Restarts::note_stop() {
+  streak_.was_stopped = true;
+  write_note(env_.boot_memory, kPath, streak_);
 }
 
 void Restarts::count_tick() {

@@ -12,12 +12,15 @@ class Restarts {
 
   // Whether the node's runs and pauses add up to `replace_absent_after`, and no run has lasted a fifth of that.
   bool looping() const;
+  // The pause after a stop on request does not count.
+  void note_stop();
 
  private:
   struct Streak {
     std::uint32_t starts = 0;
     std::int64_t spent_us = 0;       // The seconds that its runs have begun, and the pauses between them.
     std::int64_t until_wall_us = 0;  // When the last of those seconds ends.
+    bool was_stopped = false;
   };
 
   void count_tick();

@@ -176,6 +176,8 @@ void Replicas::set_given_up(std::vector<Member> recorded, std::vector<std::vecto
   if (parts_->forfeits.take_change()) parts_->hand_out_rosters();
 }
 
+bool Replicas::is_ousted(Member member) const { return parts_->store.generation(member) == replica::kOusted; }
+
 bool Replicas::is_lost(Member member) const { return std::ranges::count(parts_->lost, member) != 0; }
 
 void Replicas::set_directory(Directory directory) {

@@ -130,6 +130,8 @@ class Replicas {
   void set_given_up(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations,
                     std::vector<Member> named);
   bool is_lost(Member member) const;
+  // Whether some group has gone on without this lost disk, which may so have a history of its own.
+  bool is_ousted(Member member) const;
   // Replicas in doubt also wait for those that it names, and a move swaps voters within a zone.
   void set_directory(Directory directory);
   // A replica without a leader asks these members too whether it was removed. They may be out of date.
