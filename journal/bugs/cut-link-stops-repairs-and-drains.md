@@ -20,7 +20,7 @@ In all three, `status` did not name the link. It said "4 groups are moving. Wait
 The stuck moves keep their places in `arriving[id]` in `next_moves`, so four of them also block every other move and repair to that node, whoever leads the group. They also hold the plan's stage in `Governor::advance` for two minutes at a time.
 `status` learns of links from failed dials and from the sweeps of the catalog's leader alone, so it misses a link whose connections open and then carry nothing, or are closed at once.
 
-**Fix:** A leader that has not heard a wanted learner for 2 s, while the catalog takes that node to be running, hands the group to the next voter 2 s later. If the move had been going on, it waits for as long again, up to twice `absent_after`. No leader gives a group back to its preferred one while it has such a learner.
+**Fix:** A leader that has not heard a wanted learner for 2 s, while the catalog takes that node to be running, hands the group to another voter 2 s later. If the move had been going on, it waits for as long again, up to twice `absent_after`. No leader gives a group back to its preferred one while it has such a learner.
 The catalog's own leader always waits that long, or turns could keep it from ever finding a dead learner absent. A leader reports the members that it does not hear, so `status` names the link.
 
 **Test:** `Repairs.ADrainEndsBesideAnyCutLink`, `Repairs.ADeadNodeIsReplacedByOneThatALeaderCannotReach` and `tests/test_moves_beside_a_cut_link.py`.

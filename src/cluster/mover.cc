@@ -1,7 +1,7 @@
 #include "cluster/mover.h"
 
 #include <algorithm>
-#include <ranges>
+#include <random>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -65,9 +65,10 @@ void Mover::get_out_of_the_way(GroupId group) {
   if (now - move.heard_at < std::max(patience, kLeastPatience)) return;
   TH_PROBE("cluster.learner_out_of_reach");
   std::vector<Member> voters = status.members.voters;
-  std::ranges::rotate(voters, std::ranges::find(voters, context_.replicas.self()));
-  // The first that can take over does.
-  for (const Member& voter : voters | std::views::drop(1)) context_.replicas.transfer(group, voter.node);
+  std::erase(voters, context_.replicas.self());
+  // The first that can take over does. In a fixed order, two voters could pass the group to each other for ever.
+  std::ranges::shuffle(voters, std::minstd_rand(context_.env.loop.random()));
+  for (const Member& voter : voters) context_.replicas.transfer(group, voter.node);
 }
 
 void Mover::tick() {

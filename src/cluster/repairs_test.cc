@@ -142,6 +142,15 @@ TEST(Repairs, ADrainEndsBesideAnyCutLink) {
   }
 }
 
+TEST(Repairs, ADrainEndsBesideTwoCutLinks) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 40));
+  bed.world.net().cut(NodeId(2), NodeId(4));
+  bed.world.net().cut(NodeId(1), NodeId(5));
+  ASSERT_TRUE(bed.change(3, DrainNode{NodeId(5)}));
+  EXPECT_TRUE(bed.eventually([&] { return state_of(bed, 5) == NodeState::removed; }));
+}
+
 TEST(Repairs, ADeadNodeIsReplacedByOneThatALeaderCannotReach) {
   TestBed bed;
   bed.world.limits().replace_absent_after = 15s;
