@@ -144,6 +144,9 @@ class Story:
         self.cluster.create_table("numbered", NUMBERED)
         self.cluster.insert("numbered", rows)
         self.note(path="/v1/tables/numbered/rows", body=rows)
+        deleted = [{"a": -len(name)}, {"a": 2}]
+        self.cluster.insert("numbered", deleted)
+        self.note(path="/v1/tables/numbered/deletions", body=deleted, key=name)
 
     def answers(self) -> str:
         return json.dumps([[question, ask(self.cluster, question)] for question in self.questions], indent=1)

@@ -10,17 +10,19 @@ from harness import eventually
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
 
-@pytest.mark.parametrize("starts", [0, 20])
+@pytest.mark.parametrize(("starts", "reboots"), [(0, False), (20, False), (20, True)])
 def test_one_disk_goes_on_with_a_copy_from_many_starts_ago(
-    start_cluster: StartCluster, tmp_path: Path, starts: int
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, starts: int, reboots: bool
 ) -> None:
     cluster = start_cluster(nodes=1, partitions=1)
     cluster.create_table("t", SCHEMA)
     cluster.stop(1)
     shutil.copytree(cluster.data_dir(1), tmp_path / "copy")
     cluster.start(1)
-    for _ in range(starts):
+    for start in range(starts):
         cluster.stop(1)
+        if reboots:
+            monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / f"boot-{start}"))
         cluster.start(1)
         cluster.insert("t", [{"id": 0}])
     cluster.up(nodes=3)
