@@ -184,6 +184,7 @@ class Trial {
       const bool has_all = input.looked_up && std::ranges::count(sides_, input.table) == 0;
       std::ranges::copy_if(rows, std::back_inserter(own),
                            [&](std::uint32_t row) { return has_all || sides_[row % sides_.size()] == input.table; });
+      std::ranges::sort(own, {}, [&](std::uint32_t row) { return rows_.key(row); });
       if (backwards_ && !input.grouped) std::ranges::reverse(own);
     }
     return {rows_, std::move(inputs)};

@@ -102,6 +102,16 @@ MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants
   turns_ = static_cast<std::uint32_t>(kTurnsBeforeConstants + widest * constants.size() * tables);
 }
 
+// Rows of constants tie with each other, so each table has a range of keys for them, and the first table the lowest.
+// The keys of the other rows follow that range and alternate, which serves a join that compares keys.
+std::uint32_t MadeUpRows::key(std::uint32_t row) const {
+  const std::uint32_t range = turns_ - kTurnsBeforeConstants;
+  const std::uint32_t alternating = kTurnsBeforeConstants * tables_;
+  if (row < alternating) return range + row;
+  const std::uint32_t table = row % tables_;
+  return (table == 0 ? 0 : alternating + table * range) + (row - alternating) / tables_;
+}
+
 Constant MadeUpRows::cell(std::uint32_t row, std::uint32_t column) const {
   const std::uint32_t turn = row / tables_;
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);

@@ -32,8 +32,7 @@ class MadeUpRows {
   // Those that are read of a table, but for its partition column.
   const std::vector<std::string>& columns(const std::string& table) const { return columns_.at(table); }
   std::uint32_t count() const { return turns_ * tables_; }
-  // All keys of one table lie below those of the next.
-  std::uint32_t key(std::uint32_t row) const { return row % tables_ * turns_ + row / tables_; }
+  std::uint32_t key(std::uint32_t row) const;
   // `column` is a place in columns().
   Constant cell(std::uint32_t row, std::uint32_t column) const;
 

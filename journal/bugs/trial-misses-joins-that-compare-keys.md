@@ -1,0 +1,15 @@
+# A wrong join that compares the partition keys of its two sides is published
+
+**Status:** Fixed in part
+
+**Found by:** the tester of the SDK fixes, at 57feff9. The fix 64c4e15 caused it: 0.4.0 refuses these calls with `wrong_join`.
+
+**How it showed:** A stage joins two tables by an ordinary column through a `std::map`, and counts a pair only if one side's id is lower, as one does to count each pair once. It answered `200` with 8 where 100 pairs match. So did a stage that looks for the id that follows its own. Without the comparison the join was refused.
+
+**Cause:** The made-up keys of the tables used to alternate. Now all keys of one table lie below those of the next, so a test of their order fails for every pair in one of the two deals. `shows_join` needs a difference in every deal.
+
+**Fix:** The keys of the plain rows alternate again. The rows with the module's constants tie with each other, so they keep a range of keys for each table, and a join that needs such a constant and compares the keys too is still missed.
+
+**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`, whose case `coded` is expected to fail.
+
+**Cost:** None.
