@@ -33,6 +33,7 @@ outline that was written before the code.
 | [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
 | [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
 | [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs |
+| [absent-arguments.md](absent-arguments.md) | telling an absent argument from a null |
 | [join-trial.md](join-trial.md) | finding a wrong join by running it on made-up rows |
 | [rare-rows.md](rare-rows.md) | marks that are wrong only on rare rows, and what no check can catch |
 | [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
@@ -70,6 +71,7 @@ outline that was written before the code.
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank |
 | [placement.md](placement.md) | where replicas and leaders go |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
+| [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore |
 | [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start |
 | [transport.md](transport.md) | the loop, sockets, threads and the allocator |
 

@@ -5,62 +5,48 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
-- [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
-- [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
-- [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
-- [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
-- [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
+- [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
+- [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
+- [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
+- [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
+- [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
-- [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
-- [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
+- [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [The repeat of a keyed write of b4b186c still gets a final `400` for three kinds of body](repeat-of-an-old-key-meets-three-refusals.md)
-- [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
-- [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
-- [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
-- [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
-- [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
-- [A rescued partition never learns of a table whose job was still running at the `declare-lost`](running-table-job-skips-a-rescued-partition.md)
+- [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
-- [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
-- [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
-- [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
-- [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
-- [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
-- [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
-- [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
+- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
+- [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 
 ## Fixed in part
 
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
-- [A null turned a filter off if the reducer checked its value](checked-null-turns-filter-off.md)
-- [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
+- [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
+- [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
+- [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
+- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [A grown file that was refused for a conflict took the claim of the stored one](refused-file-takes-the-claim.md)
-- [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
-- [An update that was sent again after a restore failed if one of its rows had expired](resent-update-meets-an-expired-row.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
-- [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
+- [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
+- [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
-- [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
 ## Fixed
@@ -70,6 +56,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
+- [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
@@ -77,20 +64,24 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
 - [A backup could save a table's definition from after its rows](backup-saves-a-later-catalog.md)
+- [A backup saved narrowed rights without the writes that had used the wider ones](backup-saves-later-rights.md)
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
 - [A call that runs for longer than `result_retention` is never answered](call-longer-than-retention-never-answers.md)
+- [Calls fail for as long as two zones are cut from each other, though both reach the third](calls-fail-beside-a-cut-between-zones.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
 - [An update without a version was dropped with a `200`](change-without-a-version-gets-200.md)
+- [A null turned a filter off if the reducer checked its value](checked-null-turns-filter-off.md)
 - [One write of chosen ids stopped all wide calls, again after a restart](chosen-ids-collide.md)
 - [Guests were handed the node's heap, and the strings of deleted rows](chunks-hold-bytes-of-other-rows.md)
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
 - [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
+- [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
@@ -101,29 +92,40 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
+- [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
+- [One cut link stops the repair of a dead node, a drain or a growth, and `status` says to wait](cut-link-stops-repairs-and-drains.md)
 - [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
 - [Cutting a standing line took goodput below 70% in its worst second](cutting-a-line-takes-all-the-slack.md)
 - [A damaged gzip file leaves wrong rows in the table](damaged-gzip-stores-rows.md)
+- [Damage in a block that only a backup held took an only replica out of service](damaged-held-block-stops-a-partition.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
 - [A dead node was never replaced while the catalog's leader changed now and then](dead-node-never-replaced.md)
 - [Requests were refused long after their deadline, or never](deadlines-are-overrun-at-the-door.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
+- [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
 - [Python's `delete_rows` passed over the rows that `insert` had stored](deletion-by-content-passes-over-keyed-rows.md)
 - [Deleting one file took another's rows if they agreed for 8,192 rows](deletion-misses-a-late-fork.md)
 - [`table delete --rows` misses the rows that the same file loaded](deletion-misses-numbered-rows.md)
+- [A deletion passed over a row of empty texts that the same file's load had stored](deletion-passes-over-a-row-of-empty-texts.md)
+- [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
+- [A deletion took a line of totals or a blank line for the empty key](deletion-takes-a-total-for-a-key.md)
+- [`table delete --rows` took half a line for a key](deletion-takes-half-a-line.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
+- [After a burst, a slow cluster worked only on writes that would time out](doomed-writes-keep-a-burst-going.md)
 - [An answer to a replica in doubt can be older than a commit that its lost acknowledgement made](doubt-answers-are-no-snapshot.md)
 - [Doubtful values are stored as others](doubtful-values-are-changed.md)
 - [`drain` called nodes removed that still held rows](drain-believes-an-old-catalog.md)
+- [Beside two cut links, a drain does not end, and its groups change their leader every few seconds](drain-circles-beside-two-cut-links.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
 - [A module whose memory starts empty aborted every host](empty-memory-aborts-hosts.md)
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
+- [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
@@ -132,6 +134,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
 - [Erasing a result on a short disk crashed the nodes, again at each start](erasure-crashes-nodes-on-a-short-disk.md)
 - [One client's erasures made other clients' large answers fail](erasures-starve-large-answers.md)
+- [`--backslashes=escape` was ignored in a file of one column](escapes-in-one-column.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
@@ -139,6 +142,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
 - [A fence counts only seven voters](fence-counts-seven-voters.md)
 - [A field whose name fits two columns was left out as unknown](field-that-fits-two-columns-is-dropped.md)
+- [`TH_FIELDS` could miss a member if the struct or its base had a constructor](fields-miss-a-member-beside-a-constructor.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
@@ -147,6 +151,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
+- [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
 - [An old copy of an only node takes the partitions that have left it](fork-takes-moved-partitions.md)
 - [An only node that ran on an old copy takes the catalog from the cluster that has grown](fork-takes-the-catalog.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
@@ -155,15 +160,22 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
+- [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
+- [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
+- [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
+- [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
+- [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
+- [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
+- [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
 - [The trial of joins made every call of a right stage miss its deadline](join-trial-outlasts-the-deadline.md)
 - [The trial took a sum of doubles in a plan for a wrong join](join-trial-refuses-a-double-in-a-plan.md)
 - [The trial took a tie between two tables for a wrong join](join-trial-refuses-a-tie.md)
@@ -180,8 +192,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
+- [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
+- [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
@@ -189,9 +203,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
+- [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
@@ -206,6 +222,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
+- [A null turns a filter off through std::max of a list, std::clamp and std::minmax](null-is-lost-among-several.md)
+- [The option null did not apply to the value of a folder](null-text-in-a-folder.md)
 - [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
 - [One start beside the old compiler kept a service down for good](old-compiler-poisons-remade.md)
@@ -215,6 +233,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
 - [Parquet that b4b186c had loaded with `--null=nan` was stored again](old-parquet-text-nan-doubles.md)
+- [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
@@ -233,33 +252,45 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
+- [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
+- [`table purge` gave up on a backup after 90 s](purge-gives-up-before-a-backup.md)
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
 - [The Python client changes a doubtful number, and cannot pass a `Decimal`](python-client-changes-numbers.md)
 - [A shared Python client returns another call's answer](python-client-mixes-answers.md)
 - [One refusal hangs a Python process pool](python-errors-hang-a-pool.md)
+- [The Python client could not give the read of a stored result more time](python-reads-results-without-a-deadline.md)
 - [Repeating a Python insert under the key of its `Unknown` stores nothing](python-repeat-of-an-iterator.md)
+- [The Python client neither found nor deleted a key that it had stored](python-spells-a-key-in-two-ways.md)
+- [The Python client waited for a frozen node beyond its patience](python-stays-with-a-frozen-node.md)
+- [The Python client spent its patience on connections that the node had closed](python-tries-every-dead-connection.md)
 - [Quantiles, `TH_FIELDS` and JSON names lost values](quantiles-and-json-lose-values.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
+- [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
+- [`status` asked for a rebuild that the deploy refused](rebuild-is-refused-for-memory.md)
+- [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
 - [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
 - [A `declare-lost` that was refused under a key could apply when repeated](refused-declaration-is-forgotten.md)
 - [A file that was refused with `same_start` first overwrote the other file's updated rows](refused-file-replaces-rows.md)
+- [A grown file that was refused for a conflict took the claim of the stored one](refused-file-takes-the-claim.md)
 - [A node ended when the system refused it one more thread](refused-thread-ends-the-node.md)
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
+- [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
 - [The repeat of a keyed write of 0.3.0 got a final `400`](repeat-of-0.3.0-meets-new-doubts.md)
+- [The repeat of a keyed write of b4b186c still gets a final `400` for three kinds of body](repeat-of-an-old-key-meets-three-refusals.md)
 - [The repeat of a keyed `PUT` got `400` after the upgrade, though it had been carried out](repeated-change-is-refused-after-the-upgrade.md)
 - [A repeated change gets a new `unheard` list, and not its first answer](repeated-change-lists-other-nodes.md)
 - [A repeated deletion by content removed rows that were loaded since](repeated-deletion-takes-later-rows.md)
@@ -272,18 +303,32 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
+- [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
+- [A rescue waits for disks of healthy nodes that were replaced long before the loss](rescue-waits-for-long-replaced-disks.md)
+- [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
+- [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
+- [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
+- [An insert that was sent again was lost if the restored cluster had been stopped before the restore](resent-insert-is-lost-in-a-spare-cluster.md)
+- [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
+- [An update that was sent again after a restore erased the other values of a row that had never expired](resent-renewal-erases-other-values.md)
+- [An update that was sent again after a restore failed if one of its rows had expired](resent-update-meets-an-expired-row.md)
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [The repair of old backups ran on those of this release too](restore-invents-claims.md)
+- [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
+- [A restore ended well without its rows if its last step waited for a rescue, or if one node was declared lost](restore-misses-a-rescue.md)
+- [A restore that outlasted a rescue ended well without its rows](restore-outlasts-a-rescue.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
+- [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
+- [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
 - [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
@@ -291,65 +336,88 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
+- [A top that fits its cap on keys got a final `422` from its rounds while a node was away](rounds-of-a-top-pass-its-cap-on-keys.md)
 - [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
 - [Rows above the header are dropped](rows-above-the-header-are-dropped.md)
+- [A rescued partition never learns of a table whose job was still running at the `declare-lost`](running-table-job-skips-a-rescued-partition.md)
+- [`tallyhost test` merged the first rows of sample files that start alike](sample-files-that-start-alike-share-rows.md)
+- [`tallyhost test` lost a column that a sample's path names](sample-loses-its-folders.md)
 - [A second pass from a saved iterator saw no rows](saved-iterator-reads-nothing.md)
 - [A job that keeps dropping a scratch table makes every backup fail](scratch-table-stops-backups.md)
 - [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
+- [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
+- [A cluster that is stopped and started five times by its operator counts as a crash loop](short-sessions-count-as-a-crash-loop.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
+- [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)
+- [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
 - [A deploy that slept brought back a removed service](slow-deploy-revives-a-service.md)
 - [Over a line of 10 Mbit/s, `load` never stores a row](slow-line-loads-nothing.md)
 - [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
 - [Small updates of wide rows, and small writes to many tables, took a node past its memory at every start](small-entries-outgrow-memory.md)
+- [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
 - [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
 - [A call that fits `memory_bytes` or `keys` got a final `422` while a node was away](stand-ins-pass-memory-and-keys.md)
+- [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
 - [`status` takes a node of another wire version for one that is down](status-misses-another-wire-version.md)
 - [`status` misses a full node whose reserve is larger than the asked node's](status-uses-its-own-disk-reserve.md)
+- [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)
+- [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
 - [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
+- [After a reboot, the survivor of a rescue takes the catalog of a lost disk, and serves nothing](survivor-takes-the-catalog-of-a-lost-disk.md)
 - [A table adopted another table's key file, so reads and deletes by key hit the wrong rows](table-adopts-anothers-key-file.md)
+- [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
+- [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
+- [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
+- [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
+- [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
+- [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
+- [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)
 - [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
+- [A copy that was no longer needed kept deleted rows past a purge](unneeded-copy-outlasts-a-purge.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)
+- [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)
 - [Well-defined C++ gave a wrong sum, since clang miscompiled a vector shift](vectoriser-miscompiles-shifts.md)
+- [A new `version_by` that waited for one partition had replaces refused in all the others](waiting-alteration-refuses-replaces.md)
 - [One flow's waiting calls shut out every write of over 1 MiB at their node](waiting-calls-shut-out-writes.md)
 - [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
 - [Wide rows that were sent again in another order held their partition for minutes](wide-rows-sent-again.md)
@@ -359,6 +427,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Another body under a write's key passes for the first](write-fingerprint-collides.md)
 - [A write applied twice when its node had a longer deadline than the leader's memory](write-outlives-its-id.md)
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
+- [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
 
