@@ -354,7 +354,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
-- [A cluster that is stopped and started five times by its operator counts as a crash loop](short-sessions-count-as-a-crash-loop.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
@@ -382,6 +381,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
+- [A cluster that is stopped and started five times by its operator counts as a crash loop](stops-on-request-count-as-a-crash-loop.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)

@@ -11,3 +11,5 @@
 **Fix:** None was attempted. Give `round`, `floor`, `ceil`, `min` and `max` of times forms that note nothing, and name the remaining refusals in the changelog.
 
 **Test:** `test_the_rounded_length_of_a_window_with_a_fine_end_is_answered` in `tests/test_fine_end_of_a_day.py`
+
+**Cost:** None.

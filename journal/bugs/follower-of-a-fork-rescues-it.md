@@ -15,3 +15,5 @@ That gives the fork the term of a rescue and a catalog with a lost disk, which b
 **Fix:** None was attempted. A leader that sets itself aside as a fork could pass the notice on to those of its voters that the other history lacks, and they could set themselves aside too. At least, `status` should name all voters of a set-aside replica that the catalog has not admitted, and advise to stop them all before any is started empty.
 
 **Test:** `test_the_follower_of_a_fork_does_not_rescue_it[named]` is expected to fail.
+
+**Cost:** None.

@@ -11,3 +11,5 @@
 **Fix:** None. A second run with the other outcome would tell a test from a choice, but second runs [trapped right reducers](made-up-arguments-fail-right-reducers.md).
 
 **Test:** `test_an_absent_argument_that_was_only_tested_against_a_null_turns_its_filter_off` is expected to fail.
+
+**Cost:** None.
