@@ -90,6 +90,7 @@ outline that was written before the code.
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
 | [promise-check-0.4.md](promise-check-0.4.md) | the same for 0.4.0 |
+| [promise-check-0.5.md](promise-check-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
