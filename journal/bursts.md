@@ -32,7 +32,17 @@ The script's own timer was late too, and kept the nodes paused for up to 8.5 s.
 | calls | 23, as a run's first burst | 8; not within 30, while the nodes got half of their cores | 5, 3, 9 |
 | both | not within 30 | 23 | 14, 29, 23 |
 
-No answer was wrong, and no acknowledged row was lost. **The target is met only for calls there, and the fixes have not been run on a quiet machine.**
+No answer was wrong, and no acknowledged row was lost.
+
+0.4.0 and 098f4d9, which has both fixes, then ran in turn on a 32-core virtual machine (AMD EPYC) that ran nothing else. Its cores waited for the host for under 3 s in each run.
+
+| Ten times the | 0.4.0 | 098f4d9 |
+|---|---|---|
+| writes | not within 30, twice; 14 | 15, 21, 19 |
+| calls | 3, 1, 3 | 3, 1, 3 |
+| both | not within 30, twice; 7 | 7, 7, 9 |
+
+No answer was wrong, and no acknowledged row was lost. **The target is met for calls and for both, and missed for writes.** That burst comes first, and 23 to 255 calls a second were missing their deadline before it began, on both commits, so the checks after the deploy are its likeliest cause.
 
 Bursts of other requests came from 600 clients with instant retries for 4 s, on three nodes with 240 partitions, one of which was paused for 2 s. After updates, deletes, reads of a key, changes of principals, changes of tables and deploys,
 writes, calls and reads were served again within 3.2 s, in one run.
