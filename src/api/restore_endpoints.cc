@@ -58,6 +58,15 @@ Result<> check_no_rescue(const ApiParts& parts) {
   return {};
 }
 
+// The command may run on this node's machine, so their two clocks are no check on each other.
+Result<> hold_to_clocks(const ApiParts& parts, FinishRestore& finish) {
+  if (!parts.cluster.catalog()->restoring) return {};
+  const std::optional<std::int64_t> clocks_us = parts.cluster.clocks_us();
+  if (!clocks_us) return fail(Code::unavailable, "time_unknown", "more than half of the nodes must tell their time");
+  finish.now_us = std::min(finish.now_us, *clocks_us);
+  return {};
+}
+
 }  // namespace
 
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) {
@@ -68,9 +77,12 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) 
 
 Result<> begin_restore(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  const Json body = TH_TRY(parse_object(TH_TRY(checked_body(exchange)), {"partitions", "largest_request_bytes"}));
+  const Json body =
+      TH_TRY(parse_object(TH_TRY(checked_body(exchange)), {"partitions", "largest_request_bytes", "run"}));
   TH_TRY(check_fits(TH_TRY(count_field(body, "largest_request_bytes")), parts.env.limits));
-  return change_catalog(parts, exchange, BeginRestore{exchange.parameters[0], TH_TRY(count_field(body, "partitions"))});
+  const std::uint32_t partitions = TH_TRY(count_field(body, "partitions"));
+  const std::uint32_t run = TH_TRY(count_field(body, "run", 0));
+  return change_catalog(parts, exchange, BeginRestore{exchange.parameters[0], partitions, run});
 }
 
 Result<> restore_step(ApiParts& parts, Exchange& exchange) {
@@ -111,11 +123,11 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   for (const auto& [name, job] : finish.saved.table_jobs) {
     if (!job.drop) TH_TRY(check_table(name, job.table));
   }
-  finish.now_us = std::min(finish.now_us, parts.env.loop.wall_us());
   // A change that waited for the catalog's leader could be the first that a rescued one takes.
   parts.cluster.refresh(kStepTimeout,
                         [&parts, exchange = std::move(exchange), finish = std::move(finish)](Result<> ready) mutable {
                           if (ready) ready = check_no_rescue(parts);
+                          if (ready) ready = hold_to_clocks(parts, finish);
                           if (ready) ready = change_catalog(parts, exchange, std::move(finish));
                           if (!ready) exchange.respond(problem(ready.error()));
                         });

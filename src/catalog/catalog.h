@@ -103,6 +103,14 @@ struct PrincipalInfo {
   Rights rights;
   std::vector<TokenInfo> tokens;
   std::uint64_t narrowed_at = 0;  // The version that last took a right away.
+  std::optional<std::uint32_t> other_ordinal;
+
+  // Its place among the principals in the order in which they were made, on which the digests of its keyed writes rest.
+  // That is its id, unless a restore has spent ids on others. So principals that are made again in their first order
+  // get their first ordinals, though never an id under which the backup may hold someone else's results.
+  std::uint32_t ordinal() const { return other_ordinal.value_or(id.value); }
+  // What an admin has that a restore made, until someone makes a principal of that name. Counting never reaches it.
+  std::uint32_t stand_in_ordinal() const { return ~id.value; }
 };
 
 // How a recent change ended, so that a repeat of it gets the same answer.
@@ -152,7 +160,8 @@ struct Stamp {
 struct Restoring {
   std::string backup;
   std::map<std::string, ServiceInfo> services;  // Compiled so far.
-  bool rescued = false;                         // Since the last BeginRestore, so groups may have lost steps.
+  // The latest runs of the command that began after the last declare-lost. Groups may have lost the steps of others.
+  std::vector<std::uint32_t> runs;
 };
 
 // After a restore, rows expire only by the backup's time, so that writes can be sent again. It ends with AcceptTime, or
@@ -210,7 +219,9 @@ struct Catalog {
   ExpiryHold expiry_hold;
   // For moving groups, the disks that their new nodes had when they were chosen. No earlier disk has had the group.
   std::map<GroupId, std::vector<Member>> chosen;
+  std::uint32_t spent_ids = 0;  // Ids of principals that took no place in the count. See PrincipalInfo::ordinal().
 
+  std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   bool holds_expiry() const { return time_us < expiry_hold.until_us; }
   std::int64_t expiry_time_us() const { return holds_expiry() ? std::min(time_us, expiry_hold.at_us) : time_us; }

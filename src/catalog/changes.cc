@@ -147,7 +147,13 @@ Result<> run(Catalog& catalog, const PutPrincipal& put) {
   TH_TRY(check_room(catalog.principals, put.name, "principals"));
   if (!put.rights.admin) TH_TRY(check_other_admin(catalog, put.name));
   PrincipalInfo& principal = catalog.principals[put.name];
-  if (!principal.id) principal.id = catalog.last_principal = catalog.last_principal.next();
+  if (!principal.id) {
+    principal.id = catalog.last_principal = catalog.last_principal.next();
+    if (catalog.spent_ids != 0) principal.other_ordinal = catalog.last_ordinal();
+  } else if (principal.ordinal() == principal.stand_in_ordinal()) {
+    --catalog.spent_ids;
+    principal.other_ordinal = catalog.last_ordinal();
+  }
   if (takes_away(principal.rights, put.rights)) principal.narrowed_at = note_narrowing(catalog);
   principal.rights = put.rights;
   return {};
@@ -237,7 +243,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
   if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
-  if (catalog.restoring) catalog.restoring->rescued = true;
+  if (catalog.restoring) catalog.restoring->runs.clear();
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
     set_state(catalog, declared.node, NodeState::dead);
   }

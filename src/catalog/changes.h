@@ -66,6 +66,7 @@ struct DeclareLost {
 struct BeginRestore {
   std::string backup;
   std::uint32_t partitions = 0;
+  std::uint32_t run = 0;  // A random number for each run of the command. Zero in the entries of earlier releases.
 };
 // A service's versions come in order, and keep their numbers.
 struct RestoreVersion {
@@ -80,7 +81,8 @@ struct FinishRestore {
   Catalog saved;
   Term newest_term;                // Of all the restored call ids.
   std::int64_t hold_until_us = 0;  // See ExpiryHold. Zero in the entries of earlier releases.
-  std::int64_t now_us = 0;         // The earlier of the command's clock and the node's. Zero likewise.
+  std::int64_t now_us = 0;         // The earlier of the command's clock and most nodes'. Zero likewise.
+  std::uint32_t run = 0;           // As in BeginRestore.
 };
 
 // An operator's word on what time it is, which lets the expiry of rows jump there.

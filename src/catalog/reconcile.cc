@@ -182,6 +182,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.intents.clear();
   merged.last_table = std::max(group.last_table, copy.last_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
+  merged.spent_ids = merged.last_principal.value - std::max(group.last_ordinal(), copy.last_ordinal());
   merged.narrowed_at = merged.version;
   merged.chosen.clear();
   if (is_early_fork(copy, group)) return merged;
@@ -208,6 +209,10 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.restoring = copy.restoring;
   merged.restored_from = copy.restored_from;
   merged.restored_term = copy.restored_term;
+  if (copy.restored_from != group.restored_from) {
+    merged.expiry_hold = copy.expiry_hold;
+    merged.time_us = std::max(group.time_us, copy.time_us);
+  }
   return merged;
 }
 

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/contains.h"
 
 namespace th {
 namespace {
+
+constexpr std::size_t kRunsKept = 64;
 
 bool has_token(const Catalog& catalog, const Digest& hash) {
   return std::ranges::any_of(catalog.principals, [&](const auto& named) {
@@ -14,7 +17,7 @@ bool has_token(const Catalog& catalog, const Digest& hash) {
 }
 
 // So that whoever restores is not locked out. They join the backup's "admin", and with it its idempotency keys.
-void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens) {
+void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool stands_in) {
   std::erase_if(tokens, [&](const TokenInfo& token) { return has_token(catalog, token.hash); });
   if (tokens.empty()) return;
   std::string name = "admin";
@@ -22,7 +25,13 @@ void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens) {
     name = fmt::format("admin-{}", number);
   }
   PrincipalInfo& admin = catalog.principals[name];
-  if (!admin.id) admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
+  if (!admin.id) {
+    admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
+    if (stands_in) {
+      admin.other_ordinal = admin.stand_in_ordinal();
+      ++catalog.spent_ids;
+    }
+  }
   admin.tokens.insert(admin.tokens.end(), tokens.begin(), tokens.end());
 }
 
@@ -54,12 +63,26 @@ Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored
   return fail(Code::unavailable, "overtaken", "the nodes that keep the services' files changed while this deploy ran");
 }
 
+void note_later_principals(Catalog& saved, const Catalog& later) {
+  std::uint32_t last_ordinal = saved.last_ordinal();
+  for (;; ++last_ordinal) {
+    const auto next =
+        std::ranges::find(later.principals, last_ordinal + 1, [](const auto& named) { return named.second.ordinal(); });
+    if (next == later.principals.end() || saved.principals.contains(next->first)) break;
+    saved.principals[next->first] = {.id = next->second.id, .other_ordinal = next->second.other_ordinal};
+  }
+  saved.last_principal = std::max(saved.last_principal, later.last_principal);
+  saved.spent_ids = saved.last_principal.value - last_ordinal;
+}
+
 Result<> run(Catalog& catalog, const BeginRestore& begin) {
   const auto refuse = [](std::string_view why) {
     return fail(Code::conflict, "not_empty", "the cluster {}; a restore needs a new one", why);
   };
   if (check_restoring(catalog, begin.backup)) {
-    catalog.restoring->rescued = false;
+    std::vector<std::uint32_t>& runs = catalog.restoring->runs;
+    if (!contains(runs, begin.run)) runs.push_back(begin.run);
+    if (runs.size() > kRunsKept) runs.erase(runs.begin());
     return {};
   }
   if (catalog.restoring) return refuse("holds a part of backup " + catalog.restoring->backup);
@@ -71,7 +94,7 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
     return fail(Code::conflict, "partitions_differ", "the backup has {} partitions and the cluster has {}",
                 begin.partitions, catalog.partitions);
   }
-  catalog.restoring = Restoring{begin.backup};
+  catalog.restoring = Restoring{.backup = begin.backup, .runs = {begin.run}};
   return {};
 }
 
@@ -86,8 +109,9 @@ Result<> run(Catalog& catalog, const RestoreVersion& restore) {
 Result<> run(Catalog& catalog, const FinishRestore& finish) {
   if (catalog.restored_from == finish.backup) return {};
   TH_TRY(check_restoring(catalog, finish.backup));
-  // An entry of an earlier release has no hold, and must keep its outcome.
-  if (catalog.restoring->rescued && finish.hold_until_us != 0)
+  // An entry of an earlier release must keep its outcome.
+  const bool is_earlier = finish.run == 0;
+  if (!is_earlier && !contains(catalog.restoring->runs, finish.run))
     return fail(Code::conflict, "rescued",
                 "disks were declared lost meanwhile, and may have taken restored rows along");
   const std::vector<TokenInfo> tokens = catalog.principals.begin()->second.tokens;
@@ -101,11 +125,12 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   catalog.last_table = saved.last_table;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;
+  catalog.spent_ids = saved.spent_ids;
   catalog.keyed_changes = saved.keyed_changes;
   // The old cluster's versions mean nothing here.
   for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
   for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
-  keep_admin_tokens(catalog, tokens);
+  keep_admin_tokens(catalog, tokens, /*stands_in=*/!is_earlier);
   disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
   catalog.former_keys = saved.former_keys;

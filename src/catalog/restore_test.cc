@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/commands.h"
+#include "catalog/reconcile.h"
+
 namespace th {
 namespace {
 
@@ -15,6 +18,86 @@ TEST(RestoredVersions, OneWhoseFilesAreOnFormerKeepersIsRefused) {
   EXPECT_TRUE(refused.error().retryable());
   restore.stored_on = {NodeId(4), NodeId(2), NodeId(1)};
   EXPECT_TRUE(run(catalog, restore));
+}
+
+Catalog new_cluster() {
+  Catalog catalog;
+  catalog.last_principal = PrincipalId(1);
+  catalog.principals["admin"] = {catalog.last_principal, {.admin = true}, {{sha256("token")}}};
+  return catalog;
+}
+
+Catalog restore_of(Catalog saved) {
+  for (auto& [name, principal] : saved.principals) principal.tokens.clear();
+  Catalog catalog = new_cluster();
+  EXPECT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 1}));
+  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .saved = std::move(saved), .hold_until_us = 500, .run = 1}));
+  return catalog;
+}
+
+TEST(RestoreRuns, OneThatBeganBeforeADeclarationCannotFinishThoughAnotherHasBegunSince) {
+  Catalog catalog = new_cluster();
+  catalog.nodes[NodeId(1)].incarnation = Incarnation(1);
+  ASSERT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 1}));
+  ASSERT_TRUE(apply_change(catalog, DeclareLost{.node = NodeId(1), .command = {NodeId(1)}}));
+  ASSERT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 2}));
+  ASSERT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 3}));
+  EXPECT_FALSE(run(catalog, FinishRestore{.backup = "b", .hold_until_us = 1, .run = 1}));
+  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .hold_until_us = 1, .run = 2}));
+}
+
+// A step makes the principal of its name, or removes it if it is there. Returns the ordinals that were given.
+std::vector<std::uint32_t> make_or_remove(Catalog& catalog, std::set<std::string> there,
+                                          const std::vector<std::string>& steps) {
+  std::vector<std::uint32_t> ordinals;
+  for (const std::string& name : steps) {
+    if (there.erase(name) > 0) {
+      EXPECT_TRUE(apply_change(catalog, RemovePrincipal{name}));
+      continue;
+    }
+    there.insert(name);
+    EXPECT_TRUE(apply_change(catalog, PutPrincipal{name, {.admin = true}}));
+    ordinals.push_back(catalog.principals.at(name).ordinal());
+  }
+  return ordinals;
+}
+
+TEST(RestoredPrincipals, GetTheirFirstOrdinalsAndNoIdOfAnother) {
+  constexpr std::size_t kSteps = 5;
+  for (unsigned history = 0; history < 243 * 2; ++history) {
+    Catalog start = new_cluster();
+    std::vector<std::string> names{"a", "b", "c"};
+    if (history % 2 == 1) {
+      start.principals["boss"] = start.principals.extract("admin").mapped();
+      names.back() = "admin";
+    }
+    ASSERT_TRUE(apply_change(start, PutPrincipal{"a"}));
+    std::vector<std::string> steps;
+    for (unsigned rest = history / 2; steps.size() < kSteps; rest /= 3) steps.push_back(names[rest % 3]);
+    Catalog old = start;
+    const std::vector<std::uint32_t> first = make_or_remove(old, {"a"}, steps);
+    for (auto end = steps.begin(); end != steps.end(); ++end) {
+      Catalog later = start;
+      make_or_remove(later, {"a"}, {steps.begin(), end});
+      Catalog saved = start;
+      note_later_principals(saved, later);
+      Catalog restored = restore_of(saved);
+      ASSERT_TRUE(apply_change(restored, AddToken{history % 2 == 1 ? "boss" : "admin", {sha256("other")}}));
+      ASSERT_EQ(make_or_remove(restored, {"a"}, steps), first) << history;
+      for (const auto& [name, principal] : restored.principals)
+        ASSERT_TRUE(principal.id > later.last_principal || principal.id == later.principals.at(name).id) << history;
+    }
+  }
+}
+
+TEST(ExpiryHold, OutlastsARescueFromAReplicaThatMissedTheEndOfTheRestore) {
+  Catalog saved = new_cluster();
+  saved.time_us = 100;
+  Catalog group = new_cluster();
+  group.time_us = 200;
+  Catalog copy = restore_of(saved);
+  copy.version = 1;
+  EXPECT_EQ(reconcile(group, copy, 1).expiry_time_us(), 100);
 }
 
 TEST(ExpiryHold, PassesThroughAnotherBackupAndEndsByItself) {

@@ -5,6 +5,7 @@
 #include "cli/missing_claims.h"
 #include "ingest/timestamps.h"
 #include "os/posix_files.h"
+#include "os/secret.h"
 #include "partition/restore.h"
 #include "replica/snapshot_files.h"
 #include "results/restore.h"
@@ -145,7 +146,8 @@ Catalog without_tokens(Catalog catalog) {
   return catalog;
 }
 
-Result<> send_all(Client& client, const Arguments& arguments, const std::string& path, Source& source) {
+Result<> send_all(Client& client, const Arguments& arguments, const std::string& path, Source& source,
+                  std::uint32_t run) {
   const Catalog& catalog = source.index().catalog;
   TH_TRY(backup::for_each_group(
       arguments.client, result_group(0), source.end(),
@@ -160,7 +162,8 @@ Result<> send_all(Client& client, const Arguments& arguments, const std::string&
   const FinishRestore finish{.saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
                              .newest_term = source.newest_term(),
                              .hold_until_us = (now + kExpiryHold) / 1us,
-                             .now_us = now / 1us};
+                             .now_us = now / 1us,
+                             .run = run};
   std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
   return {};
 }
@@ -178,11 +181,14 @@ Result<> restore(const Arguments& arguments) {
 
   Client client = TH_TRY(Client::open(arguments.client));
   const std::string path = "/v1/restores/" + index.id;
-  const Json begin{{"partitions", index.catalog.partitions}, {"largest_request_bytes", source.largest_request_bytes()}};
+  const std::uint32_t run = static_cast<std::uint32_t>(checksum(make_secret())) | 1U;
+  const Json begin{{"partitions", index.catalog.partitions},
+                   {"largest_request_bytes", source.largest_request_bytes()},
+                   {"run", run}};
   const auto begun = client.send_retrying(sealed_put(path, begin.dump()));
   if (!begun && begun.error().reason == "bad_json") return check_release("");  // Earlier releases know no seal.
   if (!begun) return std::unexpected(begun.error());
-  if (const Result<> sent = send_all(client, arguments, path, source); !sent) {
+  if (const Result<> sent = send_all(client, arguments, path, source, run); !sent) {
     if (sent.error().code == Code::too_large) {
       return fail(sent.error().code, sent.error().reason,
                   "{}; raise that limit, or a proxy's, above {} bytes and run the restore again", sent.error().detail,

@@ -83,6 +83,11 @@ void Cluster::catch_up(std::uint64_t version, Duration timeout, Done<> done) {
 void Cluster::change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin) {
   parts_->changer.change(std::move(change), std::move(origin), std::move(done));
 }
+std::optional<std::int64_t> Cluster::clocks_us() const {
+  const cluster::Bulletin* bulletin = parts_->steward.bulletin();
+  return bulletin != nullptr ? bulletin->wall_us : std::nullopt;
+}
+
 bool Cluster::holds_lease() const { return parts_->lease.held(); }
 void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }
 void Cluster::consult(Fn<void(bool)> done) { parts_->lease.consult(std::move(done)); }
