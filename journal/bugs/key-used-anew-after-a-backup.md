@@ -1,6 +1,6 @@
 # A write whose key was used anew after the backup only replays after a restore
 
-**Status:** Open.
+**Status:** Open. No fix is possible.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
@@ -8,7 +8,9 @@
 
 **Cause:** Keys do not age in a backup.
 
-**Fix:** None was tried. The request has the same bytes as a repeat of the first, which must replay, so no node can tell them apart. Ageing keys by the backup's age would instead run again every write that is sent from a little before the backup, and would let a wrong clock shorten their retention.
+**Fix:** None is right for both of two histories. A keyed deletion runs just before a backup. Then a row is inserted, and the deletion's bytes come again under its key. The restore is a week later.
+If they came after a minute, they were a repeat and the row lives. If they came after two days, the key had been forgotten and the row was deleted. The backup, the requests and their order are the same,
+so to age the keys by the backup's age would delete an acknowledged row in the first.
 
 **Test:** `test_a_deletion_under_a_key_that_had_been_forgotten_is_sent_again` in `tests/test_keys_used_anew_after_a_backup.py` is expected to fail. It takes 70 s, as a key lasts for at least a minute.
 

@@ -1,6 +1,6 @@
 # Rows that a passing retention had erased come back with a restore
 
-**Status:** Open.
+**Status:** Open. No fix is possible.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
@@ -8,7 +8,9 @@
 
 **Cause:** Expiry is no request that can be sent again, and the short retention lasts only from one change to the next.
 
-**Fix:** None was tried. The changes do not say when they first came, nor whether a round of expiry fell between them. To expire by today's time at the first change would drop acknowledged rows that the old cluster had kept.
+**Fix:** None is right for both of two histories. A row is 5 days old at the backup, and the restore comes 10 days later. In between, the retention goes to 7 days and then to 60.
+If both changes came on the first day, the row lives. If they came on the ninth, it was erased. The backup and the two requests are the same, so to erase the row would lose acknowledged data in the first.
+Even a row that was 30 days old at the backup, as in the test, lives on if no round of expiry fell between the changes. Forcing a round there would make every mistaken retention final at once. Step 7 of the restore leaves it to the operator, who can know.
 
 **Test:** `test_rows_that_a_passing_retention_erased_do_not_outlive_a_restore` in `tests/test_retention_sent_again.py` is expected to fail, unless a round of expiry falls between the changes.
 

@@ -1,6 +1,6 @@
 # An insert that is sent again after a restore is lost if the retention was lengthened before it
 
-**Status:** Open.
+**Status:** Open. No fix is possible.
 
 **Found by:** the tester of the storage fixes, at 098f4d9.
 
@@ -8,7 +8,9 @@
 
 **Cause:** A row is overdue only by the table's present retention.
 
-**Fix:** None is right for both histories. Had the retention been lengthened before the row was due, the backup and the requests would be the same, and the insert would rightly be skipped. Judging by the shortest retention would then replace a live row. The steps of the restore say to send such a change last.
+**Fix:** None is right for both of two histories. A row is due at 11:00 and is in a backup of 10:30. The retention is lengthened, and at 11:40 the row's key is inserted under `skip`.
+If the change came at 11:20, the row had gone and the insert was stored. If it came at 10:50, the row lived and the insert was skipped. The backup, the two requests and their order are the same, so a restored cluster
+does the same for both. To store the insert would overwrite an acknowledged row that is still alive in the second. An operator who knows which it was can [put the change off](backfill-is-lost-by-the-steps-of-a-restore.md).
 
 **Test:** `test_a_key_that_was_used_again_after_a_longer_retention_keeps_its_new_row[alteration_first]` in `tests/test_inserts_after_a_restore.py` is expected to fail.
 
