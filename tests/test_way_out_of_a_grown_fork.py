@@ -10,10 +10,9 @@ from conftest import StartCluster
 from harness import eventually, tallyhost
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
-RESCUED = pytest.mark.xfail(reason="the fork's follower is not set aside", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("emptied", ["both", pytest.param("named", marks=RESCUED)])
+@pytest.mark.parametrize("emptied", ["both", "named"])
 def test_the_follower_of_a_fork_does_not_rescue_it(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, emptied: str
 ) -> None:

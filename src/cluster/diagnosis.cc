@@ -191,8 +191,8 @@ class Examiner {
     }
     about_groups("critical",
                  fmt::format("A replica on {} contradicts its leader, and is set aside", listed("node", aside)),
-                 "It may hold acknowledged writes that the others lack. Stop the node, keep its data folder, and start "
-                 "it on an empty one.",
+                 "It may hold acknowledged writes that the others lack. Stop every such node first, and keep its data "
+                 "folder. Then start each on an empty one.",
                  [](GroupId, const GroupReport& group) { return !group.set_aside.empty(); });
     about_nodes("warning", "Too few other nodes have answered to tell whether the disk is an old one",
                 "Start the other nodes, and check that its seeds are right.",

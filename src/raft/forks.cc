@@ -44,11 +44,15 @@ bool Raft::can_go_on(const Membership& group) const {
   return group.voters.size() > 1 && group.is_quorum([&](Member voter) { return !roster_.is_lost(voter); });
 }
 
+bool Raft::outnumbers(std::size_t voters) const {
+  const Membership& settled = settled_configuration().members;
+  return settled.voters.size() > voters && can_go_on(settled);
+}
+
 // An only voter elects itself, so its term says nothing. Nor does that of a group which it has grown since. Its history
 // gives way to one that more voters keep, and to one that is where the catalog places the group.
 bool Raft::prevails_over(Member other, std::size_t its_voters) const {
-  const Membership& settled = settled_configuration().members;
-  return roster_.is_stranger(other) || (settled.voters.size() > its_voters && can_go_on(settled));
+  return roster_.is_stranger(other) || outnumbers(its_voters);
 }
 
 // Whether a history that has reached one term has rightly gone on without entries of the other.
@@ -78,11 +82,18 @@ void Raft::on_other_history(Member from, Term term, const Removed& notice) {
   const std::size_t voters = members().voters.size();
   // No leader would ever reach the fork of a group that has left its node.
   const bool is_stray = (leading() || members().voters == std::vector{self_}) && roster_.is_stranger(self_);
-  const bool is_outnumbered = leading() && voters > 1 && voters < theirs.voters.size();
+  const bool is_outnumbered = members().has_voter(self_) && voters > 1 && voters < theirs.voters.size();
   const bool yields = (theirs.has_voter(self_) || is_outnumbered) && can_go_on(theirs) &&
                       !suggests_rescue(state_.term, notice.commit.term);
-  if (is_stray || yields) return set_aside();
-  if (!theirs.has(self_) && went_back(from, term)) show_history(from);
+  if (is_stray || yields) {
+    set_aside();
+    // The other voters could go on with the fork by a rescue. Each judges the notice for itself.
+    for (const Member voter : members().voters) {
+      if (voter != self_) send(voter, notice);
+    }
+    return;
+  }
+  if (!theirs.has(self_) && (went_back(from, term) || outnumbers(theirs.voters.size()))) show_history(from);
 }
 
 }  // namespace th::raft

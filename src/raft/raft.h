@@ -178,6 +178,7 @@ class Raft {
   bool contradicts(const Append& request) const;
   void set_aside();
   bool can_go_on(const Membership& group) const;
+  bool outnumbers(std::size_t voters) const;
   bool prevails_over(Member other, std::size_t its_voters) const;
   static bool suggests_rescue(Term term, Term other);
   bool went_back(Member other, Term term) const;

@@ -568,6 +568,33 @@ TEST_P(ForkBesideOneDisk, GoesOnIfItKnowsThatTheOthersWereDeclaredLost) {
   EXPECT_TRUE(group[A].leading());
 }
 
+// The fork is A and D, and B alone is left of the sound group. Once A was declared lost, D would go on by itself.
+class FollowerOfAFork : public ForkBesideOneDisk {};
+INSTANTIATE_TEST_SUITE_P(Grown, FollowerOfAFork, testing::Values(true));
+
+TEST_P(FollowerOfAFork, IsSetAsideWithItsLeader) {
+  group[B].campaign();
+  group.settle();
+  EXPECT_TRUE(group[D].state().set_aside);
+  EXPECT_FALSE(group[B].state().set_aside);
+}
+
+TEST_P(FollowerOfAFork, IsSetAsideByASoundReplicaThatMeetsItLater) {
+  group.only({B, D});
+  group[B].ask_if_removed({D});
+  group.settle();
+  EXPECT_TRUE(group[D].state().set_aside);
+  EXPECT_FALSE(group[B].state().set_aside);
+}
+
+TEST_P(FollowerOfAFork, StaysIfItKnowsThatTheOthersWereDeclaredLost) {
+  group[D].set_roster({.lost = {B, C}});
+  group.only({B, D});
+  group[B].ask_if_removed({D});
+  group.settle();
+  EXPECT_FALSE(group[D].state().set_aside);
+}
+
 TEST_F(Fork, ThatHasGrownTakesNoGroupThatHasLeftItsNodes) {
   grow(0);
   group.boot(A, *copy, false);
