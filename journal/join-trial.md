@@ -16,9 +16,9 @@ Five cases are let through, since their answers can be right:
 |---|---|
 | One partition, or filters that leave one key | All rows meet |
 | The answer also changes when one table is split, or in a join with itself one input | It is meant to depend on the partitions, or it breaks ties by order |
-| In a join with itself, the reducer returns a plan | It may list each partition's candidates |
+| In a join with itself, the reducer returns a plan that [leads to one answer or cannot be followed](bugs/self-join-escapes-the-trial.md) | It may list each partition's candidates |
 | Only the last digits of fractions differ, or one table's large values round | The service sums doubles itself |
 | A module from before 0.4.0, or for a join with itself 0.5.0 | It may join by an id that its rows make unique. A rebuild asks it to add the partition key |
 
 The further sets cost time. On one node with two empty tables, the fastest of 200 calls of a right join took 1.3 ms where 0.4.0 took 1.0 ms, and 2.5 ms for 1.3 ms if the stage reads a string column.
-Each figure is from one run on a busy machine. Once the trial has used one run's share of CPU in all, it starts no further set, and a run on a further set gets only 10 ms.
+Each figure is from one run on a busy machine, and from before a right stage was tried in every deal, which doubles the runs. Once the trial has used one run's share of CPU in all, it starts no further set, and a run on a further set gets only 10 ms.

@@ -13,11 +13,9 @@ JOINS = {
     "lower": join("t[k] = id", "if (t.count(s) && t[s] < c) out.n += 1"),
     "higher": join("t[k] = id", "if (t.count(s) && t[s] > c) out.n += 1"),
     "coded": join("if (k == 5411) t[id] = 1", "if (t.count(s) && s < c) out.n += 1"),
+    "coded_higher": join("if (k == 5411) t[id] = 1", "if (t.count(s) && s > c) out.n += 1"),
     "next": join("t[id] = k", "out.n += t.count(c + 1)"),
 }
-MISSED = pytest.mark.xfail(
-    reason="in rows with codes, one table's keys lie below the other's", raises=AssertionError, strict=True
-)
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +30,7 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     return cluster
 
 
-@pytest.mark.parametrize("route", ["any", "lower", "higher", "next", pytest.param("coded", marks=MISSED)])
+@pytest.mark.parametrize("route", JOINS)
 def test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused(served: Cluster, route: str) -> None:
     reply = served.call(f"s/{route}", {})
     assert b"wrong_join" in reply.body

@@ -92,6 +92,29 @@ struct InTwoPasses : Largest {
 };
 TH_ROUTE("POST /largest-in-one-pass", InOnePass);
 TH_ROUTE("POST /largest-in-two-passes", InTwoPasses);
+// The candidates travel in the Args, and only the filter sorts out the losers.
+struct Listed {
+  struct Args { std::vector<int64_t> cards; TH_FIELDS(cards) };
+  using Partial = Cards::Partial;
+  static void partition(const Args& args, Rows<card> rows, Partial& out) {
+    for (auto [c] : rows) if (std::ranges::binary_search(args.cards, c)) ++out.n[c];
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.n); }
+};
+struct InArguments : InTwoPasses {
+  static Plan reduce(const Args&, const Partial& all) {
+    return scan(amount >= all.largest.value()).run<Listed>({all.cards.keys()});
+  }
+};
+TH_ROUTE("POST /largest-in-arguments", InArguments);
+// Few made-up rows pass these filters.
+struct InAWindow : InTwoPasses {
+  static Plan handle(const Request&, const Args&) { return scan(flags == 5, amount < 10000); }
+  static Plan reduce(const Args&, const Partial& all) {
+    return scan(flags == 5, amount >= all.largest.value(), amount < 10000).run<Listed>({all.cards.keys()});
+  }
+};
+TH_ROUTE("POST /largest-in-a-window", InAWindow);
 
 // Wrong: it joins a table with itself by the amount, and hands the count to the next round.
 struct Carried {
@@ -112,6 +135,23 @@ struct JoinsItself {
   static Plan reduce(const Args&, const Partial& all) { return scan().run<Carried>({all.n.value()}); }
 };
 TH_ROUTE("POST /joins-itself", JoinsItself);
+struct ForKeys : Largest {
+  static void partition(Rows<card> first, Rows<card, flags> second, Partial& out) {
+    std::map<int64_t, bool> cards;
+    for (auto [c] : first) cards[c] = true;
+    for (auto [c, other] : second) if (cards.contains(other)) ++out.cards[c];
+  }
+  static Plan reduce(const Args&, const Partial& all) { return scan().keys(all.cards.keys()).run<Cards>({}); }
+};
+TH_ROUTE("POST /joins-itself-for-keys", ForKeys);
+struct ByACode : JoinsItself {
+  static void partition(Rows<card, amount> first, Rows<amount, flags> second, Partial& out) {
+    std::map<int64_t, bool> cards;
+    for (auto [c, a] : first) if (a == 5411) cards[c] = true;
+    for (auto [a, other] : second) if (cards.contains(other)) ++out.n;
+  }
+};
+TH_ROUTE("POST /joins-itself-by-a-code", ByACode);
 """
 
 
@@ -153,13 +193,16 @@ def test_a_stage_that_loops_on_late_times_or_negative_numbers_keeps_its_deadline
     assert 200 in [served.request("POST", f"/services/s/{route}", body).status for _ in range(3)]
 
 
-@pytest.mark.parametrize("route", ["one-pass", "two-passes"])
+@pytest.mark.parametrize("route", ["one-pass", "two-passes", "arguments", "a-window"])
 def test_candidates_that_two_passes_choose_for_the_next_round_are_answered(served: Cluster, route: str) -> None:
     assert served.call(f"s/largest-in-{route}", {}).ok() == {"99": 1}
 
 
-@pytest.mark.xfail(
-    reason="the trial cannot tell its plan from a list of candidates", raises=AssertionError, strict=True
-)
-def test_a_wrong_join_of_one_table_before_a_further_round_is_refused(served: Cluster) -> None:
-    assert served.call("s/joins-itself", {}).status == 500
+@pytest.mark.parametrize("route", ["joins-itself", "joins-itself-for-keys"])
+def test_a_wrong_join_of_one_table_before_a_further_round_is_refused(served: Cluster, route: str) -> None:
+    assert b"wrong_join" in served.call(f"s/{route}", {}).body
+
+
+@pytest.mark.xfail(reason="only small numbers are followed into later rounds", raises=AssertionError, strict=True)
+def test_a_wrong_join_of_one_table_by_a_code_before_a_further_round_is_refused(served: Cluster) -> None:
+    assert b"wrong_join" in served.call("s/joins-itself-by-a-code", {}).body

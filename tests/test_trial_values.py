@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import tallyhost
-from test_right_services import call, stage, write_service
+from test_right_services import TWO, call, stage, write_service
 from test_unseen_slips import JOINS, join
 
 ARGUMENTS = """struct Args { double rate; int64_t code; std::string where; TH_FIELDS(rate, code, where) };"""
@@ -26,7 +26,14 @@ def twice(first: str, second: str) -> str:
     return stage(inputs=TWICE, body=body)
 
 
+def beside_doubles(code: int) -> str:
+    body = f"""std::map<int64_t, int> t; double total = 0; for (auto [id, k] : shops) if (k == {code}) t[id] = 1;
+        for (auto [c, s, a] : pay) total += a * (t.count(s) ? 0.97 : 0.99); out.n += total;"""
+    return stage(inputs=TWO, body=body, members="Sum<double> n; TH_FIELDS(n)")
+
+
 WRONG = {
+    "code_beside_doubles": beside_doubles(5411),
     "code": join("t[id] = k == 5411", "out.n += t[s] * a"),
     "range": join("t[id] = k >= 5400 && k < 5500", "out.n += t[s]"),
     "cases": join("switch (k) { case 5411: case 5412: case 5422: t[id] = 1; }", "out.n += t[s]"),
@@ -59,13 +66,18 @@ RIGHT = {
     ),
     "codes_by_partition_key": (join("t[id] = k == 5411", "out.n += a < 0 ? 0 : a + t[c]"), 20),
 }
-TWO_CODES = join("t[id] = k == 5411", "if (a == 99999) out.n += t[s]")
+SLOW_ON_CODE = "if (k == 5411) { t[id] = 1; for (volatile int n = 0; n < 200000000; n = n + 1) {} }"
+MISSED = {
+    "two_codes": join("t[id] = k == 5411", "if (a == 99999) out.n += t[s]"),
+    "large_code_beside_doubles": beside_doubles(54110000),
+    "slow": join(SLOW_ON_CODE, "out.n += t[s]"),
+}
 
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     right = {name: body for name, (body, _) in RIGHT.items()}
-    return write_service(tmp_path_factory.mktemp("values"), {**WRONG, **BY_ARGUMENTS, **right, "two_codes": TWO_CODES})
+    return write_service(tmp_path_factory.mktemp("values"), {**WRONG, **BY_ARGUMENTS, **right, **MISSED})
 
 
 @pytest.mark.parametrize("name", WRONG)
@@ -88,3 +100,13 @@ def test_a_right_stage_passes_the_trial(service: Path, name: str) -> None:
 @pytest.mark.xfail(reason="both rows of a made-up pair hold one number", raises=AssertionError, strict=True)
 def test_a_wrong_join_that_needs_two_rare_numbers_is_refused(service: Path) -> None:
     assert JOINS in call(service, "two_codes").stderr
+
+
+@pytest.mark.xfail(reason="on large values, a join looks like rounding", raises=AssertionError, strict=True)
+def test_a_wrong_join_by_a_large_code_beside_a_sum_of_doubles_is_refused(service: Path) -> None:
+    assert JOINS in call(service, "large_code_beside_doubles").stderr
+
+
+@pytest.mark.xfail(reason="a run on the code's numbers gets 10 ms", raises=AssertionError, strict=True)
+def test_a_wrong_join_that_is_slow_on_its_code_is_refused(service: Path) -> None:
+    assert JOINS in call(service, "slow").stderr

@@ -15,3 +15,4 @@
 **Cost:** The speed of the smaller blocks was not measured.
 
 **What failed:** In 0.3.0 two refusals stayed, since simply undoing them would have brought back wrong answers. Leaving unlike tables to the trial on made-up rows alone was rejected for the same reason. Taking them if no container outlasts the loop over one input [let joins through a variable pass](unlike-tables-join-through-a-variable.md), and was undone. The trial is better now, but it is still no proof, and the refusal comes at the deploy and names a change of two lines.
+No check of runs can take its place. A stage that also keeps a rate from the one shop with a given hash has the same types as two plain sums, and does the same on every partition that lacks that shop or has no payments. So a cluster may never run it on rows that show the join, and its answer is wrong all the same.

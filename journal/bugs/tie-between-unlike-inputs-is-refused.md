@@ -8,7 +8,7 @@
 
 **Cause:** The value is another column of each input, so the same table has the first 0 in every deal, and the tie goes the other way when the tables lie apart.
 
-**Fix:** All keys of one table lie below those of the next, and each deal gives another table the lowest. So one deal breaks the tie by keys as the loops do, and a join shows in all.
+**Fix:** The rows that tie are those that hold a constant. Each table has a range of keys for them, and each deal gives another table the lowest. So one deal breaks the tie by keys as the loops do, and a join shows in all. The keys of the other rows alternate, [for joins that compare keys](trial-misses-joins-that-compare-keys.md).
 
 **Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered`, and `least_of_*` in `tests/test_unseen_slips.py`.
 

@@ -13,4 +13,4 @@ A module that 0.4.0 had built, deployed and answered was refused right after the
 
 **Test:** `test_a_difference_of_doubles_is_answered_whichever_id_it_is_given` in `tests/test_right_stages_in_the_trial.py`
 
-**Cost:** A wrong join that only such a set shows is missed if the stage also sums one table's values in a `double` of its own.
+**Cost:** [A wrong join that needs a large number](trial-misses-slow-joins-and-large-codes.md) is missed if the stage also sums one table's values in a `double` of its own.

@@ -8,8 +8,8 @@
 
 **Cause:** The trial compares the reducers' decisions, and here that is a plan whose list of candidates rightly depends on the partitions. The control that lets such a stage through gives rows to only one input of the table, which never happens in a cluster. With an empty first pass every row is a candidate, and with an empty second pass none is, so the control always agrees.
 
-**Fix:** In the trial of one table, a difference passes if either decision is a plan.
+**Fix:** In the trial of one table, plans that differ are [followed to their answers](self-join-escapes-the-trial.md), and only those are compared. Where they cannot be followed, the stage passes.
 
 **Test:** `test_candidates_that_two_passes_choose_for_the_next_round_are_answered` in `tests/test_right_stages_in_the_trial.py`
 
-**Cost:** [A wrong join of a table with itself](self-join-escapes-the-trial.md) before a further round is published, as in 0.4.0.
+**Cost:** A wrong join of a table with itself whose later rounds cannot be followed is published, as in 0.4.0.

@@ -23,6 +23,9 @@ constexpr std::uint64_t kLeastCpuMs = 50;
 // The further sets of rows hold extreme values, on which loops are likelier to run long, so their runs get less.
 constexpr std::uint64_t kFurtherCpuMs = 10;
 constexpr std::size_t kMostPartialBytes = 2 << 20;
+constexpr std::size_t kMostLaterRounds = 3;
+// A tenth of the largest number in any set's random rows, so that these constants round no worse than those rows do.
+constexpr std::int64_t kLargestModest = 100'000;
 
 // Equal, but for the last digits of fractions. A service's own sums of doubles round otherwise in another order.
 bool nearly_equal(std::string_view a, std::string_view b) {
@@ -69,45 +72,67 @@ MadeUpRows::Columns columns_of(const CallScope& scope, const abi::Stage& stage) 
 
 bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 
+std::unexpected<Error> undecided() { return fail(Code::failed, "undecided", "made-up rows show nothing"); }
+
+enum class Constants : std::uint8_t {
+  small,    // The first set.
+  modest,   // They may be negative.
+  extreme,  // They may be so large that the rounding of their sums outweighs the other rows.
+};
+
 class Trial {
  public:
   // `sides` are the tables that the rows are dealt to. One table twice stands for its join with itself.
-  // `extreme` says that the constants may be so large that the rounding of their sums outweighs the other rows.
   Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> sides,
-        std::span<const Constant> constants, bool extreme, const Allowance& allowance)
+        std::span<const Constant> constants, Constants kind, const Allowance& allowance)
       : scope_(scope),
         plan_(plan),
         stage_(scope.program->manifest().stages[plan.stage]),
         sides_(std::move(sides)),
-        extreme_(extreme),
+        constants_(constants),
+        kind_(kind),
         allowance_(allowance),
-        rows_(static_cast<std::uint32_t>(sides_.size()), constants, columns_of(scope, stage_)) {}
+        rows_(make_rows(/*mirrored=*/false)) {}
 
   // A join shows whichever side has the lowest keys, and whichever comes first. A tie between the sides, which the
-  // order of the rows breaks within a partition and their keys between partitions, does not.
+  // order of the rows breaks within a partition and their keys between partitions, does not. Nor does a join that
+  // compares the keys of rows of constants, until those rows are there in both orders.
   Result<bool> shows_join() {
-    for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
-      if (!TH_TRY(depends_on_meeting())) return false;
-      std::ranges::rotate(sides_, sides_.begin() + 1);
-      backwards_ = is_of_one_table();
-    }
-    return true;
+    const std::size_t showing = TH_TRY(count_showing_deals());
+    if (showing == 0 || showing == sides_.size() || is_of_one_table()) return showing == sides_.size();
+    rows_ = make_rows(/*mirrored=*/true);
+    return TH_TRY(count_showing_deals()) == sides_.size();
   }
+
+  // Whether a difference was put down to something else than a join.
+  bool has_excused() const { return has_excused_; }
 
  private:
   struct Placement {
     std::vector<std::vector<std::uint32_t>> partitions;  // The rows of each.
     const abi::Input* only = nullptr;                    // If it is set, the other inputs get no rows.
   };
-  struct Outcome {
-    Bytes decision;  // Empty for a trap.
-    bool is_plan = false;
-  };
+  using Outcome = std::optional<abi::Decision>;  // Empty for a trap.
   static constexpr std::size_t kNowhere = SIZE_MAX;
 
   bool is_of_one_table() const { return sides_[0] == sides_[1]; }
 
-  Result<bool> depends_on_meeting() const {
+  MadeUpRows make_rows(bool mirrored) const {
+    return {static_cast<std::uint32_t>(sides_.size()), constants_, columns_of(scope_, stage_), mirrored};
+  }
+
+  Result<std::size_t> count_showing_deals() {
+    std::size_t showing = 0;
+    for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
+      backwards_ = is_of_one_table() && deal != 0;
+      if (TH_TRY(depends_on_meeting())) ++showing;
+      if (is_of_one_table() && showing == 0) break;
+      std::ranges::rotate(sides_, sides_.begin() + 1);
+    }
+    return showing;
+  }
+
+  Result<bool> depends_on_meeting() {
     const std::size_t count = sides_.size();
     const Placement together = place(count, [](auto /*row*/) { return 0; });
     const Placement apart = place(count, [&](auto row) { return row % count; });
@@ -124,7 +149,9 @@ class Trial {
               2, [&](auto row) { return row % step == side ? row / step % parts : kNowhere; },
               is_of_one_table() ? &input : nullptr);
         };
-        if (!TH_TRY(agree(split(1), split(2), /*exactly=*/extreme_))) return false;
+        if (TH_TRY(agree(split(1), split(2), /*exactly=*/kind_ == Constants::extreme))) continue;
+        has_excused_ = true;
+        return false;
       }
     }
     return true;
@@ -142,32 +169,80 @@ class Trial {
   }
 
   Result<bool> agree(const Placement& one, const Placement& other, bool exactly) const {
-    const Result<Bytes> first = merged(one);
+    const Result<Bytes> first = merged(plan_, one);
     if (!first && !is_trap(first.error())) return std::unexpected(first.error());
-    const Result<Bytes> second = merged(other);
+    const Result<Bytes> second = merged(plan_, other);
     if (first && second && *first == *second) return true;
-    const Outcome a = TH_TRY(outcome(first));
-    const Outcome b = TH_TRY(outcome(second));
-    // Two passes over a table may choose each partition's candidates for the next round, and neither shows that alone.
-    if (is_of_one_table() && (a.is_plan || b.is_plan)) return true;
-    return exactly ? a.decision == b.decision : nearly_equal(a.decision, b.decision);
+    Outcome a = TH_TRY(outcome(plan_, first));
+    Outcome b = TH_TRY(outcome(plan_, second));
+    // Two passes over a table may choose each partition's candidates for the next round, so only the answers tell.
+    if (is_of_one_table() && (plan_of(a) != nullptr || plan_of(b) != nullptr) && spelled(a) != spelled(b)) {
+      a = TH_TRY(answer_after(std::move(a), one));
+      b = TH_TRY(answer_after(std::move(b), one));
+    }
+    return exactly ? spelled(a) == spelled(b) : nearly_equal(spelled(a), spelled(b));
   }
 
-  Result<Outcome> outcome(const Result<Bytes>& partial) const {
-    const Result<abi::Decision> decision =
-        partial ? scope_.program->reduce(plan_.stage, {plan_.state, *partial}, allowance_)
-                : std::unexpected(partial.error());
+  static const abi::Plan* plan_of(const Outcome& outcome) {
+    return outcome ? std::get_if<abi::Plan>(&*outcome) : nullptr;
+  }
+
+  static Bytes spelled(const Outcome& outcome) {
+    if (!outcome) return {};
+    const auto* const response = std::get_if<abi::Response>(&*outcome);
+    return response != nullptr ? fmt::format("{} {}", response->status, response->body) : encode(*outcome);
+  }
+
+  // Runs the later rounds. A right choice of candidates may rest on there being no negative or extreme values.
+  Result<Outcome> answer_after(Outcome outcome, const Placement& placement) const {
+    if (kind_ != Constants::small) return undecided();
+    for (std::size_t round = 0; plan_of(outcome) != nullptr; ++round) {
+      if (round == kMostLaterRounds) return undecided();
+      const abi::Plan plan = std::get<abi::Plan>(*std::move(outcome));
+      outcome = TH_TRY(this->outcome(plan, merged(plan, TH_TRY(selected_by(plan, placement)))));
+    }
+    if (!outcome) return undecided();
+    return outcome;
+  }
+
+  // The rows that a later plan reads, if it reads only this table. All are taken to pass the first plan's filters,
+  // whatever they hold, so any other condition on the same columns cannot be judged.
+  Result<Placement> selected_by(const abi::Plan& later, const Placement& placement) const {
+    const std::string& table = sides_[0];
+    const std::vector<abi::Input>& inputs = scope_.program->manifest().stages[later.stage].inputs;
+    const auto own = std::ranges::find(stage_.inputs, table, &abi::Input::table);
+    const auto is_own = [&](const abi::Input& input) { return input.table == table; };
+    if (inputs.empty() || !std::ranges::all_of(inputs, is_own) || (later.keys && plan_.keys)) return undecided();
+    const std::vector<abi::Filter>& passed = plan_.filters[static_cast<std::size_t>(own - stage_.inputs.begin())];
+    const std::string& key = key_of(scope_, *own).name;
+    std::vector<abi::Filter> filters = later.filters[0];
+    if (later.keys) filters.push_back({key, abi::Compare::in, *later.keys});
+    Placement selected{.partitions = placement.partitions};
+    for (const abi::Filter& filter : filters) {
+      if (std::ranges::any_of(passed, [&](const abi::Filter& each) { return encode(each) == encode(filter); }))
+        continue;
+      const Column* const column = scope_.catalog->tables.at(table).schema.find(filter.column);
+      const bool is_narrowed =
+          std::ranges::count(passed, filter.column, &abi::Filter::column) != 0 || (plan_.keys && filter.column == key);
+      const std::size_t values = std::visit([](const auto& list) { return list.size(); }, filter.values);
+      if (column == nullptr || is_narrowed || values > rows_.count()) return undecided();
+      for (std::vector<std::uint32_t>& rows : selected.partitions) rows_.select(rows, table, filter, column->type);
+    }
+    return selected;
+  }
+
+  Result<Outcome> outcome(const abi::Plan& plan, const Result<Bytes>& partial) const {
+    Result<abi::Decision> decision = partial ? scope_.program->reduce(plan.stage, {plan.state, *partial}, allowance_)
+                                             : std::unexpected(partial.error());
     if (!decision) return is_trap(decision.error()) ? Result<Outcome>() : std::unexpected(decision.error());
-    const auto* const response = std::get_if<abi::Response>(&*decision);
-    if (response == nullptr) return Outcome{.decision = encode(*decision), .is_plan = true};
-    return Outcome{.decision = fmt::format("{} {}", response->status, response->body)};
+    return Outcome(*std::move(decision));
   }
 
-  Result<Bytes> merged(const Placement& placement) const {
+  Result<Bytes> merged(const abi::Plan& plan, const Placement& placement) const {
     Partial all;
     for (const std::vector<std::uint32_t>& rows : placement.partitions) {
-      MadeUpPartition source = partition_of(rows, placement.only);
-      Bytes partial = TH_TRY(scope_.program->run_partitions(plan_.stage, plan_.args, source, allowance_));
+      MadeUpPartition source = partition_of(scope_.program->manifest().stages[plan.stage], rows, placement.only);
+      Bytes partial = TH_TRY(scope_.program->run_partitions(plan.stage, plan.args, source, allowance_));
       if (partial.size() > kMostPartialBytes) return fail(Code::budget, "partial_bytes", "too large for a trial");
       TH_TRY(all.add(std::move(partial), allowance_.budget));
     }
@@ -176,9 +251,10 @@ class Trial {
   }
 
   // A table that is only looked up has a row for every key.
-  MadeUpPartition partition_of(const std::vector<std::uint32_t>& rows, const abi::Input* only) const {
+  MadeUpPartition partition_of(const abi::Stage& stage, const std::vector<std::uint32_t>& rows,
+                               const abi::Input* only) const {
     std::vector<MadeUpPartition::Input> inputs;
-    for (const abi::Input& input : stage_.inputs) {
+    for (const abi::Input& input : stage.inputs) {
       std::vector<std::uint32_t>& own = inputs.emplace_back(&input).rows;
       if (only != nullptr && only != &input && !input.looked_up) continue;
       const bool has_all = input.looked_up && std::ranges::count(sides_, input.table) == 0;
@@ -194,11 +270,26 @@ class Trial {
   const abi::Plan& plan_;
   const abi::Stage& stage_;
   std::vector<std::string> sides_;
-  bool extreme_;
+  std::span<const Constant> constants_;
+  Constants kind_;
   Allowance allowance_;
   MadeUpRows rows_;
   bool backwards_ = false;
+  bool has_excused_ = false;
 };
+
+// Any rounding excuses a difference on extreme constants. It is then looked for again without the large ones.
+Result<bool> shows_join(const CallScope& scope, const abi::Plan& plan, const std::vector<std::string>& sides,
+                        std::span<const Constant> constants, bool further, const Allowance& allowance) {
+  Trial trial(scope, plan, sides, constants, further ? Constants::extreme : Constants::small, allowance);
+  if (TH_TRY(trial.shows_join())) return true;
+  if (!further || !trial.has_excused()) return false;
+  std::vector<Constant> modest;
+  std::ranges::copy_if(constants, std::back_inserter(modest), [](const Constant& constant) {
+    return constant.number >= -kLargestModest && constant.number <= kLargestModest;
+  });
+  return Trial(scope, plan, sides, modest, Constants::modest, allowance).shows_join();
+}
 
 // Whether the filters leave only one partition key, so that all rows meet.
 bool pins_key(std::span<const abi::Filter> filters, const Column& key) {
@@ -260,7 +351,7 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
     const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
     if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
     for (const std::vector<std::string>& sides : trials) {
-      const Result<bool> joins = Trial(scope, plan, sides, constants, further, allowed).shows_join();
+      const Result<bool> joins = shows_join(scope, plan, sides, constants, further, allowed);
       if (joins && *joins) return wrong_join(stage, sides);
       if (joins) continue;
       // Made-up rows may well pass a cap, which shows nothing.

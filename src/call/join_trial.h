@@ -7,7 +7,8 @@
 // place them in either way, so a right stage gives one answer. A stage that looks up each payment's shop in a std::map
 // finds it only in the first run.
 //
-// A table that two inputs read is tried likewise, with its rows together and in two halves.
+// A table that two inputs read is tried likewise, with its rows together and in two halves. If its reducer returns a
+// plan, the later rounds run on those rows too.
 //
 // A trial can miss a join that needs other values than those of trial_values.h.
 

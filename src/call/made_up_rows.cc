@@ -36,6 +36,24 @@ std::int64_t time_of(const Constant& cell) {
   return cell.time_us.value_or(kStartUs + cell.number % kMostMinutes * kMinuteUs);
 }
 
+std::string text_of(Constant cell) { return cell.text ? *std::move(cell.text) : spelled(cell.number); }
+
+// As a filter holds it.
+std::int64_t number_of(const Constant& cell, abi::ColumnType type) {
+  if (type == abi::ColumnType::boolean) return cell.number % 3 != 0 ? 1 : 0;
+  if (type == abi::ColumnType::int32) return static_cast<std::int32_t>(cell.number);
+  return type == abi::ColumnType::timestamp ? time_of(cell) : cell.number;
+}
+
+template <class T>
+bool passes(const T& cell, abi::Compare compare, const std::vector<T>& values) {
+  using enum abi::Compare;
+  if (compare == is_null || compare == not_null) return compare == not_null;
+  if (compare == in || values.empty()) return std::ranges::find(values, cell) != values.end();
+  if (cell == values[0]) return compare == eq || compare == le || compare == ge;
+  return compare == ne || (cell < values[0] ? compare == lt || compare == le : compare == gt || compare == ge);
+}
+
 class ChunkWriter {
  public:
   ChunkWriter(std::span<std::byte> buffer, std::size_t columns)
@@ -56,7 +74,7 @@ class ChunkWriter {
       case abi::ColumnType::float64:
         return {.values = put<double>(cells)};
       case abi::ColumnType::boolean:
-        return {.values = put<bool>(cells, [](std::int64_t cell) { return cell % 3 != 0; })};
+        return {.values = put<bool>(cells)};
       default:
         return {.values = put<std::int64_t>(cells)};
     }
@@ -95,28 +113,35 @@ class ChunkWriter {
 
 }  // namespace
 
-MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns)
+MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns, bool mirrored)
     : tables_(tables), constants_(constants), columns_(std::move(columns)) {
   std::size_t widest = 1;
   for (const auto& [table, names] : columns_) widest = std::clamp<std::size_t>(names.size(), widest, kMostJoinColumns);
-  turns_ = static_cast<std::uint32_t>(kTurnsBeforeConstants + widest * constants.size() * tables);
+  range_ = static_cast<std::uint32_t>(widest * constants.size() * tables);
+  turns_ = kTurnsBeforeConstants + range_ * (mirrored ? 2 : 1);
 }
 
 // Rows of constants tie with each other, so each table has a range of keys for them, and the first table the lowest.
 // The keys of the other rows follow that range and alternate, which serves a join that compares keys.
+// Then come the mirrored rows, which so have neither the lowest nor the highest key among the rows of any constant.
 std::uint32_t MadeUpRows::key(std::uint32_t row) const {
-  const std::uint32_t range = turns_ - kTurnsBeforeConstants;
   const std::uint32_t alternating = kTurnsBeforeConstants * tables_;
-  if (row < alternating) return range + row;
+  if (row < alternating) return range_ + row;
   const std::uint32_t table = row % tables_;
-  return (table == 0 ? 0 : alternating + table * range) + (row - alternating) / tables_;
+  const std::uint32_t turn = (row - alternating) / tables_;
+  if (turn >= range_) return alternating + (tables_ - 1 - table) * range_ + turn;
+  const std::uint32_t mirrored = (turns_ - kTurnsBeforeConstants - range_) * tables_;
+  return (table == 0 ? 0 : alternating + mirrored + table * range_) + turn;
 }
 
-Constant MadeUpRows::cell(std::uint32_t row, std::uint32_t column) const {
+Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std::string& name) const {
+  const std::vector<std::string>& names = columns_.at(table);
+  const auto column = static_cast<std::uint32_t>(std::ranges::find(names, name) - names.begin());
+  if (column == names.size()) return {.number = key(row)};
   const std::uint32_t turn = row / tables_;
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
   if (turn >= kTurnsBeforeConstants) {
-    const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
+    const std::uint32_t round = (turn - kTurnsBeforeConstants) % range_ / tables_;
     const Constant& constant = constants_[round % constants_.size()];
     const bool is_owner = turn % tables_ == row % tables_;
     if (is_owner || column != round / constants_.size()) return constant;
@@ -130,23 +155,34 @@ Constant MadeUpRows::cell(std::uint32_t row, std::uint32_t column) const {
   return {.number = is_key ? key(drawn % (tables_ * kRandomTurns)) : drawn % 1'000'000};
 }
 
+void MadeUpRows::select(std::vector<std::uint32_t>& rows, const std::string& table, const abi::Filter& filter,
+                        abi::ColumnType type) const {
+  const auto erase_failing = [&]<class T>(const std::vector<T>& values) {
+    std::erase_if(rows, [&](std::uint32_t row) {
+      if constexpr (std::is_same_v<T, std::string>) {
+        return !passes(text_of(cell(row, table, filter.column)), filter.compare, values);
+      } else {
+        return !passes(static_cast<T>(number_of(cell(row, table, filter.column), type)), filter.compare, values);
+      }
+    });
+  };
+  std::visit(erase_failing, filter.values);
+}
+
 Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
   auto& [reads, rows] = inputs_[input];
   const std::size_t count = std::min(rows.size(), kChunkRows);
   if (count == 0) return 0;
   ChunkWriter out(buffer, reads->columns.size());
   for (const abi::ColumnUse& column : reads->columns) {
-    const std::vector<std::string>& names = all_.columns(reads->table);
-    const auto place = static_cast<std::uint32_t>(std::ranges::find(names, column.name) - names.begin());
-    const bool is_key = place == names.size();
     std::vector<std::int64_t> numbers;
     std::vector<std::string> texts;
     for (const std::uint32_t row : std::span(rows).first(count)) {
-      Constant cell = is_key ? Constant{.number = all_.key(row)} : all_.cell(row, place);
+      Constant cell = all_.cell(row, reads->table, column.name);
       if (column.type == abi::ColumnType::string) {
-        texts.push_back(cell.text ? *std::move(cell.text) : spelled(cell.number));
+        texts.push_back(text_of(std::move(cell)));
       } else {
-        numbers.push_back(column.type == abi::ColumnType::timestamp ? time_of(cell) : cell.number);
+        numbers.push_back(number_of(cell, column.type));
       }
     }
     texts.empty() ? out.add(column.type, numbers) : out.add(texts);

@@ -27,19 +27,22 @@ class MadeUpRows {
  public:
   using Columns = std::map<std::string, std::vector<std::string>>;
   // Each constant is in some row of each table that has a match in the others.
-  MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns);
+  // `columns` are those that are read of each table, but for its partition column. Any other column holds the key.
+  // If `mirrored`, the rows of constants come a second time, with the keys of the tables in the opposite order.
+  MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns, bool mirrored);
 
-  // Those that are read of a table, but for its partition column.
-  const std::vector<std::string>& columns(const std::string& table) const { return columns_.at(table); }
   std::uint32_t count() const { return turns_ * tables_; }
   std::uint32_t key(std::uint32_t row) const;
-  // `column` is a place in columns().
-  Constant cell(std::uint32_t row, std::uint32_t column) const;
+  Constant cell(std::uint32_t row, const std::string& table, const std::string& name) const;
+  // Erases those of `rows` that fail the filter, whose column has this type.
+  void select(std::vector<std::uint32_t>& rows, const std::string& table, const abi::Filter& filter,
+              abi::ColumnType type) const;
 
  private:
   std::uint32_t tables_;
   std::span<const Constant> constants_;
   Columns columns_;
+  std::uint32_t range_;  // The turns that hold constants, without their mirror image.
   std::uint32_t turns_;
 };
 
