@@ -27,6 +27,10 @@ ABSENT = {
     "another_was_ordered": "if (s > key) return json(0);" + BY_NUMBER,
     "ordered_once_tested": "if (n && n > m) return json(0);" + BY_NUMBER,
     "beside_its_greater": "if (std::max(n, m)) return json(0);" + BY_NUMBER,
+    "swapped_back_by_the_member": "n.swap(m); m.swap(n);" + BY_NUMBER,
+    "swapped_with_a_value": "optional<int64_t> other = 99; n.swap(other); n = other;" + BY_NUMBER,
+    "guarded_twice": GUARD + 'if (!(m <= n) || s < key) return bad_request("no");' + BY_NUMBER,
+    "guarded_by_the_other_outcome": "if (n >= m) {" + BY_NUMBER + "} return json(0);",
     "unused_filter": "const Filter unused = amount >= m;" + BY_NUMBER,
 }
 NULL = {
@@ -44,16 +48,27 @@ NULL = {
     "chosen_in_a_pair": "n = std::max(std::pair(n, 1), std::pair(m, 1)).first;" + BY_NUMBER,
     "chosen_and_carried": "n = std::ranges::max(n, m);" + CARRIED,
     "swapped": "std::swap(s, key);" + BY_STRING,
+    "swapped_text_by_the_member": "key.swap(s);" + BY_STRING,
+    "guarded_and_chosen": GUARD + "if (m > n) n = m;" + BY_NUMBER,
+    "chosen_and_guarded": "if (m > n) n = m;" + "if (args.least > m) return json(0);" + BY_NUMBER,
+    "chosen_by_three_ways": "if ((m <=> n) > 0) n = m;" + BY_NUMBER,
+    "guarded_and_assigned": GUARD + "if (!n) n = m;" + BY_NUMBER,
     "emptied": "if (m) n = *m; else n.reset();" + BY_NUMBER,
     "checked_quantile": """auto q = ApproxQuantiles<>().quantile(0.5); if (q && *q < 5) return json(0);
         if (!n) n = q;"""
     + CARRIED,
 }
+OTHERS = {
+    "member_swap": "n.swap(m);" + BY_NUMBER,
+    "guard": GUARD + BY_NUMBER,
+    "guard_and_carry": GUARD + CARRIED,
+    "chosen_by_value": "if (m > n) n = *m;" + BY_NUMBER,
+}
 
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    reducers = {**ABSENT, **NULL, "member_swap": "n.swap(m);" + BY_NUMBER, "guard": GUARD + BY_NUMBER}
+    reducers = {**ABSENT, **NULL, **OTHERS}
     stages = {name: stage(NULLS + reduce, **NULL_KEY) for name, reduce in reducers.items()}
     return write_service(tmp_path_factory.mktemp("absent"), stages)
 
@@ -69,11 +84,18 @@ def test_a_null_in_the_place_of_an_absent_argument_ends_the_call(service: Path, 
     assert "empty optional" in call(service, name).stderr
 
 
-@pytest.mark.xfail(reason="the library swaps nothing if both are empty", raises=AssertionError, strict=True)
 def test_a_null_that_is_swapped_in_by_the_member_function_ends_the_call(service: Path) -> None:
     assert "empty optional" in call(service, "member_swap").stderr
 
 
-@pytest.mark.xfail(reason="a test cannot be told from a choice", raises=AssertionError, strict=True)
 def test_an_absent_argument_that_was_only_tested_against_a_null_turns_its_filter_off(service: Path) -> None:
     assert call(service, "guard").stdout.strip() == "2"
+
+
+def test_a_choice_that_reads_the_null_ends_the_call(service: Path) -> None:
+    assert "an empty optional" in call(service, "chosen_by_value").stderr
+
+
+@pytest.mark.xfail(reason="only a call that would end anyway is run again", raises=AssertionError, strict=True)
+def test_an_absent_argument_that_was_tested_against_a_null_is_still_absent_in_the_next_round(service: Path) -> None:
+    assert call(service, "guard_and_carry").stdout.strip() == "2"

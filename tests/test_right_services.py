@@ -241,3 +241,14 @@ def test_a_list_that_names_a_member_of_the_base_misses_no_other(tmp_path: Path) 
     structs = "struct A { int64_t x = 1; TH_FIELDS(x) }; struct B : A { int y = 2; bool z = true; TH_FIELDS(x, y) };"
     done = call(write_service(tmp_path, {"missed": structs + stage("return json(B{});")}), "missed")
     assert "TH_FIELDS misses a member" in done.stderr
+
+
+def test_a_struct_with_a_reference_and_a_base_misses_no_member(tmp_path: Path) -> None:
+    def printing(names: str) -> str:
+        structs = f"""struct A {{ const std::string& name; }};
+            struct B : A {{ short y; bool z; TH_FIELDS({names}) }};"""
+        return structs + stage('const std::string name = "a"; return json(B{{name}, 2, true});')
+
+    service = write_service(tmp_path, {"missed": printing("name, y"), "whole": printing("name, y, z")})
+    assert "TH_FIELDS misses a member" in call(service, "missed").stderr
+    assert json.loads(call(service, "whole").stdout) == {"name": "a", "y": 2, "z": True}

@@ -1,6 +1,6 @@
 # A fine end of a day gets a 400 for a comparison that changes no answer
 
-**Status:** Open
+**Status:** Fixed in part
 
 **Found by:** the tester of the SDK fixes, at 57feff9. The fix cbc2817 caused it: 0.4.0 answers these calls exactly.
 
@@ -8,8 +8,10 @@
 
 **Cause:** Any comparison that comes out otherwise refuses the call, also those within `std::chrono::round` and `std::min`, whose results are the same.
 
-**Fix:** None was attempted. Give `round`, `floor`, `ceil`, `min` and `max` of times forms that note nothing, and name the remaining refusals in the changelog.
+**Fix:** `std::min`, `max` and `clamp` of times note nothing, since the two times are equal in one of the runs if the choice differs. `round`, `floor` and `ceil` note their result in place of their comparisons, wherever those comparisons used to show that it differed.
 
-**Test:** `test_the_rounded_length_of_a_window_with_a_fine_end_is_answered` in `tests/test_fine_end_of_a_day.py`
+**Test:** `tests/test_fine_end_of_a_day.py`, where `test_a_fine_end_that_chooses_between_equal_ways_is_answered` is expected to fail.
 
 **Cost:** None.
+
+**What is left:** The service's own comparison, such as `to - from >= days(1)`, still refuses the call if it comes out otherwise. All that the SDK sees is that a comparison differs and the outcomes agree. It sees just the same of [a closed window whose edges cancel out](two-fine-times-cancel-out.md), where both outcomes are wrong.

@@ -9,6 +9,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "tallyhost/detail/host.h"
+
 namespace tallyhost::detail {
 
 constexpr std::size_t count_names(std::string_view list) {
@@ -50,6 +52,13 @@ struct MemberCounter {
 
 // Its own and those of all its bases, whether or not they have constructors.
 template <class T>
+constexpr std::size_t count_members(const T& value) {
+  MemberCounter counter;
+  __builtin_dump_struct(&value, counter);
+  return counter.members;
+}
+
+template <class T>
 constexpr std::size_t count_members() {
   union Unmade {
     constexpr Unmade() : nothing() {}
@@ -57,10 +66,12 @@ constexpr std::size_t count_members() {
     char nothing;
     T value;
   } unmade;
-  MemberCounter counter;
-  __builtin_dump_struct(&unmade.value, counter);
-  return counter.members;
+  return count_members(unmade.value);
 }
+
+// The dump follows references, so a struct that holds one can be counted only once it exists.
+template <class T>
+concept CountedByCompiler = requires { typename std::integral_constant<std::size_t, count_members<T>()>; };
 
 // Stands for any member of `Whole`, but for no base. Never called.
 template <class Whole, std::size_t Place>
@@ -76,11 +87,11 @@ constexpr bool takes_members(std::index_sequence<Place...> /*places*/) {
   return std::is_aggregate_v<T> && std::is_constructible_v<T, AnyMember<T, Place>...>;
 }
 
-// Whether the list has room for every member. A struct that holds a reference cannot be dumped. It must take no further
-// initialiser, and since only a plain aggregate shows that, it is weighed too.
+// Whether the list has room for every member. A struct that holds a reference must take no further initialiser, and
+// since only a plain aggregate shows that, it is weighed too. each_field() finds what both of these miss.
 template <class T, class... Members>
 constexpr bool covers(std::type_identity<std::tuple<Members&...>> /*members*/) {
-  if constexpr (requires { typename std::integral_constant<std::size_t, count_members<T>()>; }) {
+  if constexpr (CountedByCompiler<T>) {
     return count_members<T>() <= sizeof...(Members);
   } else if constexpr (takes_members<T>(std::make_index_sequence<sizeof...(Members) + 1>{})) {
     return false;
@@ -110,6 +121,11 @@ void each_field(T& record, Visit&& visit) {
   using Plain = std::remove_const_t<T>;
   check_fields<Plain>();
   static constexpr auto kNames = Plain::th_names();
+  if constexpr (!CountedByCompiler<Plain>) {
+    if (count_members(record) > kNames.size()) {
+      fail("TH_FIELDS misses a member of the struct that lists " + std::string(kNames.empty() ? "" : kNames.front()));
+    }
+  }
   [&]<std::size_t... I>(std::index_sequence<I...>) {
     (visit(kNames[I], std::get<I>(record.th_fields())), ...);
   }(std::make_index_sequence<kNames.size()>{});

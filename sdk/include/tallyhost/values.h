@@ -16,6 +16,7 @@
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/detail/exactly.h"
 #include "tallyhost/detail/host.h"
+#include "tallyhost/detail/marked_optional.h"
 #include "tallyhost/text.h"
 
 namespace tallyhost {
@@ -233,3 +234,24 @@ T own(const Cell& cell) {
 
 }  // namespace detail
 }  // namespace tallyhost
+
+TH_SWAP_MARKS(tallyhost::Decimal<0>)
+TH_SWAP_MARKS(tallyhost::Decimal<1>)
+TH_SWAP_MARKS(tallyhost::Decimal<2>)
+TH_SWAP_MARKS(tallyhost::Decimal<3>)
+TH_SWAP_MARKS(tallyhost::Decimal<4>)
+TH_SWAP_MARKS(tallyhost::Decimal<5>)
+TH_SWAP_MARKS(tallyhost::Decimal<6>)
+TH_SWAP_MARKS(tallyhost::Decimal<7>)
+TH_SWAP_MARKS(tallyhost::Decimal<8>)
+TH_SWAP_MARKS(tallyhost::Decimal<9>)
+TH_SWAP_MARKS(tallyhost::Decimal<10>)
+TH_SWAP_MARKS(tallyhost::Decimal<11>)
+TH_SWAP_MARKS(tallyhost::Decimal<12>)
+TH_SWAP_MARKS(tallyhost::Decimal<13>)
+TH_SWAP_MARKS(tallyhost::Decimal<14>)
+TH_SWAP_MARKS(tallyhost::Decimal<15>)
+TH_SWAP_MARKS(tallyhost::Decimal<16>)
+TH_SWAP_MARKS(tallyhost::Decimal<17>)
+TH_SWAP_MARKS(tallyhost::Decimal<18>)
+#undef TH_SWAP_MARKS

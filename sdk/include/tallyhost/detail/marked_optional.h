@@ -3,16 +3,31 @@
 // Lets an empty std::optional carry a mark, which copies, moves, assignments and conversions take with them. Any other
 // way of making an optional empty leaves it unmarked. empty_optionals.h marks absent arguments so.
 // Code that orders a marked optional against an unmarked empty one may go on to choose either, as they are equal. That
-// voids the mark, on all of its copies.
+// voids the mark, on all of its copies. Such a comparison is called a tie.
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
+
+namespace tallyhost::detail {
+
+// How one run of a reducer treats its ties, which are numbered from 1 as they occur.
+struct Ties {
+  std::uint32_t harmless = 0;  // So many of the first void no mark.
+  std::uint32_t reversed = 0;  // This one comes out the other way, unless it is a <=>.
+  std::uint32_t seen = 0;
+};
+inline constinit Ties ties;
+
+}  // namespace tallyhost::detail
 
 #ifdef __wasm__
 
@@ -46,9 +61,12 @@ inline void forget_marks() {
   void_marks = {};
 }
 
+// Whether the comparison is a tie that must be reversed.
 template <class T, class U>
-constexpr void note_tie(const std::optional<T>& a, const std::optional<U>& b) {
-  if (!a && !b && is_marked(a) != is_marked(b)) void_marks[is_marked(a) ? mark_of(a) : mark_of(b)] = true;
+constexpr bool note_tie(const std::optional<T>& a, const std::optional<U>& b) {
+  if (a || b || is_marked(a) == is_marked(b)) return false;
+  if (++ties.seen > ties.harmless) void_marks[is_marked(a) ? mark_of(a) : mark_of(b)] = true;
+  return ties.seen == ties.reversed;
 }
 
 template <class T>
@@ -107,13 +125,12 @@ struct std::__optional_storage_base<T, false> : std::__optional_destruct_base<T>
 namespace std {  // NOLINT(cert-dcl58-cpp)
 
 // These have more constraints than the library's own, so they are preferred.
-#define TH_NOTE_TIES(op)                                                     \
-  template <class T, class U>                                                \
-    requires requires(const T& a, const U& b) { static_cast<bool>(a op b); } \
-  constexpr bool operator op(const optional<T>& a, const optional<U>& b) {   \
-    if (a && b) return static_cast<bool>(*a op * b);                         \
-    tallyhost::detail::note_tie(a, b);                                       \
-    return a.has_value() op b.has_value();                                   \
+#define TH_NOTE_TIES(op)                                                          \
+  template <class T, class U>                                                     \
+    requires requires(const T& a, const U& b) { static_cast<bool>(a op b); }      \
+  constexpr bool operator op(const optional<T>& a, const optional<U>& b) {        \
+    if (a && b) return static_cast<bool>(*a op * b);                              \
+    return (a.has_value() op b.has_value()) != tallyhost::detail::note_tie(a, b); \
   }
 TH_NOTE_TIES(<)
 TH_NOTE_TIES(<=)
@@ -152,7 +169,39 @@ constexpr void swap(optional<T>& a, optional<T>& b) noexcept {
 
 }  // namespace std
 
+// The library's member does nothing with two empty optionals, and passes through no layer. It can only be replaced type
+// by type, so this names those that a filter takes. values.h adds the SDK's own.
+#define TH_SWAP_MARKS(...)                                                    \
+  template <>                                                                 \
+  constexpr void std::optional<__VA_ARGS__>::swap(optional& other) noexcept { \
+    std::swap(*this, other);                                                  \
+  }
+TH_SWAP_MARKS(bool)
+TH_SWAP_MARKS(signed char)
+TH_SWAP_MARKS(unsigned char)
+TH_SWAP_MARKS(short)
+TH_SWAP_MARKS(unsigned short)
+TH_SWAP_MARKS(int)
+TH_SWAP_MARKS(unsigned)
+TH_SWAP_MARKS(long)
+TH_SWAP_MARKS(unsigned long)
+TH_SWAP_MARKS(long long)
+TH_SWAP_MARKS(unsigned long long)
+TH_SWAP_MARKS(__int128)
+TH_SWAP_MARKS(float)
+TH_SWAP_MARKS(double)
+TH_SWAP_MARKS(std::string)
+TH_SWAP_MARKS(std::string_view)
+TH_SWAP_MARKS(std::chrono::sys_days)
+TH_SWAP_MARKS(std::chrono::sys_time<std::chrono::hours>)
+TH_SWAP_MARKS(std::chrono::sys_time<std::chrono::minutes>)
+TH_SWAP_MARKS(std::chrono::sys_seconds)
+TH_SWAP_MARKS(std::chrono::sys_time<std::chrono::milliseconds>)
+TH_SWAP_MARKS(std::chrono::sys_time<std::chrono::microseconds>)
+
 #else
+
+#define TH_SWAP_MARKS(...)
 
 // A native build, such as a unit test, has another library. There a mark stays with the optional that got it.
 namespace tallyhost::detail {

@@ -252,6 +252,25 @@ bool read_partial(std::string_view bytes, Partial& partial) {
 
 using ReduceOnce = Decision(std::string_view args, std::string_view doubts, std::string_view merged);
 
+inline bool is_unsure(const Decision& decision) {
+  const Plan* const plan = std::get_if<Plan>(&decision);
+  return plan != nullptr && plan->filter().unsure;
+}
+
+// Whether a plan is unsure only for ties (marked_optional.h) that chose nothing. In `if (args.least > high) return ...`
+// the other outcome gives an answer, whereas in `if (high > least) least = high` it gives another plan. The reducer may
+// trap on that outcome, so this is asked only where the call would end anyway.
+[[gnu::noinline]] inline bool ties_chose_nothing(Decider decide) {
+  constexpr std::uint32_t kMostTies = 16;
+  for (std::uint32_t tie = 1; tie <= ties.seen && tie <= kMostTies; ++tie) {
+    ties = {.harmless = tie, .reversed = tie};
+    if (std::holds_alternative<Plan>(decide(false).first)) return false;
+    ties = {.harmless = tie};
+    if (!is_unsure(decide(false).first)) return true;
+  }
+  return false;
+}
+
 // Runs a reducer, and refuses a decision that cannot be trusted. The state is as StageCall::all_state() made it.
 [[gnu::noinline]] inline Decision reduce_exactly(ReduceOnce* once, std::string_view state, std::string_view merged) {
   std::string doubts;
@@ -261,8 +280,9 @@ using ReduceOnce = Decision(std::string_view args, std::string_view doubts, std:
   const std::string_view higher = state.substr(0, higher_bytes);
   const std::string_view lower = state.substr(higher_bytes);
   const auto decide = [&](bool down) { return once(down && !lower.empty() ? lower : higher, doubts, merged); };
+  ties = {};
   Decision decision = decide_exactly(decide, !lower.empty(), false);
-  if (const Plan* const plan = std::get_if<Plan>(&decision); plan != nullptr && plan->filter().unsure) {
+  if (is_unsure(decision) && !ties_chose_nothing(decide)) {
     fail(
         "a filter got an empty optional that may be a null key or a measure of no values, or was ordered against one, "
         "and would pass every row: test it first, and use is_null() to select nulls. To pass every row, write `x ? "
