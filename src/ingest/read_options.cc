@@ -25,7 +25,7 @@ constexpr std::array<ReadOptionName, 20> kNames{{
     {"epoch", "s|ms|us|ns", "What numbers in timestamp columns count since 1970"},
     {"nanoseconds", "reject|truncate", "For times finer than a microsecond"},
     {"null", "TEXT", "Unquoted text that stands for no value, such as NA"},
-    {"null_folders", "null|keep", "Whether that text also stands for no value in a folder such as country=NA/"},
+    {"null_folders", "null|keep|nan", "Whether that text, or nan, stands for no value in a folder such as country=NA/"},
     {"spaces", "keep|trim|untrimmed", "Around unquoted text; keep goes by the header"},
     {"space_rows", "reject|skip|keep", "For a line with nothing but spaces in its fields"},
     {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
@@ -143,8 +143,10 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
   }
   if (name == "unknown_columns")
     return choose<bool, bool>(options.ignore_unknown_columns, value, {{"reject", false}, {"ignore", true}});
-  if (name == "null_folders")
-    return choose<bool, bool>(options.keep_null_folders, value, {{"null", false}, {"keep", true}});
+  if (name == "null_folders") {
+    options.nan_folders = value == "nan";
+    return choose<bool, bool>(options.keep_null_folders, value, {{"null", false}, {"keep", true}, {"nan", false}});
+  }
   if (name == "null") options.null_text = value;
   if (name == "source") options.source = value;
   if (name == "numbered_through") options.numbered_through = value;
@@ -193,7 +195,9 @@ void read_as_before(ReadOptions& options) {
 }
 
 bool means_null(const std::optional<std::string>& folder_value, const ReadOptions& options) {
-  return !folder_value || (!options.keep_null_folders && !folder_value->empty() && folder_value == options.null_text);
+  if (!folder_value) return true;
+  if (options.keep_null_folders || folder_value->empty()) return false;
+  return options.nan_folders ? folder_value == "nan" : folder_value == options.null_text;
 }
 
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {

@@ -65,6 +65,7 @@ struct ReadOptions {
   bool any_title = false;
   FolderValues folders;
   bool keep_null_folders = false;  // `null_text` does not apply to them.
+  bool nan_folders = false;        // The text `nan` takes its place there.
 
   // For a table that numbers its rows.
   std::optional<std::string> source;        // Sets these rows apart from equal ones. Empty leaves that to the content.

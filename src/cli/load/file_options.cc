@@ -28,8 +28,13 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
   Query query = read;
   // The converter applies it to floats, and to no text. Releases before 0.3.0 applied it to both.
-  if (input.parquet && nan_is_null() && !old_parquet) query.erase("null");
-  if (folders != "ignore" && !folder_values(path).empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
+  const bool only_floats = input.parquet && nan_is_null() && !old_parquet;
+  if (only_floats) query.erase("null");
+  const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(path);
+  if (!values.empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
+  const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };
+  if (only_floats && std::ranges::any_of(values, is_nan) && query["null_folders"] != "keep")
+    query["null_folders"] = "nan";
   return query;
 }
 
