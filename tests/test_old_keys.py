@@ -133,10 +133,7 @@ def test_a_repeated_deletion_by_content_spares_rows_that_were_loaded_since(
         assert post_eight(cluster, f"{table}/rows", token=token).ok() == {"inserted": 0, "duplicates": 8}
 
 
-NO_NOTE = pytest.mark.xfail(reason="such a key does not name its columns", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("table", ["early_nulls", pytest.param("early_texts", marks=NO_NOTE)])
+@pytest.mark.parametrize("table", ["early_nulls", "early_texts"])
 def test_a_repeat_is_not_refused_for_a_column_that_came_before_it(
     start_cluster: Callable[..., Cluster], tmp_path: Path, table: str
 ) -> None:

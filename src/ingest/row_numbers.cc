@@ -85,6 +85,20 @@ void hashes_by_column(const Schema& schema, NumberingColumns numbering, std::spa
   });
 }
 
+NarrowerRuns::NarrowerRuns(const Schema& schema, const RowRun& start)
+    : schema_(&schema),
+      numbering_(numbering_columns(schema).value_or(NumberingColumns())),
+      fewest_columns_(schema.columns.size()) {
+  while (fewest_columns_ > 1 && schema.columns[fewest_columns_ - 1].nullable) --fewest_columns_;
+  runs_.assign(schema.columns.size() - fewest_columns_, start);
+}
+
+void NarrowerRuns::append(std::span<const Value> row) {
+  if (runs_.empty()) return;
+  hashes_by_column(*schema_, numbering_, row, by_column_);
+  for (std::size_t at = 0; at < runs_.size(); ++at) runs_[at].append(RowRun{1, by_column_[fewest_columns_ + at - 1]});
+}
+
 std::array<std::uint64_t, 2> traces_left(std::uint64_t row, std::uint64_t digest) {
   return {digest * kMultiplier, body_of(row, digest)};
 }

@@ -54,6 +54,27 @@ bool follows(const RowRun& before, const Schema& schema, std::span<const Value> 
 void hashes_by_column(const Schema& schema, NumberingColumns numbering, std::span<const Value> row,
                       std::vector<std::uint64_t>& hashes);
 
+// A table gains only nullable columns, at its end. This numbers rows as it did before it gained each of those.
+class NarrowerRuns {
+ public:
+  NarrowerRuns() = default;
+  // The table numbers its rows, and outlives it.
+  NarrowerRuns(const Schema& schema, const RowRun& start);
+
+  void append(std::span<const Value> row);
+  // One for each of those columns, in their order. They have no `check`.
+  std::span<const RowRun> runs() const { return runs_; }
+  // The last column that counts in runs()[at].
+  const Column& last_column(std::size_t at) const { return schema_->columns[fewest_columns_ + at - 1]; }
+
+ private:
+  const Schema* schema_ = nullptr;
+  NumberingColumns numbering_;
+  std::size_t fewest_columns_ = 0;
+  std::vector<RowRun> runs_;
+  std::vector<std::uint64_t> by_column_;  // Of the last row.
+};
+
 // These show which stored row comes after which, without the file. A row comes after the row with the number before its
 // own if one of the traces that it wants is among those that the other leaves. That holds in a file unless the row has
 // been changed, and always in a keyed body.

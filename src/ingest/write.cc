@@ -93,14 +93,6 @@ std::string name_lacking(const Schema& schema, const ReadRow& row) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-// A table gains only nullable columns, at its end.
-bool has_late_value(const Schema& schema, const ReadRow& row) {
-  for (std::size_t at = schema.columns.size(); at > 0 && schema.columns[at - 1].nullable; --at) {
-    if (row.values[at - 1] != Value()) return true;
-  }
-  return false;
-}
-
 void add(WriteOutcome& total, const WriteOutcome& more) {
   total.inserted += more.inserted;
   total.duplicates += more.duplicates;
@@ -299,6 +291,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   std::vector<Value> key_values;
   lineage_ = Lineage(options_);
   shared_rows_ = 0;
+  old_shares_.reset();
+  if (old_fingerprint_ && numbering && key == numbering->digest && table_->version > 1)
+    old_shares_.emplace(schema, partitions_);
   options_.sink_verdict = &fits;  // Reading on could take until the deadline, and so hide the refusal.
   const Result<> was_read = read(options_, [&](ReadRow row) {
     if (version && row.values[*version] == Value()) {
@@ -312,7 +307,6 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                   "source=NAME, with a name of its own");
       return;
     }
-    has_late_values_ = has_late_values_ || (old_fingerprint_ && has_late_value(schema, row));
     by_content_ = by_content_ || row.numbered_after;
     if (row.numbered_after && !old_fingerprint_ && (!options_.piece || options_.check_source))
       lineage_.add(schema, row, partitions_, table_->version > 1);
@@ -323,8 +317,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     // A repeat still asks its partition for the first try's count, but spares a row that has become another file's.
     const bool spared =
         row.numbered_after && found_ && (leaves_all_ || row.numbered_after->rows < found_->last_shared_row);
-    if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
     const PartitionId partition = partition_of_key(row.values[key], partitions_);
+    if (old_shares_) old_shares_->add(row, partition);
+    if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
     std::uint32_t& number = batch_numbers[partition.value];
     if (number == 0) {
       targets_.push_back(partition);
@@ -469,16 +464,17 @@ Result<std::optional<WriteOutcome>> Write::recalled(const std::vector<Result<Byt
   const Bytes unknown = encode(Result<Bytes>());
   const bool deleting = request_.kind != WriteKind::insert;
   WriteOutcome total;
-  bool known = false;
-  for (const Result<Bytes>& outcome : outcomes) {
+  OldShares::Remembered remembered;
+  for (PartitionId partition; partition.value < outcomes.size(); ++partition.value) {
+    const Result<Bytes>& outcome = outcomes[partition.value];
     if (outcome && *outcome == unknown) continue;
-    add(total, TH_TRY(decode_outcome(outcome)));
-    known = true;
+    const WriteOutcome first = TH_TRY(decode_outcome(outcome));
+    add(total, first);
+    remembered.emplace(partition, first);
   }
-  if (deleting ? !known : total == WriteOutcome()) return std::nullopt;
-  if (total.inserted + total.duplicates + total.replaced + total.skipped + total.stale + total.deleted == rows_)
-    return total;
-  if (table_->version == 1 || !has_late_values_) return std::nullopt;
+  if (deleting ? remembered.empty() : total == WriteOutcome()) return std::nullopt;
+  if (rows_counted(total) == rows_) return total;
+  if (!old_shares_ || old_shares_->finish_first_use(remembered, deleting)) return std::nullopt;
   if (deleting) {
     return fail(Code::key_reused, "stored_in_part",
                 "an earlier release deleted {} of these rows under this key, and the table may have gained a column "

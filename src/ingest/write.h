@@ -8,6 +8,7 @@
 #include "cluster/proposer.h"
 #include "ingest/key_claim.h"
 #include "ingest/key_lookup.h"
+#include "ingest/old_shares.h"
 #include "ingest/ownership.h"
 #include "ingest/read_rows.h"
 #include "partition/commands.h"
@@ -103,7 +104,7 @@ class Write {
   bool may_have_moved() const;
   // Then these ask every partition what it stored under the key, and change nothing.
   std::vector<Proposal> recalls() const;
-  // The first answer, or nothing if rows are left to store. It refuses those if the table may have gained a column.
+  // The first answer, or nothing if rows are left to store. It refuses those if a new column may have moved them.
   Result<std::optional<WriteOutcome>> recalled(const std::vector<Result<Bytes>>& outcomes) const;
 
   // Adds up the outcomes of split()'s commands. For a deletion of numbered rows, `skipped` counts those that were left
@@ -158,10 +159,9 @@ class Write {
   std::optional<SourceSwap> swap_;
   std::optional<Error> refusal_;
   std::uint64_t shared_rows_ = 0;
-  bool by_content_ = false;  // Some row got its numbers from the rows up to it.
-  // In a repeat under an old key, some row has a value in a column that the table may have gained since.
-  bool has_late_values_ = false;
-  std::uint64_t rows_ = 0;  // In split()'s commands.
+  bool by_content_ = false;              // Some row got its numbers from the rows up to it.
+  std::optional<OldShares> old_shares_;  // Of a repeat under an old key, if a new column may have moved its rows.
+  std::uint64_t rows_ = 0;               // In split()'s commands.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };
