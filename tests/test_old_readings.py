@@ -141,12 +141,7 @@ def test_a_float_that_only_the_old_reading_takes_is_read_with_null_nan(cluster: 
     assert "2 inserted" in cluster.cli("load", table, file, "--old-parquet", "--null=nan").stdout
 
 
-LATER_PIECES = pytest.mark.xfail(reason="only the first piece is looked for", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("gone", "rows", "width"), [(1, 2, 9), (700, 1000, 9), pytest.param(2150, 2200, 3990, marks=LATER_PIECES)]
-)
+@pytest.mark.parametrize(("gone", "rows", "width"), [(1, 2, 9), (700, 1000, 9), (2150, 2200, 3990)])
 def test_a_new_column_is_seen_after_the_first_rows_have_gone(
     cluster: Cluster, tmp_path: Path, gone: int, rows: int, width: int
 ) -> None:

@@ -59,7 +59,7 @@ def test_the_first_piece_speaks_for_the_whole_file(cluster: Cluster, tmp_path: P
 
 def test_a_load_that_stopped_between_pieces_keeps_its_start(cluster: Cluster, tmp_path: Path) -> None:
     table, first = create(cluster, schema()), long_file(tmp_path / "a.csv", 2200)
-    with relay(cluster, lambda _method, path, _body: "skipped_rows" not in path) as url:
+    with relay(cluster, lambda _method, path, _body: "skipped_rows" not in path or "look=rows" in path) as url:
         assert tallyhost("load", table, first, "--url", url, "--token", cluster.token, check=False).returncode == 1
     assert "--source=NAME" in refusal(cluster, table, long_file(tmp_path / "b.csv", 2200, other_from=2150))
     assert "103 inserted, 2097 already" in cluster.cli("load", table, first).stdout

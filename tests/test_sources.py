@@ -113,7 +113,7 @@ def test_a_column_that_the_table_gains_during_a_load_changes_no_digest(cluster, 
     file = write(tmp_path / "a.csv", "k,item,till\n" + f"1,{'x' * 3995},a\n" * 3000)  # Two pieces.
 
     def add_column(method, path, _):
-        if method == "POST" and "skipped_rows" in path:
+        if method == "POST" and "skipped_rows" in path and "look=rows" not in path:
             cluster.create_table(table, schema("till"))
         return True
 

@@ -20,6 +20,9 @@ meet in one group that the key alone selects, and a write fails while that group
 
 The refusal is retryable and stores nothing.
 
+No scheme with fallbacks does better. Let the nodes of P be cut off from those of Q. In one history the key has just been used for a write to Q, which by the wish needed only Q's nodes. In another it has never been used.
+P's nodes have seen the same in both, and must refuse the write in the first and take it in the second.
+
 **Test:** `test_a_keyed_write_needs_only_the_partitions_of_its_rows`, which is expected to fail.
 
 **Cost:** None.

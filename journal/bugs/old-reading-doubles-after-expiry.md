@@ -10,10 +10,14 @@
 
 **Fix:** The node looks for every row of the other reading in a body or a first piece. While `load` checks a file, it also numbers each piece under the other readings, and then asks for the last row of up to 32 pieces.
 For Parquet, it asks for the last row that differs in each eighth of the file.
+The table does not say when it gained which column. So if it has ever been altered, which the header `Tallyhost-Table-Version` now tells, `load` also numbers the file without each of the nullable columns at the
+table's end. One pass gives all those digests, since each is a step on the way to the row's hash.
 
-**What is left:** The guard is blind if all of those have gone, so if what is left of the file lies between two of them. For a column that the table has gained, the node looks for the first row with a value in it and for
-about a hundred later ones, all in the first piece. The table does not say when it gained which column, so for later pieces `load` would have to number every file once more for each nullable column.
+**What is left:** The guard is blind if all of those rows have gone, so if what is left of the file lies between two of them. That takes a file which has lost its first piece, and has also grown or lost its end.
+Looking for every row would send each new file once more for each reading, which has not been tried.
 
-**Test:** `test_an_old_reading_is_seen_after_its_first_rows_have_gone` and `test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone`. The longest case of `test_a_new_column_is_seen_after_the_first_rows_have_gone` is expected to fail.
+**Test:** `test_an_old_reading_is_seen_after_its_first_rows_have_gone`, `test_an_old_reading_is_seen_after_its_whole_first_piece_has_gone` and `test_a_new_column_is_seen_after_the_first_rows_have_gone`.
+The case `2200` of `test_a_grown_file_is_seen_without_a_new_column` is expected to fail.
 
-**Cost:** A file that has another reading is parsed once more for each, and up to 32 more requests are made. It was not measured.
+**Cost:** A file that has another reading is parsed once more for each, and up to 32 more requests are made. That was not measured.
+The nullable columns of an altered table cost up to 256 more requests, or four for each if there are over 64. With eight of them and a file of 52 MiB, `load` took 1.6 s of CPU in place of 1.2, in two runs on a busy machine.

@@ -26,7 +26,9 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   if (!may_see(exchange.caller, name)) return fail(Code::forbidden, "no_right", "this needs a right to the table");
   const auto table = exchange.caller.catalog->tables.find(name);
   if (table == exchange.caller.catalog->tables.end()) return no_such_table(name);
-  exchange.respond(json_response(Json::parse(schema_to_json(table->second.schema))));
+  HttpResponse response = json_response(Json::parse(schema_to_json(table->second.schema)));
+  response.headers.emplace_back("Tallyhost-Table-Version", std::to_string(table->second.version));
+  exchange.respond(std::move(response));
   return {};
 }
 

@@ -77,12 +77,13 @@ std::unexpected<Error> explain(const LoadOptions& options, load::Failure failure
 }
 
 Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedFile>& files,
-                    const load::Destination& destination, load::Uploader& uploader) {
+                    std::span<const std::size_t> pieces_after_gaps, const load::Destination& destination,
+                    load::Uploader& uploader) {
   const load::ProgressBar bar(uploader);
   Result<> sent;
-  for (const load::CheckedFile& file : files) {
-    const double share = 1 / static_cast<double>(file.pieces() * files.size());
-    if (sent) sent = load::FileSender(destination, file, share, uploader).send();
+  for (std::size_t at = 0; at < files.size() && sent; ++at) {
+    const double share = 1 / static_cast<double>(files[at].pieces() * files.size());
+    sent = load::FileSender(destination, files[at], share, uploader).send(pieces_after_gaps[at]);
   }
   std::optional<load::Failure> failure = uploader.finish();
   return failure ? explain(options, *std::move(failure)) : sent;
@@ -101,12 +102,13 @@ Result<> run_load(const LoadOptions& options) {
   std::vector<Client> clients;
   while (clients.size() < (options.on_conflict == "reject" ? options.jobs : 1))
     clients.push_back(TH_TRY(Client::open(options.client, clients.size())));
-  const Schema schema =
-      TH_TRY(parse_schema(TH_TRY(clients[0].send_retrying({"GET", "/v1/tables/" + url_escape(options.table)})).body));
+  const HttpResponse table = TH_TRY(clients[0].send_retrying({"GET", "/v1/tables/" + url_escape(options.table)}));
+  const Schema schema = TH_TRY(parse_schema(table.body));
 
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
   reading.partial_rows = options.on_conflict == "update";
+  reading.altered = header_value(table.headers, "tallyhost-table-version") != "1";
   reading.piece_bytes = reading.partial_rows ? kUpdatePieceBytes : kPieceBytes;
   std::vector<load::CheckedFile> files;
   for (const std::string& path : options.files) {
@@ -115,10 +117,14 @@ Result<> run_load(const LoadOptions& options) {
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", path, file.title_lines());
   }
   const bool numbered = numbering_columns(schema) && !reading.partial_rows;
-  for (const load::CheckedFile& file : files) TH_TRY(file.check_old_readings(clients[0], options.table));
+  std::vector<std::size_t> pieces_after_gaps;
+  for (const load::CheckedFile& file : files) {
+    TH_TRY(file.check_old_readings(clients[0], options.table));
+    pieces_after_gaps.push_back(TH_TRY(file.piece_after_gap(clients[0], options.table)));
+  }
   load::Uploader uploader(std::move(clients));
   const load::Destination destination{options.table, options.on_conflict, numbered, schema.version_by != ColumnId()};
-  const Result<> sent = send_files(options, files, destination, uploader);
+  const Result<> sent = send_files(options, files, pieces_after_gaps, destination, uploader);
   const load::Totals totals = uploader.totals();
   if (sent) {
     fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),

@@ -21,6 +21,19 @@ std::unexpected<Error> changed() {
   return fail(Code::failed, "changed", "it has changed since it was checked, other than by growing");
 }
 
+// Finished exports often end with a quote. So it counts as the first of a pair only if the file has such pairs, other
+// than as whole fields.
+bool ends_a_quoted_value(std::string_view text) {
+  if (!text.ends_with('"')) return false;
+  const auto is_edge = [&](std::size_t at) {
+    return at >= text.size() || std::string_view(",;|\t\r\n ").contains(text[at]);
+  };
+  for (std::size_t at = text.find(R"("")"); at != std::string_view::npos; at = text.find(R"("")", at + 2)) {
+    if ((at > 0 && !is_edge(at - 1)) || !is_edge(at + 2)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Format Reading::format_of(const std::string& path, const Input& input, std::string_view start) const {
@@ -50,7 +63,7 @@ Result<> CheckedFile::survey() {
   if (start.size() == reading_->piece_bytes && !(options_.partial_rows && numbering_columns(*schema_))) {
     ReadOptions options = options_;
     if (reading_->file.folders != "columns") options.folders.clear();  // They give no column then.
-    old_texts_ = OldTexts(*schema_, format_, options, start);
+    old_texts_ = OldTexts(*schema_, format_, options, start, reading_->altered);
   }
 
   std::deque<std::future<Surveyed>> surveys;
@@ -150,6 +163,11 @@ Result<> CheckedFile::check_old_readings(Client& client, const std::string& tabl
   return checked ? checked : explain(path(), parquet_, checked.error());
 }
 
+Result<std::size_t> CheckedFile::piece_after_gap(Client& client, const std::string& table) const {
+  const Result<std::size_t> piece = find_piece_after_gap(client, table, old_texts_.piece_ends());
+  return piece ? piece : explain(path(), parquet_, piece.error());
+}
+
 Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
   std::vector<Parting> partings;
   const bool numbered = numbering_columns(*schema_).has_value();
@@ -186,7 +204,7 @@ Result<> CheckedFile::settle_last_line(Piece& last) const {
   if (format_ != Format::csv) return {};
   const bool numbered = numbering_columns(*schema_) && !options_.partial_rows;
   const bool unfinished =
-      snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately() && !last.body.ends_with('"'));
+      snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately() && !ends_a_quoted_value(last.body));
   return reading_->file.settle_last_line(last.body, !packed_ && unfinished);
 }
 

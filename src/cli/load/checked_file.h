@@ -15,6 +15,7 @@ struct Reading {
   std::string format;  // Empty, "csv" or "json".
   bool partial_rows = false;
   std::size_t piece_bytes = 0;
+  bool altered = false;  // The table may have gained columns.
 
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
 };
@@ -36,7 +37,9 @@ class CheckedFile {
   FileMark end() const { return whole_.run.mark(); }
   // Refuses it if the table holds its rows as an earlier release read them, and so under other keys or digests.
   Result<> check_old_readings(Client& client, const std::string& table) const;
-  // Whether a node may refuse its first piece for the same cause.
+  // The piece at which it may go on from stored rows, though its first piece has gone from the table. Or zero.
+  Result<std::size_t> piece_after_gap(Client& client, const std::string& table) const;
+  // Whether a node may refuse its first piece for an old reading.
   bool has_old_texts() const { return !old_texts_.empty(); }
 
   const std::string& path() const { return snapshot_.path(); }

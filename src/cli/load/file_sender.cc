@@ -19,7 +19,9 @@ HttpRequest insert_request(const std::string& table, const Query& query, Format 
           std::move(body)};
 }
 
-Result<> FileSender::send() {
+Result<> FileSender::send(std::size_t piece_after_gap) {
+  if (piece_after_gap > 0 && piece_after_gap < file_.pieces())
+    TH_TRY(show_later_pieces(piece_after_gap, /*same_file=*/false));
   bool speaks_for_more = to_.numbered && file_.pieces() > 1;
   return file_.send([&](Bytes body, Query query) -> Result<> {
     if ((checking_ || (sent_ == 1 && file_.has_old_texts())) && !uploader_.settle()) return stopped();
@@ -53,7 +55,7 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
     const std::optional<Error> asked = uploader_.forgive({kMarkNeeded, kOtherFile, kLookNeeded, kLookForConflicts});
     if (!asked) return stopped();
     if (asked->reason == kLookNeeded || asked->reason == kLookForConflicts) {
-      TH_TRY(show_later_pieces(/*same_file=*/asked->reason == kLookForConflicts));
+      TH_TRY(show_later_pieces(1, /*same_file=*/asked->reason == kLookForConflicts));
       query.erase("look");
       continue;
     }
@@ -71,11 +73,11 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
 }
 
 // Up to the first that has no stored row. One that only ends without any may have had those deleted.
-Result<> FileSender::show_later_pieces(bool same_file) {
+Result<> FileSender::show_later_pieces(std::size_t from, bool same_file) {
   std::size_t piece = 0;
   bool enough = false;
   const Result<> shown = file_.send([&](Bytes body, Query query) -> Result<> {
-    if (piece++ == 0) return {};
+    if (piece++ < from) return {};
     query.insert({{"look", "checks"}, {"check_source", "true"}, {"on_conflict", to_.on_conflict}});
     if (same_file) query["same_file"] = "true";
     const std::uint64_t stored_before = uploader_.totals().seen_stored;

@@ -1,6 +1,7 @@
 #include "cli/load/parting.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/load/file_sender.h"
 
@@ -48,6 +49,14 @@ PlacedLine place_line(std::string line, Query query, const RowRun& before) {
   query["skipped_lines"] = query["skipped_rows"] = std::to_string(before.rows);
   query["skipped_digest"] = std::to_string(before.digest);
   return {std::move(query), std::move(line)};
+}
+
+Result<std::size_t> find_piece_after_gap(Client& client, const std::string& table, std::span<const PieceEnd> ends) {
+  if (ends.size() < 2 || TH_TRY(look_for(client, table, ends.front().last_row)).key) return 0;
+  for (const PieceEnd& end : ends.subspan(1) | std::views::reverse) {
+    if (TH_TRY(look_for(client, table, end.last_row)).key) return end.piece + 1;
+  }
+  return 0;
 }
 
 Result<> refuse_if_stored_so(Client& client, const std::string& table, const Parting& parting) {

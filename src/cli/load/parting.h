@@ -15,6 +15,14 @@ struct PlacedLine {
 // `before` is the run of the rows above it.
 PlacedLine place_line(std::string line, Query query, const RowRun& before);
 
+struct PieceEnd {
+  std::size_t piece = 0;
+  PlacedLine last_row;
+};
+// For a file whose first piece has gone from the table, the piece after the last of these rows that it holds. Zero if
+// it holds the first of them, or none.
+Result<std::size_t> find_piece_after_gap(Client& client, const std::string& table, std::span<const PieceEnd> ends);
+
 // Rows to which two readings give different keys. They lie all over the file, since its first rows may have expired.
 struct Parting {
   std::vector<PlacedLine> old_lines;
