@@ -53,3 +53,10 @@ def test_old_times_in_a_key_are_seen_though_some_rows_have_gone(cluster: Cluster
     load_hours(cluster, table, tmp_path / "a.parquet", [10, 15], "--old-parquet")
     load_hours(cluster, table, tmp_path / "a.parquet", [5, 10, 15])
     assert len(stored(cluster, table)) <= 3
+
+
+def test_a_series_of_equal_values_may_grow_by_an_hour(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_times(cluster)
+    for hours in (range(5), range(5, 20), range(5, 21)):
+        load_hours(cluster, table, tmp_path / "a.parquet", list(hours))
+    assert len(stored(cluster, table)) == 21

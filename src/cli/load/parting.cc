@@ -34,13 +34,18 @@ std::unexpected<Error> stored_so(const Parting& parting) {
               parting.how, parting.flags, parting.way_on);
 }
 
+// In a regular series, a row's new key may be the old key of another. So it speaks for the new reading only with the
+// row's values, and against it with others.
 Result<> refuse_if_all_stored_so(Client& client, const std::string& table, const Parting& parting) {
+  bool for_new = false;
+  bool against_new = false;
   for (std::size_t at = 0; at < parting.old_lines.size(); ++at) {
-    if (!TH_TRY(look_for(client, table, parting.old_lines[at])).values ||
-        TH_TRY(look_for(client, table, parting.new_lines[at])).key)
-      return {};
+    if (!TH_TRY(look_for(client, table, parting.old_lines[at])).values) return {};
+    const Sighting now = TH_TRY(look_for(client, table, parting.new_lines[at]));
+    for_new = for_new || now.values;
+    against_new = against_new || (now.key && !now.values);
   }
-  return stored_so(parting);
+  return for_new && !against_new ? Result<>() : stored_so(parting);
 }
 
 }  // namespace
