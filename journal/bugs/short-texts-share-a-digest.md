@@ -16,7 +16,11 @@ An updated row of a file without a claim still hides it.
 every such file that has an updated row with a short text beside an empty column. Those are common, and two files that are equal but for such a pair of values are not, so that would be the worse bug.
 
 No fix can prevent that loss without such refusals. In one history an earlier release loads `400,,tea`, and in another `,403,tea`. In both, the row is then updated to `5,5,tea`. The table is the same, and deleting the first
-file must remove the row in one history and keep it in the other.
+file must remove the row in one history and keep it in the other. If the update has left the pair itself alone, the stored row would show the
+difference. The check gets only hashes of stored rows, and one for that case has not been tried.
+
+The refusal of the second file stays too. An earlier release may have stored either file under that digest, so each must still get it. Another hash for new tables alone would need every
+`load` to know of it, since the command numbers the later pieces, and an older one would store a file twice.
 
 **Test:** `tests/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`; `tests/test_source_claims.py`,
 `test_a_row_with_anothers_digest_is_told_from_it_after_an_update`. `test_rows_with_short_texts_in_neighbouring_columns_get_two_digests`, which wants no refusal, is expected to fail.
