@@ -220,7 +220,9 @@ struct Catalog {
   // For moving groups, the disks that their new nodes had when they were chosen. No earlier disk has had the group.
   std::map<GroupId, std::vector<Member>> chosen;
   std::uint32_t spent_ids = 0;  // Ids of principals that took no place in the count. See PrincipalInfo::ordinal().
+  TableId skipped_table;        // No new table gets an id up to this. See SkipTableIds.
 
+  TableId next_table() const { return std::max(last_table, skipped_table).next(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   bool holds_expiry() const { return time_us < expiry_hold.until_us; }

@@ -52,7 +52,7 @@ Result<> run(Catalog& catalog, const DefineTable& define) {
   if (existing == catalog.tables.end()) {
     TH_TRY(check_room(catalog.tables, define.name, "tables"));
     TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
-    catalog.last_table = catalog.last_table.next();
+    catalog.last_table = catalog.next_table();
     catalog.table_jobs[define.name] = {.table = {catalog.last_table, 1, define.schema}};
     return {};
   }
@@ -201,14 +201,7 @@ Result<> run(Catalog& catalog, const DrainNode& drain) {
   const NodeInfo* node = catalog.find(drain.node);
   if (node == nullptr) return unknown_node(drain.node);
   if (node->state == NodeState::draining || node->state == NodeState::removed) return {};
-  const auto others = std::ranges::count_if(catalog.nodes, [&](const auto& other) {
-    return other.first != drain.node && other.second.profile.role == NodeRole::data &&
-           other.second.state == NodeState::active;
-  });
-  if (node->profile.role == NodeRole::data && others < catalog.replicas) {
-    return fail(Code::conflict, "too_few_nodes",
-                "that would leave {} active data nodes for {} replicas; add a node first", others, catalog.replicas);
-  }
+  TH_TRY(check_nodes_left(catalog, drain, {NodeState::active}));
   catalog.nodes[drain.node].state = NodeState::draining;
   return {};
 }
@@ -270,6 +263,20 @@ void set_state(Catalog& catalog, NodeId node, NodeState state) {
   NodeInfo& info = catalog.nodes.at(node);
   if (dismissed(state) && !dismissed(info.state)) info.dismissed_at = catalog.version + 1;
   info.state = state;
+}
+
+Result<> check_nodes_left(const Catalog& catalog, const DrainNode& drain, std::initializer_list<NodeState> counted) {
+  const NodeInfo* node = catalog.find(drain.node);
+  if (node == nullptr || node->profile.role != NodeRole::data || node->state == NodeState::draining ||
+      node->state == NodeState::removed)
+    return {};
+  const auto others = std::ranges::count_if(catalog.nodes, [&](const auto& other) {
+    return other.first != drain.node && other.second.profile.role == NodeRole::data &&
+           contains(counted, other.second.state);
+  });
+  if (others >= catalog.replicas) return {};
+  return fail(Code::conflict, "too_few_nodes",
+              "that would leave {} active data nodes for {} replicas; add a node first", others, catalog.replicas);
 }
 
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared) {

@@ -235,6 +235,13 @@ Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const SkipTableIds& skip) {
+  if (skip.through <= catalog.skipped_table) return {};
+  catalog.skipped_table = skip.through;
+  ++catalog.version;
+  return {};
+}
+
 }  // namespace
 
 void queue_drop_again(Catalog& catalog, TableId table) {

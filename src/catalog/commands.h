@@ -91,8 +91,15 @@ struct RepeatDrop {
   TableId table;
 };
 
+// The catalog's group may have lost the creation of tables that partitions still hold. A new table with the id of one
+// would have its rows. They count as dropped only from the next creation on, since a later copy may yet bring them
+// back.
+struct SkipTableIds {
+  TableId through;
+};
+
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard, RepeatDrop>;
+                                    DemoteStage, NoteUnheard, RepeatDrop, SkipTableIds>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.
@@ -111,6 +118,9 @@ void queue_drop_again(Catalog& catalog, TableId table);
 
 // For a command that is about to raise the version.
 void set_state(Catalog& catalog, NodeId node, NodeState state);
+
+// Fails if the drain would leave fewer data nodes than replicas, counting those in the given states.
+Result<> check_nodes_left(const Catalog& catalog, const DrainNode& drain, std::initializer_list<NodeState> counted);
 
 // The lives of a node's disk that a declaration is about.
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared);

@@ -181,6 +181,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.lineage = {seed | 1U};
   merged.intents.clear();
   merged.last_table = std::max(group.last_table, copy.last_table);
+  merged.skipped_table = std::max(group.skipped_table, copy.skipped_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.spent_ids = merged.last_principal.value - std::max(group.last_ordinal(), copy.last_ordinal());
   merged.narrowed_at = merged.version;

@@ -30,13 +30,16 @@ Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids, st
     }
     std::size_t removed = 0;
     std::size_t replicas = 0;
+    std::size_t active = 0;
     for (const ClusterView::Node& node : view.nodes) {
+      active += node.role == "data" && node.state == "active" ? 1 : 0;
       if (!contains(ids, node.id.value)) continue;
       removed += node.state == "removed" ? 1 : 0;
       replicas += node.replicas;
     }
     if (removed == std::set(ids.begin(), ids.end()).size()) return {};
     std::string progress = fmt::format("{} replicas left to move", replicas);
+    if (replicas > 0 && active < view.replicas) progress += "; too few data nodes are active to take them";
     if (view.leaderless > 0) progress += "; some groups have no leader (see: tallyhost status)";
     if (progress != shown) fmt::print(stderr, "{}\n", shown = progress);
   }
@@ -58,8 +61,9 @@ Result<> check_all(const ClusterView& view, const std::vector<std::uint32_t>& id
   }
   if (!takes_data_node || left >= view.replicas) return {};
   return fail(Code::conflict, "too_few_nodes",
-              "that would leave {} active data nodes for {} replicas, so none was drained; add a node first", left,
-              view.replicas);
+              "that would leave {} active data nodes for {} replicas, so none was drained; add a node first, or "
+              "start those that are away",
+              left, view.replicas);
 }
 
 Result<> drain(const Arguments& arguments) {

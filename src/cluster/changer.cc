@@ -29,6 +29,13 @@ bool changes_a_table(const Catalog& catalog, const CatalogChange& change) {
   return apply_change(trial, change) && trial.table_jobs.size() > catalog.table_jobs.size();
 }
 
+// The catalog's refusal would be final, and be remembered under the request's key.
+bool awaits_absent_nodes(const Catalog& catalog, const CatalogChange& change) {
+  const auto* drain = std::get_if<DrainNode>(&change);
+  return drain != nullptr && !check_nodes_left(catalog, *drain, {NodeState::active}) &&
+         check_nodes_left(catalog, *drain, {NodeState::active, NodeState::absent});
+}
+
 bool affects_calls(const CatalogChange& change) {
   return table_of(change) != nullptr || std::holds_alternative<ActivateService>(change) ||
          std::holds_alternative<RemoveService>(change);
@@ -82,6 +89,10 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   // other partitions ahead of the nodes, which refuses some writes, and could not be taken back.
   if (!repeated && changes_a_table(*context_.catalog, job->change))
     return raise_table_floors(std::move(job), /*version=*/0);
+  if (!repeated && awaits_absent_nodes(*context_.catalog, job->change)) {
+    return job->done(fail(Code::unavailable, "nodes_absent",
+                          "that would leave too few data nodes while some are absent; start those, or add a node"));
+  }
   auto* declared = std::get_if<DeclareLost>(&job->change);
   if (declared == nullptr || repeated || context_.catalog->find(declared->node) == nullptr)
     return commit(std::move(job));
@@ -120,6 +131,12 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
   if (!lost) return job->origin.key ? commit(std::move(job)) : job->done(std::unexpected(lost.error()));
   for (const NodeId other : job->origin.lost_with) {
     const auto more = lost_members(catalog, {.node = other, .running = running_on(other, beats)});
+    if (!more && catalog.find(other) == nullptr) {
+      return job->done(fail(Code::not_found, "unknown_node",
+                            "there is no node {} in this node's catalog. If this disk is from before that node joined, "
+                            "start that node on an empty folder, and leave it out of the command",
+                            other));
+    }
     if (!more) return job->done(std::unexpected(more.error()));
     if (other != declared.node) lost->insert(lost->end(), more->begin(), more->end());
   }

@@ -26,6 +26,26 @@ TEST(Changes, ReachEveryNodesDiskBeforeTheyAreAcknowledged) {
   }
 }
 
+TEST(Changes, ADrainIsNotRefusedForGoodWhileAnotherNodeIsAbsent) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 4));
+  const auto drain = [&](std::uint8_t node) {
+    return bed.world.await<Result<Unheard>>(
+        [&](auto done) { bed.cluster(1).change(DrainNode{NodeId(node)}, done, {.key = ChangeKey{{node}}}); });
+  };
+  bed.host(3).crash();
+  ASSERT_TRUE(bed.eventually([&] { return bed.catalog(1).find(NodeId(3))->state == NodeState::absent; }));
+  const Result<Unheard> early = drain(4);
+  ASSERT_FALSE(early);
+  EXPECT_TRUE(early.error().retryable());
+  bed.boot(3);
+  ASSERT_TRUE(bed.settle());
+  EXPECT_TRUE(drain(4));
+  const Result<Unheard> too_many = drain(2);
+  ASSERT_FALSE(too_many);
+  EXPECT_EQ(too_many.error().reason, "too_few_nodes");
+}
+
 TEST(Changes, ApplyOnceAcrossACrashOfTheCatalogsLeader) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     TestBed bed(seed);

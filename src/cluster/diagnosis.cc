@@ -429,6 +429,12 @@ class Examiner {
   void in_progress() {
     about_nodes("notice", "Catching up", "Wait.",
                 [](const NodeReport& node, NodeState) { return node.reachable && node.joined && !node.ready; });
+    const bool has_too_few = eligible(GroupKind::partition).size() < catalog_.replicas;
+    about_nodes(
+        "warning", "Too few other data nodes are left for the drain to end",
+        "Keep it running. Start the dead nodes again, or add a node.", [&](const NodeReport& node, NodeState state) {
+          return has_too_few && state == NodeState::draining && catalog_.find(node.id)->profile.role == NodeRole::data;
+        });
     about_nodes("notice", "Draining", "Stop it once its state is removed.",
                 [](const NodeReport&, NodeState state) { return state == NodeState::draining; });
     if (!catalog_.moving.empty()) add("notice", fmt::format("{} groups are moving", catalog_.moving.size()), "Wait.");

@@ -41,6 +41,20 @@ TEST(Diagnosis, AMovingGroupThatLacksAReplicaIsNamedAndKeepsItsNodeUnready) {
   EXPECT_EQ(told(bed, 1), "");
 }
 
+TEST(Diagnosis, ADrainThatADeathHasLeftTooFewNodesIsNamedAndEndsWithANewNode) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 8));
+  bed.host(3).crash();
+  ASSERT_TRUE(bed.change(1, DrainNode{NodeId(4)}));
+  EXPECT_THAT(told(bed, 1), Not(HasSubstr("for the drain to end")));
+  ASSERT_TRUE(bed.change(1, DeclareLost{NodeId(3)}));
+  bed.world.run_for(20s);
+  EXPECT_THAT(told(bed, 1), HasSubstr("for the drain to end: node 4"));
+  EXPECT_TRUE(bed.write_everywhere(1, "meanwhile"));
+  bed.boot(5);
+  EXPECT_TRUE(bed.settle());
+}
+
 TEST(Diagnosis, ADiskIsJudgedByTheReserveOfItsOwnNode) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, 1));

@@ -20,6 +20,10 @@ constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
 constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
 constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
 
+// Far more tables than are made while a replica of the catalog is away and not replaced.
+constexpr std::uint32_t kTableIdsSkipped = 10'000;
+constexpr TableId kLastSkippedTable(1U << 31U);  // The ids must not run out.
+
 // Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
 // and each move of a small replica the second. See journal/balance.md.
 constexpr int kUncountedPercent = 30;
@@ -65,7 +69,10 @@ bool Governor::may_lack_changes() const {
   if (!replicas.leads(kCatalogGroup) || replicas.hint(kCatalogGroup).term == vetted_term_) return false;
   const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
   if (!group || !group->cluster) return false;
-  return replicas.status(kCatalogGroup)->members.voters.size() < group->placement[kCatalogGroup.value].size();
+  // Without a lost voter, the others may be on old disks.
+  const std::vector<Member> voters = replicas.status(kCatalogGroup)->members.voters;
+  return voters.size() < group->placement[kCatalogGroup.value].size() ||
+         std::ranges::any_of(voters, [&](Member voter) { return replicas.is_lost(voter); });
 }
 
 void Governor::wake() {
@@ -165,7 +172,10 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
   if (look_into_strangers(beats)) return;
+  const bool may_lack_tables = may_lack_changes();
   vetted_term_ = term_;
+  if (const TableId next = context_.catalog->next_table(); may_lack_tables && next < kLastSkippedTable)
+    return commit(SkipTableIds{TableId(next.value + kTableIdsSkipped)});
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
   advance();

@@ -66,6 +66,35 @@ TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
   for (const std::uint32_t id : bed.running()) EXPECT_EQ(bed.catalog(id).services.size(), 2);
 }
 
+// Partitions on other nodes may still hold the forgotten table. Node 2 is lost, or is back on an old disk.
+TEST(Rescue, GivesNoNewTableTheIdOfOneThatTheCatalogHasForgotten) {
+  const Schema schema{.columns = {{ColumnId(1), "id"}}, .partition_by = ColumnId(1), .primary_key = {ColumnId(1)}};
+  for (const bool has_copy : {false, true}) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(3, kPartitions));
+    for (const std::uint32_t id : {1U, 2U}) bed.host(id).power_loss();
+    const fake::Disk::Image copy = bed.host(2).disk().copy();
+    for (const std::uint32_t id : {1U, 2U}) bed.boot(id);
+    ASSERT_TRUE(bed.settle());
+    bed.host(1).crash();
+    ASSERT_TRUE(bed.change(2, DefineTable{"forgotten", schema}));
+    const TableId forgotten = bed.catalog(2).tables.at("forgotten").id;
+    for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
+    bed.boot(1);
+    if (has_copy) {
+      bed.host(2).disk().restore(copy);
+      bed.boot(2);
+    } else {
+      ASSERT_TRUE(declare(bed, 1, 2, 3));
+    }
+    ASSERT_TRUE(declare(bed, 1, 3, has_copy ? 3 : 2));
+    EXPECT_FALSE(bed.catalog(1).has_dropped(forgotten));
+    ASSERT_TRUE(bed.change(1, DefineTable{"new", schema}));
+    EXPECT_NE(bed.catalog(1).tables.at("new").id, forgotten) << has_copy;
+    EXPECT_TRUE(bed.catalog(1).has_dropped(forgotten)) << has_copy;
+  }
+}
+
 TEST(Rescue, FetchesALaterCopyOfTheCatalogThroughAThirdNode) {
   constexpr std::size_t kChanges = 40;
   TestBed bed;
