@@ -26,6 +26,11 @@ def work(cluster):
         cluster.retrying(*request, headers={"Idempotency-Key": f"step-{number}"}).ok()
 
 
+def printed_start(folder):
+    printed = re.search(r" of (\S+) is whole", tallyhost("restore", "--check", folder).stdout)[1]
+    return datetime.datetime.fromisoformat(printed)
+
+
 def items(cluster):
     return [row["item"] for row in cluster.retrying("GET", "/v1/tables/prices/rows?key=1").ok()["rows"]]
 
@@ -65,5 +70,19 @@ def test_the_start_that_restore_prints_follows_a_replacement_that_the_backup_has
         cluster.create_table("prices", PRICES)
     with relay(cluster, admit) as url:
         tallyhost("backup", tmp_path / "backup", "--url", url, "--token", cluster.token)
-    printed = re.search(r" of (\S+) is whole", tallyhost("restore", "--check", tmp_path / "backup").stdout)[1]
-    assert datetime.datetime.fromisoformat(printed) > ended[0], "so none of that work is to be sent again"
+    assert printed_start(tmp_path / "backup") > ended[0], "so none of that work is to be sent again"
+
+
+def test_the_start_that_restore_prints_follows_several_replacements(start_cluster, tmp_path):
+    def admit(verb, path, _body):
+        if verb == "POST" and "/holds/" in path and len(ended) < 4:
+            cluster.retrying("DELETE", "/v1/tables/prices").ok()
+            cluster.create_table("prices", PRICES)
+            ended.append(datetime.datetime.now(datetime.UTC))
+        return True
+
+    cluster, ended = start_cluster(nodes=1, partitions=2), []
+    cluster.create_table("prices", PRICES)
+    with relay(cluster, admit) as url:
+        tallyhost("backup", tmp_path / "backup", "--url", url, "--token", cluster.token)
+    assert printed_start(tmp_path / "backup") > ended[-1]

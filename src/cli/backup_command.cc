@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "catalog/restore.h"
 #include "cli/backup_folder.h"
 #include "cli/backup_holds.h"
 #include "cli/commands.h"
@@ -13,6 +14,7 @@ namespace th {
 namespace {
 
 namespace fs = std::filesystem;
+using backup::ask_catalog;
 using backup::kRequestTimeout;
 using backup::persist;
 
@@ -51,11 +53,6 @@ Result<> claim_private_folder(const fs::path& path) {
   if (error) return system_failure("protect", path, error.value());
   if (mkdir((whole / "groups").c_str(), 0700) == 0) return {};
   return errno == EEXIST ? taken() : system_failure("create", whole / "groups", errno);
-}
-
-Result<Catalog> ask_catalog(Client& client) {
-  return backup::decode_sealed<Catalog>(
-      "catalog", client.send({.method = "POST", .target = "/v1/backup/catalog"}, kRequestTimeout));
 }
 
 // A wrong address, or a cluster that is being restored, is worth no wait at the start.
@@ -106,11 +103,7 @@ Result<> back_up(const Arguments& arguments) {
 
   const Catalog last = TH_TRY(fetch_catalog(client, /*at_start=*/false));
   TH_TRY(check_same_life(first, last));
-  // Results may be those of later principals. Whoever got one of their ids after a restore could read them. And such a
-  // principal must get its own id when it is made again, since the digests of its rows rest on that.
-  for (const auto& [name, principal] : last.principals)
-    index.catalog.principals.try_emplace(name, PrincipalInfo{principal.id});
-  index.catalog.last_principal = last.last_principal;
+  note_later_principals(index.catalog, last);
   TH_TRY(backup::write_index(disk, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,
              static_cast<double>(index.size_bytes()) / 1_MiB);

@@ -13,6 +13,8 @@ namespace {
 constexpr std::chrono::seconds kLease = 90s;
 constexpr Duration kRenewalInterval = 10s;
 constexpr Duration kTakeTimeout = 2 * kRequestTimeout;
+// Without a limit, a table that is replaced all the time would stop every backup. The pauses come to about a second.
+constexpr unsigned kMostReplacements = 6;
 
 // A restore finishes an alteration that is under way.
 std::uint64_t coming_version(const Catalog& catalog, const std::string& name) {
@@ -61,6 +63,11 @@ std::optional<std::string> find_narrowed_principal(const Catalog& before, const 
 
 }  // namespace
 
+Result<Catalog> ask_catalog(Client& client) {
+  return decode_sealed<Catalog>("catalog",
+                                client.send({.method = "POST", .target = "/v1/backup/catalog"}, kRequestTimeout));
+}
+
 Holds::~Holds() {
   renewer_ = {};
   release_all();
@@ -80,17 +87,18 @@ Result<Holds::Start> Holds::take(Catalog earlier) {
 // than is saved, or have had a right that is not. So holds count only if no table was dropped or altered, and no right
 // taken away, while they were taken.
 Result<> Holds::attempt() {
-  if (!before_) begin_anew();
+  if (!before_) TH_TRY(begin_anew());
   const HttpRequest request{.method = "POST", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
   HeldCluster held = TH_TRY(decode_sealed<HeldCluster>("holds", client_.send(request, kTakeTimeout)));
   if (!before_) before_ = std::move(held.before);
   if (held.after.cluster != before_->cluster)
     return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
   std::optional<std::string> changed = find_changed_table(*before_, held.after);
-  // Only once, or a table that is replaced all the time would stop every backup.
-  if (!changed && earlier_) changed = find_replaced_table(*earlier_, held.after);
+  if (!changed && replacements_ < kMostReplacements) {
+    changed = find_replaced_table(earlier_, held.after);
+    if (changed) ++replacements_;
+  }
   if (changed) {
-    earlier_.reset();
     before_.reset();
     return fail(Code::unavailable, "tables_changed", "tables are changed without a moment's pause, last {}", *changed);
   }
@@ -110,9 +118,11 @@ Result<> Holds::attempt() {
   return outcome;
 }
 
-void Holds::begin_anew() {
+Result<> Holds::begin_anew() {
   release_all();
+  if (start_.backup != 0) earlier_ = TH_TRY(ask_catalog(client_));
   start_ = {checksum(make_secret()) | 1, std::chrono::system_clock::now().time_since_epoch() / 1us};
+  return {};
 }
 
 // Holds that are not released, or not renewed, end with their lease.

@@ -7,6 +7,8 @@
 
 namespace th::backup {
 
+Result<Catalog> ask_catalog(Client& client);
+
 // Has every partition hold the state of one moment for as long as this object lasts (see partition/holds.h).
 class Holds {
  public:
@@ -20,7 +22,7 @@ class Holds {
   explicit Holds(Client client) : client_(std::move(client)) {}
   ~Holds();
 
-  // Call it once, with a catalog that was read before. A thread then renews the holds.
+  // Call it once, with a catalog that was just read. A thread then renews the holds.
   Result<Start> take(Catalog earlier);
   // For a partition that has been copied. Safe from any thread.
   void release(Client& client, PartitionId partition) const;
@@ -28,14 +30,15 @@ class Holds {
  private:
   std::string target() const;
   Result<> attempt();
-  void begin_anew();
+  Result<> begin_anew();
   void release_all();
   void renew_until(const std::stop_token& stop);
 
   Client client_;
   Start start_;
-  std::optional<Catalog> earlier_;  // From before the first start.
-  std::optional<Catalog> before_;   // From before the first of the present holds.
+  Catalog earlier_;                // From before the present start.
+  std::optional<Catalog> before_;  // From before the first of the present holds.
+  unsigned replacements_ = 0;      // Starts that were given up because a table was replaced.
   std::jthread renewer_;
 };
 
