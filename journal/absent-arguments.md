@@ -9,7 +9,7 @@ An absent argument turns its filter off, and a null key or a measure of no value
 | 0.5.0 | Marks the absent arguments | See the limits below |
 
 `detail/marked_optional.h` replaces one inner layer of libc++'s `optional` with one that has a further flag, in what was padding. Copies, moves, assignments and conversions carry the flag.
-Nothing but the SDK sets it, and only on the absent arguments of a reducer. So a marked optional is an absent argument, and the reducer runs once.
+Nothing but the SDK sets it, on the absent arguments of a reducer. So a marked optional is an absent argument. A measure of no values has [another mark](bugs/conditional-filter-passes-no-row.md), which only lets a direct comparison with it pass no row.
 
 - **The mark is on the argument, and not on the null.** An optional that is made anew has no mark, as in `high ? optional(*high + 1) : nullopt`. After a null it ends the call. The other way round, it would turn a filter off.
 - **A type of its own was rejected.** For measures it [changed how services convert and deduce them](bugs/measured-bool-turns-true.md). For arguments it would break every service with two rounds.

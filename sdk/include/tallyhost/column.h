@@ -144,14 +144,11 @@ struct Column {
       }
     }
     // Straight from a measure. As in SQL, no row passes a comparison with one that had no values.
+    // `flag ? args.least : std::nullopt` has this type too.
     template <class Given>
       requires std::is_const_v<Given> && detail::Optional<std::remove_const_t<Given>>
-    Bound(Given&& measured) {
-      if (measured) {
-        *this = Bound(*measured);
-      } else {
-        passes_none_ = detail::empty_optionals.may_be_null(measured);
-      }
+    Bound(Given&& measured) : Bound(static_cast<const Given&>(measured)) {
+      passes_none_ = may_be_null_ && detail::is_measured(measured);
     }
     Filter filter(abi::Compare compare) const {
       if (passes_none_) return make(abi::Compare::in, {});

@@ -172,7 +172,9 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  Measured<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : empty_optionals.null<T>(); }
+  Measured<T> value() const {
+    return seen_ ? std::optional<T>(from_ordered<T>(best_)) : empty_optionals.measured_null<T>();
+  }
 
   template <Fits<T> Given>
   void add_one(const Given& value) {

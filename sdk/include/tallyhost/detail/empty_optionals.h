@@ -41,11 +41,19 @@ void each_empty(T& value, const Visit& visit) {
 
 class EmptyOptionals {
  public:
-  // What the service is handed for a null key or a measure of no values.
+  // What the service is handed for a null key.
   template <class T>
   std::optional<T> null() {
     null_families_ |= family_of<T>();
     return std::nullopt;
+  }
+
+  // And for a measure of no values.
+  template <class T>
+  std::optional<T> measured_null() {
+    std::optional<T> empty = null<T>();
+    mark_as_measured(empty);
+    return empty;
   }
 
   // `doubts` is what doubt() said of the same Args in the round before.
@@ -87,8 +95,9 @@ class EmptyOptionals {
 };
 inline constinit EmptyOptionals empty_optionals;
 
-// What a measure gives that may have had no values. It is const so that a filter can tell it, as a const temporary,
-// from any other optional. A class of its own would change how a service's code converts it and deduces types from it.
+// What a measure gives that may have had no values. It is const so that a filter can tell it, as a const temporary
+// with the mark of a measure, from any other optional. A class of its own would change how a service's code converts it
+// and deduces types from it.
 template <class T>
 using Measured = const std::optional<T>;
 

@@ -35,6 +35,8 @@ namespace tallyhost::detail {
 
 // Marks are numbered from 1, and those past the last number share it.
 using Mark = std::uint8_t;
+// This one is not for an absent argument, but for what a measure of no values gave.
+inline constexpr Mark kMeasuredMark = UINT8_MAX;
 inline constinit Mark last_mark = 0;
 inline constinit std::array<bool, UINT8_MAX + 1> void_marks{};
 
@@ -49,13 +51,18 @@ constexpr Mark mark_of(const std::__optional_storage_base<T, false>& layer) {
 }
 template <class T>
 constexpr bool is_marked(const std::optional<T>& empty) {
-  return mark_of(empty) != 0 && !void_marks[mark_of(empty)];
+  return mark_of(empty) != 0 && mark_of(empty) != kMeasuredMark && !void_marks[mark_of(empty)];
 }
 template <class T>
 void mark(std::optional<T>& empty) {
-  if (last_mark != UINT8_MAX) ++last_mark;
+  if (last_mark != kMeasuredMark - 1) ++last_mark;
   ((std::__optional_storage_base<T>&)empty).th_mark = last_mark;
 }
+template <class T>
+void mark_as_measured(std::optional<T>& empty) {
+  ((std::__optional_storage_base<T>&)empty).th_mark = kMeasuredMark;
+}
+bool is_measured(const auto& empty) { return mark_of(empty) == kMeasuredMark; }
 inline void forget_marks() {
   last_mark = 0;
   void_marks = {};
@@ -208,6 +215,8 @@ namespace tallyhost::detail {
 
 inline std::vector<const void*> marked;
 inline void mark(const auto& empty) { marked.push_back(&empty); }
+inline void mark_as_measured(const auto& /*empty*/) {}
+inline bool is_measured(const auto& /*empty*/) { return true; }
 inline void forget_marks() { marked.clear(); }
 inline bool is_marked(const auto& empty) { return std::ranges::count(marked, &empty) != 0; }
 
