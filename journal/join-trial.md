@@ -7,16 +7,17 @@ The SDK cannot see the keys of a standard container, and a wrong join has the sa
 - **It runs at each call,** because the arguments may choose the join. Nothing is cached, so a call has the same verdict on every node.
 - **The values come from the module and the stage's arguments** (`call/trial_values.cc`), since a join may count only rows that pass a test. Strings are the module's literals, which `-fno-builtin-memcmp` keeps in memory.
   Numbers are those below 32, and those that the functions which read rows compare with; `tallyhost-compile` lists them. Drawing them at random missed `kind == 7`.
-- **There are up to four sets of rows:** small numbers, the arguments, the code's positive numbers, and its negative ones. A function that fails on one set is still tried on the others.
+- **There are up to five sets of rows:** small numbers, the arguments, the code's positive numbers, its negative ones, and [times at all hours and distances](bugs/trial-misses-joins-on-times.md). A function that fails on one set is still tried on the others.
 - **A table that two inputs read is tried whole and in halves.** Both inputs get every row, as they would in a cluster.
 
-Five cases are let through, since their answers can be right:
+Six cases are let through, since their answers can be right:
 
 | Case | Why |
 |---|---|
 | One partition, or filters that leave one key | All rows meet |
 | The answer also changes when one table is split, or in a join with itself one input | It is meant to depend on the partitions, or it breaks ties by order |
 | In a join with itself, the reducer returns a plan that [leads to one answer or cannot be followed](bugs/self-join-escapes-the-trial.md) | It may list each partition's candidates |
+| The difference needs negative or large numbers on both sides | [A packed key](bugs/trial-refuses-a-packed-key.md) loses its partition key to them, and sums of them cancel out |
 | Only the last digits of fractions differ, or one table's large values round | The service sums doubles itself |
 | A module from before 0.4.0, or for a join with itself 0.5.0 | It may join by an id that its rows make unique. A rebuild asks it to add the partition key |
 

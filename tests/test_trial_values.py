@@ -38,6 +38,8 @@ WRONG = {
     "range": join("t[id] = k >= 5400 && k < 5500", "out.n += t[s]"),
     "cases": join("switch (k) { case 5411: case 5412: case 5422: t[id] = 1; }", "out.n += t[s]"),
     "large": join("t[id] = 1", "if (a > 25000000) out.n += t[s]"),
+    "refunds_by_two_plain_columns": join("t[k] = 1", "if (a < 0) out.n += t[s] * a"),
+    "negative_kind": join("t[id] = k < 0", "out.n += t[s]"),
     "refunds": join("t[id] = 1", "if (a < 0) out.n += t[s] * a"),
     "code_beside_a_check": join('if (k < 0) fail("no kind"); t[id] = k == 5411', "out.n += t[s]"),
     "one_table_by_shop": twice("++t[s]", "out.n += t[s]"),
@@ -64,9 +66,11 @@ RIGHT = {
         ).replace("back().a)", "back().c > 1000)"),
         True,
     ),
+    "one_table_by_a_packed_key": (twice("t[c << 32 | s] += a", "out.n += t[c << 32 | s]"), 20),
     "codes_by_partition_key": (join("t[id] = k == 5411", "out.n += a < 0 ? 0 : a + t[c]"), 20),
 }
-SLOW_ON_CODE = "if (k == 5411) { t[id] = 1; for (volatile int n = 0; n < 200000000; n = n + 1) {} }"
+SLOW_ON_CODE = """if (k == 5411) { std::uint64_t hash = id;
+    for (int n = 0; n < 1 << 30; ++n) hash = (hash ^ hash >> 7) * 31 + 1; t[id] = hash % 2 + 1; }"""
 MISSED = {
     "two_codes": join("t[id] = k == 5411", "if (a == 99999) out.n += t[s]"),
     "large_code_beside_doubles": beside_doubles(54110000),

@@ -9,7 +9,7 @@ A module that 0.4.0 had built, deployed and answered was refused right after the
 
 **Cause:** `trial_values` puts each number of the arguments into every cell, so the id becomes an amount in both tables. The two large sums cancel, and the rounding that is left is more than 1e-9 of the difference. The controls give rows to one table only, where nothing cancels, so `nearly_equal` says that they agree.
 
-**Fix:** In every set of rows but the first, the controls are compared byte for byte. Any rounding within one table then shows that the stage sums doubles itself, and that set proves nothing.
+**Fix:** In every set of rows but the first, the controls' partials are compared byte for byte. Any rounding within one table then shows that the stage sums doubles itself, and that set proves nothing.
 
 **Test:** `test_a_difference_of_doubles_is_answered_whichever_id_it_is_given` in `tests/test_right_stages_in_the_trial.py`
 

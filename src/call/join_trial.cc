@@ -1,6 +1,7 @@
 #include "call/join_trial.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 
@@ -24,8 +25,8 @@ constexpr std::uint64_t kLeastCpuMs = 50;
 constexpr std::uint64_t kFurtherCpuMs = 10;
 constexpr std::size_t kMostPartialBytes = 2 << 20;
 constexpr std::size_t kMostLaterRounds = 3;
-// A tenth of the largest number in any set's random rows, so that these constants round no worse than those rows do.
-constexpr std::int64_t kLargestModest = 100'000;
+// By side. No simple weights make these cancel out.
+constexpr std::array<std::size_t, 4> kRowsLeftOut{0, 7, 3, 11};
 
 // Equal, but for the last digits of fractions. A service's own sums of doubles round otherwise in another order.
 bool nearly_equal(std::string_view a, std::string_view b) {
@@ -94,14 +95,15 @@ class Trial {
         allowance_(allowance),
         rows_(make_rows(/*mirrored=*/false)) {}
 
-  // A join shows whichever side has the lowest keys, and whichever comes first. A tie between the sides, which the
-  // order of the rows breaks within a partition and their keys between partitions, does not. Nor does a join that
-  // compares the keys of rows of constants, until those rows are there in both orders.
+  // Unusual numbers on both sides may cancel out in a sum, or make the packed keys of a right join equal. So a join
+  // must also show with them on one side alone.
   Result<bool> shows_join() {
-    const std::size_t showing = TH_TRY(count_showing_deals());
-    if (showing == 0 || showing == sides_.size() || is_of_one_table()) return showing == sides_.size();
-    rows_ = make_rows(/*mirrored=*/true);
-    return TH_TRY(count_showing_deals()) == sides_.size();
+    if (!TH_TRY(shows_in_every_deal())) return false;
+    if (std::ranges::none_of(constants_, is_unusual)) return true;
+    for (unusual_side_ = 0; *unusual_side_ < sides_.size(); ++*unusual_side_) {
+      if (TH_TRY(shows_in_every_deal())) return true;
+    }
+    return false;
   }
 
   // Whether a difference was put down to something else than a join.
@@ -121,10 +123,22 @@ class Trial {
     return {static_cast<std::uint32_t>(sides_.size()), constants_, columns_of(scope_, stage_), mirrored};
   }
 
+  // A join shows whichever side has the lowest keys, and whichever comes first. A tie between the sides, which the
+  // order of the rows breaks within a partition and their keys between partitions, does not. Nor does a join that
+  // compares the keys of rows of constants, until those rows are there in both orders.
+  Result<bool> shows_in_every_deal() {
+    rows_ = make_rows(/*mirrored=*/false);
+    const std::size_t showing = TH_TRY(count_showing_deals());
+    if (showing == 0 || showing == sides_.size() || is_of_one_table()) return showing == sides_.size();
+    rows_ = make_rows(/*mirrored=*/true);
+    return TH_TRY(count_showing_deals()) == sides_.size();
+  }
+
   Result<std::size_t> count_showing_deals() {
     std::size_t showing = 0;
     for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
       backwards_ = is_of_one_table() && deal != 0;
+      if (unusual_side_) rows_.confine_unusual((*unusual_side_ + sides_.size() - deal) % sides_.size());
       if (TH_TRY(depends_on_meeting())) ++showing;
       if (is_of_one_table() && showing == 0) break;
       std::ranges::rotate(sides_, sides_.begin() + 1);
@@ -132,11 +146,24 @@ class Trial {
     return showing;
   }
 
+  // Each side lacks some of its rows, from that with the number `first_left_out` on.
+  Result<bool> differs_apart(std::size_t first_left_out) const {
+    const std::size_t count = sides_.size();
+    const auto in = [&](std::size_t partitions) {
+      return place(partitions, [&](std::size_t row) {
+        const std::size_t lacks = kRowsLeftOut[row % count % kRowsLeftOut.size()];
+        return row / count >= first_left_out && row / count - first_left_out < lacks ? kNowhere : row % partitions;
+      });
+    };
+    return !TH_TRY(agree(in(1), in(count), /*exactly=*/false));
+  }
+
   Result<bool> depends_on_meeting() {
     const std::size_t count = sides_.size();
-    const Placement together = place(count, [](auto /*row*/) { return 0; });
-    const Placement apart = place(count, [&](auto row) { return row % count; });
-    if (TH_TRY(agree(together, apart, /*exactly=*/false))) return false;
+    if (!TH_TRY(differs_apart(kNowhere))) return false;
+    // With equally many rows, a fee that is added for one side's and subtracted for another's leaves only its rounding.
+    // A join that shows in a few rows survives the loss of either these or those.
+    if (!TH_TRY(differs_apart(0)) && !TH_TRY(differs_apart(std::ranges::max(kRowsLeftOut)))) return false;
     // An answer that depends on where the rows of one side lie, as a list of the partitions' sizes does, proves
     // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show. Nor does any
     // rounding of extreme values, which is all that is left of them if one side is subtracted from the other.
@@ -173,6 +200,7 @@ class Trial {
     if (!first && !is_trap(first.error())) return std::unexpected(first.error());
     const Result<Bytes> second = merged(plan_, other);
     if (first && second && *first == *second) return true;
+    if (first && second && exactly) return false;  // A reducer may hide the rounding, as in a ratio.
     Outcome a = TH_TRY(outcome(plan_, first));
     Outcome b = TH_TRY(outcome(plan_, second));
     // Two passes over a table may choose each partition's candidates for the next round, so only the answers tell.
@@ -180,7 +208,7 @@ class Trial {
       a = TH_TRY(answer_after(std::move(a), one));
       b = TH_TRY(answer_after(std::move(b), one));
     }
-    return exactly ? spelled(a) == spelled(b) : nearly_equal(spelled(a), spelled(b));
+    return nearly_equal(spelled(a), spelled(b));
   }
 
   static const abi::Plan* plan_of(const Outcome& outcome) {
@@ -274,6 +302,7 @@ class Trial {
   Constants kind_;
   Allowance allowance_;
   MadeUpRows rows_;
+  std::optional<std::size_t> unusual_side_;  // Its place in the first deal.
   bool backwards_ = false;
   bool has_excused_ = false;
 };

@@ -11,9 +11,6 @@
 namespace th {
 namespace {
 
-// Times that follow from numbers lie minutes apart, so that a loop from one to another is short.
-constexpr std::int64_t kMinuteUs = 60'000'000;
-constexpr std::int64_t kStartUs = 1'704'067'200'000'000;  // Of 2024.
 // So many of the longest strings fit the least buffer that a guest may give.
 constexpr std::size_t kChunkRows = 256;
 static_assert(kChunkRows * (kMaxLiteralBytes + 8) + kMostLongTexts * kMostTextBytes <
@@ -31,9 +28,10 @@ constexpr std::uint32_t kMostJoinColumns = 8;
 // Leading zeros make them sort as their numbers do.
 std::string spelled(std::int64_t number) { return fmt::format("{:07}", number); }
 
+// Times that follow from numbers lie minutes apart, so that a loop from one to another is short.
 std::int64_t time_of(const Constant& cell) {
   constexpr std::int64_t kMostMinutes = 1'000'000;
-  return cell.time_us.value_or(kStartUs + cell.number % kMostMinutes * kMinuteUs);
+  return cell.time_us.value_or(kFirstMadeUpUs + cell.number % kMostMinutes * kMinuteUs);
 }
 
 std::string text_of(Constant cell) { return cell.text ? *std::move(cell.text) : spelled(cell.number); }
@@ -142,9 +140,11 @@ Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
   if (turn >= kTurnsBeforeConstants) {
     const std::uint32_t round = (turn - kTurnsBeforeConstants) % range_ / tables_;
-    const Constant& constant = constants_[round % constants_.size()];
-    const bool is_owner = turn % tables_ == row % tables_;
-    if (is_owner || column != round / constants_.size()) return constant;
+    Constant constant = constants_[round % constants_.size()];
+    if (constant.time_us) *constant.time_us += constant.gap_us * (row % tables_);
+    const bool joins = turn % tables_ != row % tables_ && column == round / constants_.size();
+    if (unusual_table_ && *unusual_table_ != row % tables_ && is_unusual(constant)) constant.number = owners_key;
+    if (!joins) return constant;
     return {.number = owners_key, .time_us = constant.time_us};  // A loop between two times of one row stays short.
   }
   if (turn >= kRandomTurns) return {.number = owners_key};

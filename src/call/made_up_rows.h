@@ -10,6 +10,9 @@
 
 namespace th {
 
+inline constexpr std::int64_t kMinuteUs = 60'000'000;
+inline constexpr std::int64_t kFirstMadeUpUs = 1'704'067'200'000'000;  // The start of 2024.
+
 // So many texts may be so long. All others are no longer than a literal.
 inline constexpr std::size_t kMostLongTexts = 16;
 inline constexpr std::size_t kMostTextBytes = 256;
@@ -19,7 +22,14 @@ struct Constant {
   std::int64_t number = 0;
   std::optional<std::int64_t> time_us;
   std::optional<std::string> text;
+  std::int64_t gap_us = 0;  // A given time is so much later in each table than in the one before it.
 };
+
+// A tenth of the largest number in any set's random rows, so that constants up to it round no worse than those rows do.
+inline constexpr std::int64_t kLargestModest = 100'000;
+
+// Whether its number has so many bits set that it would hide the other part of a key such as `card << 32 | number`.
+inline bool is_unusual(const Constant& constant) { return constant.number < 0 || constant.number > kLargestModest; }
 
 // Rows that follow from their numbers alone, and are dealt to some tables in turn. Each has a partition key of its own,
 // in its column's type. Its other cells are mostly keys of other rows, so that a join by any columns finds matches.
@@ -30,6 +40,9 @@ class MadeUpRows {
   // `columns` are those that are read of each table, but for its partition column. Any other column holds the key.
   // If `mirrored`, the rows of constants come a second time, with the keys of the tables in the opposite order.
   MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns, bool mirrored);
+
+  // From now on only this table has unusual numbers. In their place, the others hold the key that matches its row.
+  void confine_unusual(std::uint32_t table) { unusual_table_ = table; }
 
   std::uint32_t count() const { return turns_ * tables_; }
   std::uint32_t key(std::uint32_t row) const;
@@ -44,6 +57,7 @@ class MadeUpRows {
   Columns columns_;
   std::uint32_t range_;  // The turns that hold constants, without their mirror image.
   std::uint32_t turns_;
+  std::optional<std::uint32_t> unusual_table_;
 };
 
 // Some of those rows, as one partition.

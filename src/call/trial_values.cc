@@ -116,6 +116,20 @@ std::vector<Constant> small_numbers_with(const std::vector<std::string>& texts) 
   return constants;
 }
 
+// Rows at every hour of the week and in every month, whose matches lie from seconds to months before or after them.
+std::vector<Constant> spread_times() {
+  constexpr std::int64_t kHoursOfAWeek = 168;
+  constexpr std::int64_t kStepUs = 53 * 60 * kMinuteUs;  // 53 and 168 have no common factor.
+  constexpr std::int64_t kGaps = 25;                     // Each is twice the last, from a second to 194 days.
+  std::vector<Constant> constants;
+  for (std::int64_t n = 0; n < kHoursOfAWeek; ++n) {
+    constants.push_back({.number = n + 1,
+                         .time_us = kFirstMadeUpUs + n * kStepUs + n % 60 * kMinuteUs,
+                         .gap_us = (n % 2 == 0 ? 1'000'000 : -1'000'000) * (std::int64_t{1} << n % kGaps)});
+  }
+  return constants;
+}
+
 bool reads(const abi::Stage& stage, abi::ColumnType type) {
   return std::ranges::any_of(stage.inputs, [type](const abi::Input& input) {
     return std::ranges::count(input.columns, type, &abi::ColumnUse::type) != 0;
@@ -147,6 +161,7 @@ std::vector<std::vector<Constant>> trial_values(const Program& program, const ab
     }
     sets.push_back(combinations(all));
   }
+  if (reads(stage, abi::ColumnType::timestamp)) sets.push_back(spread_times());
   return sets;
 }
 
