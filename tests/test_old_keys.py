@@ -17,7 +17,7 @@ from format_fixtures import (
     post_old_text,
     post_sales,
 )
-from harness import Cluster, eventually
+from harness import Cluster, eventually, tallyhost
 
 
 def upgrade(start_cluster: Callable[..., Cluster], tmp_path: Path, fixture: str) -> tuple[Cluster, str]:
@@ -71,10 +71,7 @@ def test_a_repeat_that_is_now_read_more_strictly_gets_its_first_counts(upgraded:
     assert cluster.retrying("POST", *OLD_KEYS["doubtful"], headers=headers, token=token).json()["reason"] == "ambiguous"
 
 
-FORGOTTEN = pytest.mark.xfail(reason="nothing stored names a dropped table's id", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("restarted", [False, pytest.param(True, marks=FORGOTTEN)])
+@pytest.mark.parametrize("restarted", [False, True])
 def test_a_repeated_deletion_spares_the_next_table_of_its_name(upgraded: tuple[Cluster, str], restarted: bool) -> None:
     cluster, token = upgraded
     cluster.retrying("DELETE", "/v1/tables/plain", token=token).ok()
@@ -139,3 +136,15 @@ def test_a_repeat_is_not_refused_for_a_column_that_came_before_it(
 ) -> None:
     cluster, token = upgrade(start_cluster, tmp_path, "old-changes")
     assert post_eight(cluster, f"{table}/deletions", "first", token).ok()["deleted"] == 0
+
+
+def test_a_repeated_deletion_spares_the_next_table_after_a_restore(
+    upgraded: tuple[Cluster, str], start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    old, token = upgraded
+    old.retrying("DELETE", "/v1/tables/plain", token=token).ok()
+    old.retrying("PUT", "/v1/tables/plain", PLAIN, token=token).ok()
+    tallyhost("backup", tmp_path / "later", "--url", old.url(1), "--token", token)
+    cluster = start_cluster(nodes=1, partitions=16)
+    cluster.cli("restore", tmp_path / "later", "--keep-tokens")
+    assert post_old_key(cluster, "plain", token).json()["reason"] == "earlier_table"

@@ -221,6 +221,9 @@ struct Catalog {
   std::map<GroupId, std::vector<Member>> chosen;
   std::uint32_t spent_ids = 0;  // Ids of principals that took no place in the count. See PrincipalInfo::ordinal().
   TableId skipped_table;        // No new table gets an id up to this. See SkipTableIds.
+  // The tables as they were before the first change by release 0.5.0 or later. Releases before 0.3.0 kept a write's key
+  // only under its table's id, so a repeat must find that id after a drop.
+  std::optional<std::map<std::string, TableId>> old_tables;
 
   TableId next_table() const { return std::max(last_table, skipped_table).next(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

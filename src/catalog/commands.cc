@@ -57,6 +57,12 @@ Result<> take_first_step(Catalog& catalog, const RequestChange& request, bool an
   return fail(Code::unavailable, kAnnounced, "the change was announced, and not made");
 }
 
+void note_old_tables(Catalog& catalog) {
+  if (catalog.old_tables) return;
+  auto& old_tables = catalog.old_tables.emplace();
+  for (const auto& [name, table] : catalog.tables) old_tables.emplace(name, table.id);
+}
+
 void note_success(Catalog& catalog, const RequestChange& request) {
   const CatalogChange& change = request.change;
   if (const auto* activate = std::get_if<ActivateService>(&change))
@@ -94,6 +100,7 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
   }
   const PrincipalId author = request.author ? TH_TRY(identify(catalog, *request.author)) : PrincipalId();
   TH_TRY(take_first_step(catalog, request, announced));
+  if (request.notes_old_tables) note_old_tables(catalog);
   Result<> outcome = apply_change(catalog, request.change);
   if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;

@@ -25,8 +25,9 @@ struct RequestChange {
   // False in the entries of format 3 and earlier, which must still apply as they did: in one step, and with the keys of
   // all principals in one list.
   bool guarded = false;
-  std::uint64_t intent = 0;  // The id of the first entry.
-  std::int64_t wall_us = 0;  // On the clock of the node that asks.
+  std::uint64_t intent = 0;       // The id of the first entry.
+  std::int64_t wall_us = 0;       // On the clock of the node that asks.
+  bool notes_old_tables = false;  // See Catalog::old_tables. False in the entries of earlier releases.
 };
 inline constexpr const char* kAnnounced = "announced";
 

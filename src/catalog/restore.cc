@@ -123,6 +123,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   // The time of a spare cluster stands still while it is stopped, and would show no row as overdue.
   if (catalog.holds_expiry()) catalog.time_us = std::max(catalog.time_us, finish.now_us);
   catalog.last_table = saved.last_table;
+  catalog.old_tables = saved.old_tables;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;
   catalog.spent_ids = saved.spent_ids;

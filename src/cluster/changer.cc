@@ -162,7 +162,8 @@ void Changer::commit(JobPtr job) {
                               .author = job->origin.author,
                               .guarded = true,
                               .intent = job->intent,
-                              .wall_us = context_.env.loop.wall_us()};
+                              .wall_us = context_.env.loop.wall_us(),
+                              .notes_old_tables = true};
   const Instant deadline = job->deadline;
   auto given_up = job->origin.given_up;
   auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {

@@ -78,11 +78,14 @@ void Ingest::note_tables() {
     known_since.insert(known_since_.extract(table.id));
   }
   known_since_ = std::move(known_since);
-  if (!old_keys_may_last()) return first_tables_.clear();
-  for (const auto& [name, table] : before->tables) first_tables_.emplace(name, table.id);
 }
 
-bool Ingest::old_keys_may_last() const { return env_.loop.now() - started_ <= env_.limits.result_retention; }
+// Such keys are from before this node's start.
+TableId Ingest::former_table(const Catalog& catalog, const std::string& name) const {
+  if (!catalog.old_tables || env_.loop.now() - started_ > env_.limits.result_retention) return {};
+  const auto old = catalog.old_tables->find(name);
+  return old != catalog.old_tables->end() && old->second != catalog.tables.at(name).id ? old->second : TableId();
+}
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
   const Instant now = env_.loop.now();
@@ -185,9 +188,7 @@ void Ingest::look_up(const JobPtr& job) {
     return finish(job, fail(Code::unavailable, "newer_table",
                             "table {} may have been created after this write arrived; nothing was stored in it", name));
   }
-  const auto first = first_tables_.find(name);
-  const bool replaced = first != first_tables_.end() && first->second != table->second.id && old_keys_may_last();
-  job->write.note_former_table(replaced ? first->second : TableId());
+  job->write.note_former_table(former_table(*job->catalog, name));
   parse(job);
 }
 

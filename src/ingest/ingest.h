@@ -48,7 +48,8 @@ class Ingest {
 
   void end_holds(const JobPtr& job, Result<WriteOutcome> outcome);
   void note_tables();
-  bool old_keys_may_last() const;
+  // The dropped table of this one's name under whose id a release before 0.3.0 may have kept a key, or none.
+  TableId former_table(const Catalog& catalog, const std::string& name) const;
   // For a body that the table does not take. It may be the repeat of a write that an earlier version or release took.
   void refuse_unless_repeated(const JobPtr& job, Error error);
   // Reads the body again as it was read at the key's first use. False if it was read so already.
@@ -68,8 +69,6 @@ class Ingest {
   prometheus::Counter& written_rows_;
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;
-  // The first table that this node saw under each name, for as long as a key from before its start may last.
-  std::map<std::string, TableId> first_tables_;
   Instant started_;
   std::uint64_t held_bytes_ = 0;
   std::size_t promised_shares_ = 0;  // Of the writes that have been admitted, and not yet been given to the proposer.
