@@ -11,7 +11,6 @@ SALES = {
     "partition_by": "cents",
     "primary_key": ["cents", "_digest", "_row"],
 }
-SHIFTS = pytest.mark.xfail(reason="the principal gets a later id", raises=AssertionError, strict=True)
 
 
 def make_principal(cluster, name, rights):
@@ -28,15 +27,7 @@ def sales(cluster):
     return cluster.retrying("GET", "/v1/tables/sales/rows?key=500").ok()["rows"]
 
 
-@pytest.mark.parametrize(
-    "made",
-    [
-        "during",
-        "after",
-        pytest.param("after_a_guest", marks=SHIFTS),
-        pytest.param("without_admin", marks=SHIFTS),
-    ],
-)
+@pytest.mark.parametrize("made", ["during", "after", "after_a_guest", "without_admin"])
 def test_a_deletion_is_sent_again_for_the_rows_of_a_principal_that_came_after_the_backup(start_cluster, tmp_path, made):
     def admit(_verb, path, _body):
         if made == "during" and "/groups/" in path and not tokens:

@@ -1,4 +1,4 @@
-"""One machine's wrong clock does not make the live rows of a restored cluster overdue."""
+"""The rows of a restored cluster are overdue by the time that most nodes' clocks have reached."""
 
 import subprocess
 from pathlib import Path
@@ -52,3 +52,29 @@ def test_a_live_row_keeps_out_older_ones_after_a_restore_on_a_machine_with_a_fas
     target.cli("accept-time")
     await_expiry(target)
     assert [(one["version"], one["cents"]) for one in rows_of(target)] == [(5, 100)] * 4, answers
+
+
+@pytest.mark.parametrize(
+    ("cause", "count"),
+    [
+        ("a_long_stop", "inserted"),
+        pytest.param(
+            "wrong_clocks",
+            "skipped",
+            marks=pytest.mark.xfail(reason="it looks like a long stop", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_a_restored_cluster_starts_again_with_later_clocks(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, cause: str, count: str
+) -> None:
+    """To the node, two hours in which the row expired are the same as a clock that has jumped by so much."""
+    source, target = (start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY) for _ in range(2))
+    source.create_table("notes", EXPIRING)
+    source.insert("notes", [row(1, 60, cents=100)])
+    source.cli("backup", tmp_path / "backup")
+    target.cli("restore", tmp_path / "backup")
+    target.stop(1)
+    monkeypatch.setenv("LD_PRELOAD", fast_clock(tmp_path, 2 * RETENTION_S))
+    target.start(1)
+    assert send(target, "anew", "on_conflict=skip", [row(1, 0, cents=700)]).ok().get(count) == 1, cause

@@ -1,15 +1,17 @@
 # A principal that was made during a backup got another id after the restore
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
 **How it showed:** Its rows in a table without a key got other digests when they were sent again. A later deletion that named them by their digests then deleted nothing.
 
-**Cause:** The backup skips the ids of principals that were made while it ran, since it may hold their results. The digest of a keyed write rests on the id.
+**Cause:** The digest of a keyed write rested on its principal's id. A restore spends ids: those of principals that were made while the backup ran, since it may hold their results, and one for the admin that it makes if the backup has no `admin`.
 
-**Fix:** The backup saves those principals without rights or tokens. One that was also removed while the backup ran, or that took the name of a removed one, still gets another id. So do later ones if the backup has no `admin`, since the restore then makes one. Those cases were not attempted: ids must never be reused, so they need a digest that rests on something else, and stored digests must not change.
+**Fix:** The digest rests on the principal's *ordinal*, its place in the order in which principals were made. That is its id in every cluster that was never restored, so no stored digest changes. An id that a restore spends takes no ordinal, so principals that are made again in their first order get their first ordinals under new ids. Those that were made while the backup ran are saved with their own ids, without rights or tokens, up to the first that was removed again or took an earlier name.
 
-**Test:** `tests/test_principals_after_a_restore.py`. Its cases `after_a_guest` and `without_admin` are expected to fail.
+**Test:** `tests/test_principals_after_a_restore.py`, and `RestoredPrincipals.GetTheirFirstOrdinalsAndNoIdOfAnother` for all short histories.
 
-**Cost:** A restored cluster lists such a principal before it is made again.
+**Cost:** A restored cluster lists such a principal before it is made again. One that came and went while the backup ran must be made again too, as any later one must. Backups of earlier releases still skip the ordinals of principals that were made while they ran. The catalog has two more fields, within format 6.
+
+**What was rejected:** A digest that rests on the name. A principal that is made anew under an old name would then have its rows counted as duplicates of the earlier one's, and existing clusters could not switch.

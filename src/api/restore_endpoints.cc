@@ -61,9 +61,8 @@ Result<> check_no_rescue(const ApiParts& parts) {
 // The command may run on this node's machine, so their two clocks are no check on each other.
 Result<> hold_to_clocks(const ApiParts& parts, FinishRestore& finish) {
   if (!parts.cluster.catalog()->restoring) return {};
-  const std::optional<std::int64_t> clocks_us = parts.cluster.clocks_us();
-  if (!clocks_us) return fail(Code::unavailable, "time_unknown", "more than half of the nodes must tell their time");
-  finish.now_us = std::min(finish.now_us, *clocks_us);
+  const std::int64_t clocks_us = TH_TRY(parts.cluster.clocks_us());
+  finish.now_us = std::min(finish.now_us, clocks_us);
   return {};
 }
 

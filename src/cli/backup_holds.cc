@@ -42,10 +42,10 @@ std::optional<std::string> find_replaced_table(const Catalog& before, const Cata
   for (const auto& [name, table] : after.tables) made.emplace(table.id, name);
   for (const auto& [name, job] : after.table_jobs) made.emplace(job.table.id, name);
   made.erase(made.begin(), made.upper_bound(before.last_table));
-  TableId expected = before.last_table;
+  TableId expected = before.next_table();
   for (const auto& [id, name] : made) {
-    expected = expected.next();
     if (id != expected || before.tables.contains(name) || before.table_jobs.contains(name)) return name;
+    expected = expected.next();
   }
   return std::nullopt;
 }

@@ -89,6 +89,7 @@ Beat Steward::hear(const News& news) {
 
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
+  if (news.bulletin->wall_us) clocks_us_ = news.bulletin->wall_us;
   mover_.report(beat);
   beat.stock = stock();
   check_strays();

@@ -178,7 +178,7 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
       numbering_columns(table.schema)) {
     // A key of an earlier release stands for rows that were numbered by their content.
     options_.write_hash =
-        strong_hash(fmt::format("{} {} {}", request_.principal, id_.fingerprint, *request_.idempotency_key));
+        strong_hash(fmt::format("{} {} {}", request_.principal_ordinal, id_.fingerprint, *request_.idempotency_key));
     if (old_fingerprint_) options_.write_hash.reset();
   }
   return request_.kind == WriteKind::delete_key ? split_key() : split_rows(limits);

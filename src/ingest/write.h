@@ -32,6 +32,8 @@ struct WriteRequest {
   WriteKind kind = WriteKind::insert;
   std::optional<Instant> arrived;                     // The deadline counts from then. Nothing means now.
   std::shared_ptr<const std::atomic<bool>> given_up;  // As in Proposer::submit().
+  std::uint32_t principal_ordinal = 0;                // See PrincipalInfo.
+  std::int64_t clocks_us = 0;  // See Cluster::clocks_us(). Unlike the catalog's time, it counts a stop of the cluster.
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.
@@ -81,7 +83,7 @@ class Write {
   // Names the catalog in which the table was found open. See RaiseTableFloor.
   void go_by(const Catalog& catalog) {
     catalog_version_ = catalog.version;
-    today_us_ = catalog.holds_expiry() ? catalog.time_us : 0;
+    today_us_ = catalog.holds_expiry() ? std::max(catalog.time_us, request_.clocks_us) : 0;
   }
   // Names a dropped table that had this name. Releases before 0.3.0 kept a key only under its table's id.
   void note_former_table(TableId table) { former_table_ = table; }
