@@ -39,7 +39,10 @@ struct Planner {
   NextMembers end_swap(Swap swap) const {
     if (contains(wanted, swap.leaving) && contains(wanted, swap.coming)) return {{.voters = present.voters}};
     const auto worth = [&](Member voter) { return std::pair(live(voter), contains(wanted, voter)); };
-    return without(worth(swap.coming) < worth(swap.leaving) ? swap.coming : swap.leaving);
+    if (worth(swap.coming) < worth(swap.leaving)) return without(swap.coming);
+    // Until the newcomer holds the swap it takes itself for a learner, and could not rescue the group.
+    const bool is_awaited = live(swap.coming) && contains(wanted, swap.coming) && swap.coming != leader;
+    return is_awaited && !prospect_of(swap.coming).ready ? NextMembers{present} : without(swap.leaving);
   }
 
   NextMembers change_voters() const {

@@ -156,8 +156,9 @@ bool Steward::is_whole(Replica& replica, std::size_t seats) {
   return raft.may_change_members() && std::ranges::all_of(raft.members().voters, [&](Member voter) {
            if (voter == raft.self()) return replica.health != Health::damaged;
            const LogIndex match = raft.follower(voter)->match;
-           return match && match >= raft.log().base().index && peers_.follows(voter, replica.id) &&
-                  !is_behind(replica, voter);
+           // A voter with an earlier configuration would need the removed replica's vote in a rescue.
+           const LogIndex needed = std::max(raft.log().base().index, raft.log().configuration().index);
+           return match >= needed && peers_.follows(voter, replica.id) && !is_behind(replica, voter);
          });
 }
 

@@ -153,6 +153,33 @@ TEST_F(Survivors, AreNotDeletedUntilTheGroupIsWholeWithoutThem) {
   EXPECT_TRUE(world.run_until([&] { return nodes[C].groups().empty(); }));
 }
 
+// D is to replace C, and hears nothing from some moment of that move on. Then the disks of A and B are lost.
+TEST_F(Survivors, GoOnThoughANewcomerMissedTheEndOfItsMove) {
+  for (const NodeId last_to_know : {A, D}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      Nodes moving(seed);
+      moving.found(kGroup, {A, B, C});
+      moving.boot(D);
+      ASSERT_TRUE(moving.write("one"));
+      moving[A].reconfigure(kGroup, moving.members({A, B, D}));
+      ASSERT_TRUE(moving.world.run_until([&] {
+        const std::optional<GroupStatus> seen = moving[last_to_know].status(kGroup);
+        return seen && seen->members.has_voter(moving.member(D));
+      }));
+      moving.world.host(D).pause();
+      moving.world.run_for(1s);
+      for (const NodeId node : {A, B}) moving.world.host(node).power_loss();
+      moving.restart(D);
+      const std::vector<Member> lost = moving.members({A, B});
+      for (const NodeId node : {C, D}) {
+        moving[node].set_lost(lost);
+        moving[node].set_given_up(lost, {lost}, {});
+      }
+      EXPECT_TRUE(moving.serves("one")) << "seed " << seed << ", paused once node " << last_to_know.value << " knew";
+    }
+  }
+}
+
 TEST_F(Survivors, AreNotDeletedWhileTheGroupHasTooFewVoters) {
   nodes.found(kGroup, {A, B, C});
   nodes[A].set_directory({.seats = [](GroupId) { return std::size_t{3}; }});
