@@ -102,6 +102,13 @@ Result<HttpResponse> successful(const HttpRequest& request, Result<HttpResponse>
   return response;
 }
 
+// An answer to HEAD lacks the body in which a node says that its 500 is final.
+bool is_head_of_a_failure(const HttpResponse& response) {
+  const bool is_head = response.body.empty() && header_value(response.headers, "content-length").value_or("0") != "0";
+  return is_head && response.status == 500 &&
+         header_value(response.headers, "content-type") == "application/problem+json";
+}
+
 bool is_down(const Error& error) { return error.reason == "unreachable" || error.reason == "tls"; }
 bool sent_nothing(const Error& error) { return is_down(error) || error.reason == "silent"; }
 
@@ -242,6 +249,7 @@ Error to_error(const HttpResponse& response) {
     return field != problem.end() && field->is_string() ? field->get<std::string>() : std::string();
   };
   Error error{code_of(response.status), text("reason"), text("detail")};
+  if (is_head_of_a_failure(response)) error.code = Code::failed;
   if (text("code") == "budget") error.code = Code::budget;
   if (text("code") == "key_reused") error.code = Code::key_reused;
   if (const auto retryable = problem.find("retryable"); retryable != problem.end() && *retryable != error.retryable()) {

@@ -150,6 +150,12 @@ def _not_from_a_node(answer: Answer) -> Refused:
     return Refused(answer.status, "", "not_a_node", "the answer is not a node's, but perhaps a proxy's; check the URL")
 
 
+def _is_head_of_a_failure(answer: Answer) -> bool:
+    """An answer to HEAD lacks the body in which a node says that its 500 is final."""
+    is_head = not answer.body and answer.headers.get("content-length", "0") != "0"
+    return is_head and answer.status == 500 and answer.headers.get("content-type") == "application/problem+json"
+
+
 def _is_final(answer: Answer, field: str | None) -> bool:
     """Raises for a refusal that is final. A service's own 503 is a published result, which a retry only replays.
 
@@ -165,7 +171,7 @@ def _is_final(answer: Answer, field: str | None) -> bool:
             raise _not_from_a_node(answer)
         return True
     problem = found or {}
-    if problem.get("retryable", answer.status in _PASSING_STATUSES):
+    if problem.get("retryable", answer.status in _PASSING_STATUSES and not _is_head_of_a_failure(answer)):
         return False
     raise Refused(answer.status, *(str(problem.get(name, "")) for name in ("code", "reason", "detail")))
 
