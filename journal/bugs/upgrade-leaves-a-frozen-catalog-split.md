@@ -11,7 +11,11 @@
 **Fix:** The leader also reconciles if its copy has the group's version but other outcomes, tokens or disks. In both cases the result keeps only the tokens and the rights that both sides have, unless that leaves no admin.
 
 Changes of tables and services that only the group made are still dropped. Neither side keeps the catalog from which they parted, so where they differ nothing tells which of them changed, and unlike rights they have no side that is always safe. The copy's side is kept, as the nodes have been serving it, and its tables hold rows.
-A split is also missed while the leader's own copy is sound.
+No rule can do better. Take two runs under b4b186c, whose catalog keeps only a random id and the result of each change. In one, a service is deployed while the survivor runs, and is removed after the rescue, in a version that the copies skip.
+In the other it is deployed while the survivor is away, and the skipped version holds a change without effect, such as a principal that is put again. Once the log is cut, both leave a copy with the service and a group without it, with the same versions and results.
+The service must go in the first run and stay in the second. The test shows this: its services `removed` and `missed` differ only in name. A table is the same, and to guess wrongly there would erase rows.
+
+A split is also missed while the leader's own copy is sound. No fix was attempted for that; it would need a digest of each copy's contents in the sweep.
 
 **Test:** `Frozen.*`, of which `AServiceThatOnlyTheGroupRemovedStaysRemoved` is expected to fail. The tester's three cases pass on folders that b4b186c made.
 

@@ -112,6 +112,32 @@ TEST(Rescue, FetchesALaterCopyOfTheCatalogThroughAThirdNode) {
   EXPECT_TRUE(bed.eventually([&] { return bed.catalog(1).services.size() == kChanges; }, 30s));
 }
 
+TEST(Rescue, FromACopyOfOneOfTwoNodesEndsOnceTheLaterNodeRunsEmpty) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(2, kPartitions));
+  ASSERT_TRUE(bed.write_everywhere(1, "early"));
+  bed.host(1).power_loss();
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  for (const std::uint32_t id : {1U, 3U}) bed.boot(id);
+  ASSERT_TRUE(bed.settle());
+  for (const std::uint32_t id : {1U, 2U, 3U}) {
+    bed.host(id).power_loss();
+    bed.host(id).disk().wipe();
+  }
+  bed.host(1).disk().restore(copy);
+  bed.boot(1);
+  const Result<Unheard> both = declare(bed, 1, 2, 3);
+  ASSERT_FALSE(both);
+  EXPECT_TRUE(both.error().detail.contains("start that node on an empty folder"));
+  bed.boot(2, 3);
+  if (const Result<> first = bed.change(1, DeclareLost{NodeId(2)}); !first) {
+    ASSERT_EQ(first.error().reason, "node_rejoined");  // The command line tries again.
+    ASSERT_TRUE(bed.change(1, DeclareLost{NodeId(2)}));
+  }
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("early"), 3 * kPartitions);
+}
+
 TEST(Rescue, ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, kPartitions));
