@@ -23,7 +23,7 @@ The script's own timer was late too, and kept the nodes paused for up to 8.5 s.
 |---|---|---|
 | [Writes that could only time out](bugs/doomed-writes-keep-a-burst-going.md) | Hardly a write stored, 30 s after the burst | Fixed |
 | [A wait that doubled from pause to pause](bugs/late-hand-back-prolongs-a-burst.md) | Misses about 8 s after a run's second burst and 19 s after its third, much as in the table above | Fixed |
-| The checks of whole windows after the deploy | The first burst of a run comes about 10 s after the deploy, and calls miss until the checks end, which took 45 s or more | [Open](bugs/bursts-linger-on-a-starved-cluster.md) |
+| The checks of whole windows after the deploy | The first burst of a run comes about 10 s after the deploy, and calls miss until the checks end, which took 45 s or more | [Shortened](bugs/bursts-linger-on-a-starved-cluster.md) |
 | Elections among nodes that are catching up, and the hand-backs that follow | Leaderships keep moving for 10 to 25 s after a burst of both | Open, in the same file |
 
 | Ten times the | 0.4.0 | With the first fix alone | With both, three runs |
@@ -42,7 +42,18 @@ No answer was wrong, and no acknowledged row was lost.
 | calls | 3, 1, 3 | 3, 1, 3 |
 | both | not within 30, twice; 7 | 7, 7, 9 |
 
-No answer was wrong, and no acknowledged row was lost. **The target is met for calls and for both, and missed for writes.** That burst comes first, and 23 to 255 calls a second were missing their deadline before it began, on both commits, so the checks after the deploy are its likeliest cause.
+No answer was wrong, and no acknowledged row was lost. The target was met for calls and for both, and missed for writes. That burst comes first, and 23 to 255 calls a second were missing their deadline before it began, on both commits, so the checks after the deploy are its likeliest cause.
 
 Bursts of other requests came from 600 clients with instant retries for 4 s, on three nodes with 240 partitions, one of which was paused for 2 s. After updates, deletes, reads of a key, changes of principals, changes of tables and deploys,
 writes, calls and reads were served again within 3.2 s, in one run.
+
+## Shorter checks after a deploy
+
+d0bcc98 and a first form of [the fix](bugs/bursts-linger-on-a-starved-cluster.md), which kept one wish for a check where the final one keeps 64, ran `bench/bursts --only writes` in turn on the quiet machine.
+
+| Ten times the | d0bcc98 | With the fix |
+|---|---|---|
+| writes | 14, 20, 17 | 14, 12, 7 |
+
+No answer was wrong. The margin is thin, and 32 to 299 calls a second still missed before the burst. On the shared machine, a check took about 30 ms of CPU on average, against 46 ms before.
+At a load of about 90 the nodes got only two to four of their five cores, and two runs with the fix were not over within 30 s.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "partial/merged.h"
 
 namespace th {
@@ -38,6 +39,9 @@ bool has_enough_of(const MergedTally& plain, const MergedTally& other) {
 }
 
 bool agree(const MergedTally& plain, const MergedTally& other, Compared compared) {
+  // Keys are numbered as they first appear, so the same rows mostly give the same order, however they were cut.
+  if (plain == other) return true;
+  TH_PROBE("difference.keys_sorted");
   const abi::TallyHeader header = plain.header();
   if (header.ranking == abi::Ranking::none && header.keep != abi::kKeepAll) return has_enough_of(plain, other);
   const auto relevant = [&](const MergedTally& tally) {

@@ -1,5 +1,8 @@
 #include "partial/key_set.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace th {
 
 std::vector<std::int64_t> KeySet::integers() const {
@@ -65,6 +68,14 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
     return count;
   });
   return find_among(tally, {likely.get(), passed});
+}
+
+bool KeySet::operator==(const KeySet& other) const {
+  if (integer_ != other.integer_ || size() != other.size()) return false;
+  return std::ranges::all_of(std::views::iota(0U, size()), [&](std::uint32_t number) {
+    return integer_ ? integers_.key(number) == other.integers_.key(number)
+                    : strings_.key(number) == other.strings_.key(number);
+  });
 }
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {

@@ -35,6 +35,9 @@ class KeySet {
     return integer_ ? integers_.key(a) < integers_.key(b) : strings_.key(a) < strings_.key(b);
   }
 
+  // The same keys under the same numbers.
+  bool operator==(const KeySet& other) const;
+
   // Starts a tally with all the keys, or with some.
   void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const;
   void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,

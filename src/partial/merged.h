@@ -32,6 +32,8 @@ class MergedTally {
   std::span<const Int128> scores() const { return columns_[0].values; }
   Int128 rank(std::uint32_t row) const { return rank_of(columns_[0].header.merge, scores()[row]); }
   void count_into(Footprint& total) const;
+  // The same layout, and the same keys and values in the same order.
+  bool operator==(const MergedTally&) const = default;
 
   TallyRows all_rows() const { return first_rows(keys_.size()); }
   // The best `keep` rows, or all if it is not ranked. In no order.
@@ -48,11 +50,13 @@ class MergedTally {
   struct Entry {
     Int128 value;
     std::int64_t index;
+    bool operator==(const Entry&) const = default;
   };
   struct Column {
     abi::ColumnHeader header;
     std::vector<Int128> values;               // Dense.
     std::vector<std::vector<Entry>> entries;  // Sparse.
+    bool operator==(const Column&) const = default;
   };
 
   bool absorb_sparse(Column& column, const abi::ColumnView& from, std::span<const std::uint32_t> rows);

@@ -7,9 +7,8 @@ namespace {
 
 using rows::Range;
 
-// The allowance is this many checks, or checks of this many times Limits::audited_rows. That is 33 million rows, whose
-// check takes about two seconds, or half a minute if they hold millions of keys: journal/rare-rows.md.
-constexpr std::uint32_t kMostChecks = 64;
+// The allowance is kMostChecks checks, or checks of this many times Limits::audited_rows. That is 33 million rows,
+// whose check takes about two seconds, or half a minute if they hold millions of keys: journal/rare-rows.md.
 constexpr double kMostAudits = 256;
 // A stage whose arguments keep changing would otherwise run most orders plainly.
 constexpr std::size_t kMostCheckedArgs = 64;

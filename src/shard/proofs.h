@@ -20,6 +20,8 @@ class Proofs {
  public:
   using Setup = OrderRun::Setup;
 
+  static constexpr std::uint32_t kMostChecks = 64;  // Of the allowance.
+
   // An order is `ageing` if it is proved, but soon would not be, as its window slides or fills.
   enum class Standing : std::uint8_t { unproved, ageing, proved };
 

@@ -2,6 +2,7 @@
 
 #include "shard/audit_window.h"
 #include "shard/test_host.h"
+#include "shard/whole_check.h"
 
 namespace th {
 namespace {
@@ -48,6 +49,13 @@ class AuditedHost {
     world.run_for(10ms);
     return settle({&outcome.disclosure.value(), 1}, job.budget).value().partial;
   }
+  // Wishes for all these checks at once, as plain runs that were late do, and gives the number that were made.
+  std::uint64_t checks_for(const std::vector<Job>& jobs) {
+    const std::uint64_t before = probe_counts()["whole_audit.window_checked"];
+    for (const Job& job : jobs) whole->prove({.setup = setup_for(job), .even_if_proved = true});
+    world.run_for(1s);
+    return probe_counts()["whole_audit.window_checked"] - before;
+  }
   double audits() { return env_.metrics.counter("reuse_audits_total", "").Value(); }
 
   fake::World world;
@@ -76,6 +84,8 @@ class AuditedHost {
 
  public:
   ReuseAudit audit{env_, scheduler_, std::bind_front(&AuditedHost::run, this)};
+  std::shared_ptr<WholeAudit> whole =
+      std::make_shared<WholeAudit>(env_, scheduler_, [](const StageFinding&, Duration) {});
 };
 
 TEST(ReuseAudit, S1_ACacheThatLosesRowsIsCaughtBeforeItsFirstAnswer) {
@@ -143,6 +153,46 @@ TEST(ReuseAudit, SoundStagesAreNeverDemoted) {
     }
     EXPECT_GT(host.audits(), 0);
     for (const DemotedStage& stage : host.audit.demoted()) ADD_FAILURE() << seed << ": " << stage.why;
+  }
+}
+
+Job job_from(std::int64_t least) { return Host::job_for(0, fmt::format(R"("k":3,"least":{})", least)); }
+
+TEST(WholeAudit, AHostGetsThroughItsAllowanceWithoutFurtherOrders) {
+  for (const std::uint32_t questions : {3, 200}) {
+    AuditedHost host(1);
+    host.insert(400);
+    std::vector<Job> jobs;
+    while (jobs.size() < questions) jobs.push_back(job_from(std::ssize(jobs)));
+    EXPECT_EQ(host.checks_for(jobs), std::min(questions, Proofs::kMostChecks));
+    EXPECT_EQ(host.whole->standing_of(host.setup_for(job_from(-1))),
+              questions < Proofs::kMostChecks ? Proofs::Standing::unproved : Proofs::Standing::proved);
+  }
+}
+
+TEST(WholeAudit, AWishThatWaitedDoesNotRepeatTheCheckBeforeIt) {
+  AuditedHost host(1);
+  host.insert(400);
+  EXPECT_EQ(host.checks_for({job_from(1), job_from(1)}), 1);
+}
+
+TEST(WholeAudit, NoCheckFollowsAFailedOneByItself) {
+  AuditedHost host(1);
+  host.insert(400);
+  Job failing = job_from(1);
+  failing.budget.memory_bytes = 1;
+  EXPECT_EQ(host.checks_for({failing, job_from(2)}), 1);
+}
+
+TEST(WholeCheck, ARightMarkPassesWithoutASortOfItsKeys) {
+  AuditedHost host(1);
+  host.insert(2 * kPartitions * abi::kChunkRows);
+  const std::uint64_t sorts = probe_counts()["difference.keys_sorted"];
+  for (std::uint32_t route = 0; route < kRoutes - 1; ++route) {
+    const OrderRun::Setup setup = host.setup_for(Host::job_for(route, R"("k":3)"));
+    WholeCheck check(*setup.program, setup.job, setup.order.targets, setup.shards[0]);
+    EXPECT_EQ(check.step([] { return Duration(1min); }).value().value().slip, std::nullopt);
+    EXPECT_EQ(probe_counts()["difference.keys_sorted"], sorts) << route;
   }
 }
 

@@ -107,15 +107,23 @@ std::optional<Members> WholeAudit::untried_in(const Disclosure& disclosure) cons
 
 void WholeAudit::prove(Wish wish) {
   Lane& lane = lanes_[wish.dear ? 1 : 0];
-  if (lane.busy && !wish.done) return;
+  if (lane.busy && !wish.done) {
+    if (wish.dear) return;
+    // An earlier check may be of the same rows, and a repeat would use up the allowance without new evidence.
+    wish.even_if_proved = false;
+    if (lane.backlog.size() == Proofs::kMostChecks) lane.backlog.pop_back();
+    return lane.backlog.push_front(std::move(wish));
+  }
   lane.waiting.push_back(std::move(wish));
   go_on(lane);
 }
 
 void WholeAudit::go_on(Lane& lane) {
-  while (!lane.busy && !lane.waiting.empty()) {
-    Wish wish = std::move(lane.waiting.front());
-    lane.waiting.pop_front();
+  while (!lane.busy) {
+    std::deque<Wish>& wishes = lane.waiting.empty() ? lane.backlog : lane.waiting;
+    if (wishes.empty()) return;
+    Wish wish = std::move(wishes.front());
+    wishes.pop_front();
     start(lane, std::move(wish));
   }
 }
@@ -153,6 +161,7 @@ void WholeAudit::start(Lane& lane, Wish wish) {
       // Over the margins too, what the rows add may cancel out.
       if (!wish.newer) tried_.note(wish.members);
     } else {
+      lane.backlog.clear();  // Failures use up no allowance, so a chain of them would have no end.
       if (failed_.size() == kRememberedFailures) failed_.clear();
       failed_[name] = env_.loop.now() + (widened ? Duration{} : std::max(kRestAfterFailure * took, kLeastRest));
     }

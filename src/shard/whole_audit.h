@@ -40,7 +40,7 @@ class WholeAudit : public std::enable_shared_from_this<WholeAudit> {
     Fn<void(bool)> done;          // Hears, perhaps at once, whether the rows have passed.
   };
   // Checks the order's rows unless they are proved. One check runs at a time, and one dear one. A wish without `done`
-  // is dropped if it would have to wait for its turn.
+  // may be dropped if it has to wait for its turn.
   void prove(Wish wish);
   void check_one_if_due(const Setup& setup);
 
@@ -48,6 +48,9 @@ class WholeAudit : public std::enable_shared_from_this<WholeAudit> {
   struct Lane {
     bool busy = false;
     std::deque<Wish> waiting;
+    // Wishes without `done` that are not dear, the latest first, and as many as the allowance has checks. With them a
+    // host gets through it even while few of its plain runs end, or no orders come.
+    std::deque<Wish> backlog;
   };
   class Checking;
 
