@@ -40,7 +40,9 @@ def put_behind_proxy(stack, cluster, node, port, cuts):
     command = Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[:-1]
     listener = stack.enter_context(socket.create_server(("127.0.0.1", port)))
     stack.callback(listener.shutdown, socket.SHUT_RDWR)
-    target = ("127.0.0.1", int(address().split(":")[1]))
+    # At its old port, a peer that has yet to learn the new address would connect past the proxy, and never be cut.
+    target = ("127.0.0.1", port + Ports.SIZE // 2)
+    command[command.index("--peer-listen") + 1] = f"127.0.0.1:{target[1]}"
     threading.Thread(target=serve, args=(listener, node, target, cuts), daemon=True).start()
     cluster.stop(node)
     process = subprocess.Popen([*command, f"--advertise=127.0.0.1:{port}"], stderr=subprocess.DEVNULL)
