@@ -77,6 +77,7 @@ void Raft::observe(Term term) {
   state_.vote = {};
   change_state();
   appender_ = {};
+  leader_commit_ = {};  // A rescue may have taken it back.
   verified_ = {};
   owes_ack_ = ack_awaited_ = false;
   snapshot_needed_ = {};

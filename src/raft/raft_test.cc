@@ -653,6 +653,32 @@ TEST_F(Fork, AsLargeAsTheGroupSetsNoSoundReplicaAside) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound), "sound");
 }
 
+// Expected to fail: see journal/bugs/reigns-take-an-only-node-past-its-memory.md.
+TEST_F(Fork, TheReignsThatALogKeepsDoNotGrowWithTheSquareOfTheReboots) {
+  constexpr std::size_t kReboots = 100;
+  for (std::size_t reboot = 0; reboot < kReboots; ++reboot) lead_alone();
+  const Log& log = group[A].log();
+  std::size_t kept = 0;
+  for (LogIndex index = log.last_index(); index > log.base().index; index = before(index)) {
+    if (log.at(index).is_membership) kept += log.configuration_at(index).members.reigns.size();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kept, 20 * kReboots), "kept");
+}
+
+TEST(Raft, ALearnerKeepsUpWithALeaderWhoseRescueTookTheCommitIndexBack) {
+  Group group({A, B, C});
+  group.elect(B);
+  group.add(D).receive(B, group[B].term(),
+                       Append{.previous = {group[B].term(), LogIndex(100)}, .commit = LogIndex(100)});
+  group.only({A, D});
+  group[A].set_roster({.lost = {B, C}, .given_up = {B, C}, .declarations = {{B, C}}});
+  for (int tries = 0; tries < 3; ++tries) group.elect(A);
+  ASSERT_TRUE(group[A].may_change_members());
+  group[A].change_members({{A}, {D}});
+  for (int beats = 0; beats < 5; ++beats) group.beat();
+  EXPECT_TRUE(group[D].keeps_up());
+}
+
 // D joined in entries that A missed, and was itself away when A went on alone.
 TEST(Raft, ARescuedGroupDoesNotGiveWayToAReplicaThatMissedTheRescue) {
   Group group({A, B, C});
