@@ -7,7 +7,7 @@ The SDK cannot see the keys of a standard container, and a wrong join has the sa
 - **It runs at each call,** because the arguments may choose the join. Nothing is cached, so a call has the same verdict on every node.
 - **The values come from the module and the stage's arguments** (`call/trial_values.cc`), since a join may count only rows that pass a test. Strings are the module's literals, which `-fno-builtin-memcmp` keeps in memory.
   Numbers are those below 32, and those that the functions which read rows compare with; `tallyhost-compile` lists them. Drawing them at random missed `kind == 7`.
-- **There are up to five sets of rows:** small numbers, the arguments, the code's positive numbers, its negative ones, and [times at all hours and distances](bugs/trial-misses-joins-on-times.md). A function that fails on one set is still tried on the others.
+- **There are up to seven sets of rows:** small numbers, the arguments, the code's positive numbers, its negative ones, [unlike amounts, nulls](bugs/trial-misses-joins-on-nulls-and-shares.md), and [times at all hours and distances](bugs/trial-misses-joins-on-times.md). A function that fails on one set is still tried on the others.
 - **A table that two inputs read is tried whole and in halves.** Both inputs get every row, as they would in a cluster.
 
 Six cases are let through, since their answers can be right:

@@ -13,7 +13,7 @@ namespace {
 
 // So many of the longest strings fit the least buffer that a guest may give.
 constexpr std::size_t kChunkRows = 256;
-static_assert(kChunkRows * (kMaxLiteralBytes + 8) + kMostLongTexts * kMostTextBytes <
+static_assert(kChunkRows * (kMaxLiteralBytes + 9) + kMostLongTexts * kMostTextBytes <
               abi::chunk_buffer_bytes(1) - abi::chunk_buffer_bytes(0));
 
 // A *turn* gives each table one row, and the tables take turns as its *owner*.
@@ -57,11 +57,14 @@ class ChunkWriter {
   ChunkWriter(std::span<std::byte> buffer, std::size_t columns)
       : buffer_(buffer), end_(columns * sizeof(abi::ChunkColumn)) {}
 
+  // For the column that is added next.
+  void add_nulls(const std::vector<char>& nulls) { nulls_ = std::ranges::count(nulls, 1) != 0 ? put<char>(nulls) : 0; }
   void add(abi::ColumnType type, const std::vector<std::int64_t>& cells) { note(numbers(type, cells)); }
   void add(const std::vector<std::string>& cells) { note(strings(cells)); }
 
  private:
-  void note(const abi::ChunkColumn& layout) {
+  void note(abi::ChunkColumn layout) {
+    layout.nulls = nulls_;
     std::memcpy(buffer_.data() + columns_++ * sizeof layout, &layout, sizeof layout);
   }
 
@@ -107,6 +110,7 @@ class ChunkWriter {
   std::span<std::byte> buffer_;
   std::size_t end_;
   std::size_t columns_ = 0;
+  std::uint32_t nulls_ = 0;
 };
 
 }  // namespace
@@ -142,6 +146,7 @@ Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std
     const std::uint32_t round = (turn - kTurnsBeforeConstants) % range_ / tables_;
     Constant constant = constants_[round % constants_.size()];
     if (constant.time_us) *constant.time_us += constant.gap_us * (row % tables_);
+    if (row % tables_ == 1) constant.number += constant.step;
     const bool joins = turn % tables_ != row % tables_ && column == round / constants_.size();
     if (unusual_table_ && *unusual_table_ != row % tables_ && is_unusual(constant)) constant.number = owners_key;
     if (!joins) return constant;
@@ -177,14 +182,18 @@ Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span
   for (const abi::ColumnUse& column : reads->columns) {
     std::vector<std::int64_t> numbers;
     std::vector<std::string> texts;
+    std::vector<char> nulls;
     for (const std::uint32_t row : std::span(rows).first(count)) {
       Constant cell = all_.cell(row, reads->table, column.name);
+      nulls.push_back(cell.is_null && column.nullable ? 1 : 0);
+      if (nulls.back() != 0) cell = {.time_us = 0};
       if (column.type == abi::ColumnType::string) {
         texts.push_back(text_of(std::move(cell)));
       } else {
         numbers.push_back(number_of(cell, column.type));
       }
     }
+    out.add_nulls(nulls);
     texts.empty() ? out.add(column.type, numbers) : out.add(texts);
   }
   rows.erase(rows.begin(), rows.begin() + static_cast<std::ptrdiff_t>(count));

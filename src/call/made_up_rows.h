@@ -22,6 +22,8 @@ struct Constant {
   std::int64_t number = 0;
   std::optional<std::int64_t> time_us;
   std::optional<std::string> text;
+  bool is_null = false;     // In the columns that may be, but for the one that holds a matching key.
+  std::int64_t step = 0;    // The number is so much higher in the second table.
   std::int64_t gap_us = 0;  // A given time is so much later in each table than in the one before it.
 };
 

@@ -130,6 +130,22 @@ std::vector<Constant> spread_times() {
   return constants;
 }
 
+// Matches whose numbers differ by a tiny share, by most of their size, and by shares between those.
+std::vector<Constant> spread_numbers() {
+  constexpr std::int64_t kAround = 20'000;
+  std::vector<Constant> constants;
+  for (std::int64_t step = 1; step < kAround; step *= 2) {
+    for (const std::int64_t sign : {1, -1}) constants.push_back({.number = kAround, .step = sign * step});
+  }
+  return constants;
+}
+
+bool reads_nulls(const abi::Stage& stage) {
+  return std::ranges::any_of(stage.inputs, [](const abi::Input& input) {
+    return std::ranges::any_of(input.columns, &abi::ColumnUse::nullable);
+  });
+}
+
 bool reads(const abi::Stage& stage, abi::ColumnType type) {
   return std::ranges::any_of(stage.inputs, [type](const abi::Input& input) {
     return std::ranges::count(input.columns, type, &abi::ColumnUse::type) != 0;
@@ -162,6 +178,8 @@ std::vector<std::vector<Constant>> trial_values(const Program& program, const ab
     sets.push_back(combinations(all));
   }
   if (reads(stage, abi::ColumnType::timestamp)) sets.push_back(spread_times());
+  sets.push_back(spread_numbers());
+  if (reads_nulls(stage)) sets.push_back({{.number = 1, .is_null = true}, {.number = 2, .is_null = true}});
   return sets;
 }
 

@@ -422,6 +422,11 @@ class Client:
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
                 asked_s = _asked_wait_s(answer)
+            except Refused as refusal:
+                # A gateway's refusal has no code, and says nothing of an earlier attempt that it may have passed on.
+                if attempts > 1 and not refusal.code and "Idempotency-Key" in headers:
+                    raise Unknown(headers["Idempotency-Key"], repr(refusal)) from refusal
+                raise
             except ssl.SSLCertVerificationError as error:
                 untrusted += 1
                 if untrusted == attempts == len(self._urls):  # So nothing was sent.
