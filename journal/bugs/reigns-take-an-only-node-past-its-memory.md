@@ -1,6 +1,6 @@
 # An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the record tester, at d0bcc98. The change from 16 reigns to 256 in 1a1df91 caused it; 0.4.0 passes the test. It is minor.
 
@@ -11,8 +11,8 @@ Restarts that keep the boot memory stay within the bound. No row was lost. It br
 **Cause:** From the code; no profile was taken. Each such start appends a membership with all earlier reigns to every group's log. `raft::Log::configurations_` keeps a decoded copy of each until the log is cut, which an idle group's is not for long. So memory and log grow
 with the square of the reboots, and `memory` does not count it. The journal gives the cost as 3 KB for a membership, but there is one for each reboot and group.
 
-**Fix:** None was attempted. `Log` could keep only the new reign of each earlier configuration, and rebuild the list when it is asked for. A checkpoint after every few reigns would also bound the folder.
+**Fix:** A group whose log has over three reigns after its checkpoint makes a new one, so the next start reads none of them back.
 
-**Test:** `Fork.TheReignsThatALogKeepsDoNotGrowWithTheSquareOfTheReboots` is expected to fail.
+**Test:** `Generations.AnOnlyVoterReadsBackFewMembershipsAfterManyReboots`.
 
-**Cost:** None.
+**Cost:** A checkpoint of every group at each fourth reboot of an only node. A node that is always killed within its first seconds makes none, and still grows.

@@ -653,18 +653,6 @@ TEST_F(Fork, AsLargeAsTheGroupSetsNoSoundReplicaAside) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound), "sound");
 }
 
-// Expected to fail: see journal/bugs/reigns-take-an-only-node-past-its-memory.md.
-TEST_F(Fork, TheReignsThatALogKeepsDoNotGrowWithTheSquareOfTheReboots) {
-  constexpr std::size_t kReboots = 100;
-  for (std::size_t reboot = 0; reboot < kReboots; ++reboot) lead_alone();
-  const Log& log = group[A].log();
-  std::size_t kept = 0;
-  for (LogIndex index = log.last_index(); index > log.base().index; index = before(index)) {
-    if (log.at(index).is_membership) kept += log.configuration_at(index).members.reigns.size();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kept, 20 * kReboots), "kept");
-}
-
 TEST(Raft, ALearnerKeepsUpWithALeaderWhoseRescueTookTheCommitIndexBack) {
   Group group({A, B, C});
   group.elect(B);

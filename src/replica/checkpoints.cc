@@ -11,6 +11,7 @@ namespace {
 constexpr unsigned kMostRunning = 2;
 constexpr Duration kReviewInterval = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr std::size_t kMostLoggedReigns = 3;
 
 std::uint64_t allowance(std::uint64_t keep_bytes, Member self, GroupId group) {
   const std::uint64_t half = keep_bytes / 2;
@@ -25,6 +26,12 @@ std::uint64_t tail_of(const Replica& replica) {
 
 bool can_checkpoint(const Replica& replica) {
   return replica.health == Health::ready && replica.applied > replica.base.position.index;
+}
+
+// Each reign's entry repeats all earlier reigns, and a start reads back every entry after the checkpoint.
+bool logs_many_reigns(const Replica& replica) {
+  const Reigns& reigns = replica.raft.members().reigns;
+  return reigns.size() > kMostLoggedReigns && reigns.rbegin()[kMostLoggedReigns].index > replica.base.position.index;
 }
 
 Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()>& job, Base base, bool open_files) {
@@ -151,7 +158,16 @@ void Checkpoints::delete_old_files(const std::shared_ptr<Replica>& replica) {
       });
 }
 
+void Checkpoints::review_reigns() {
+  next_reign_review_ = env_.loop.now() + kReviewInterval;
+  if (!wishes_.empty()) return;
+  for (const auto& [id, replica] : groups_.all()) {
+    if (logs_many_reigns(*replica) && !replica->busy && can_checkpoint(*replica)) request(*replica);
+  }
+}
+
 void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
+  if (env_.loop.now() >= next_reign_review_) review_reigns();
   if (!wishes_.empty()) groups_.wake();
   const Limits& limits = env_.limits;
   const std::uint64_t keep_bytes =

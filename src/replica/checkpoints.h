@@ -45,6 +45,7 @@ class Checkpoints {
   void finish(Wish wish, Result<Offer> made);
   void try_again(Replica& replica, const Error& cause);
   void delete_old_files(const std::shared_ptr<Replica>& replica);
+  void review_reigns();
   // `damaged` avoids reading the entries back. Returns false if the group can only carry a tail that is not tiny.
   bool release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
   void carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes);
@@ -60,6 +61,7 @@ class Checkpoints {
   std::set<GroupId> carrying_;
   std::uint64_t reviewed_weight_ = 0;
   Instant next_review_;
+  Instant next_reign_review_;
   Instant resume_at_;  // After a failure.
 };
 

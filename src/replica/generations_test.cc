@@ -3,6 +3,7 @@
 #include "replica/fixture_test.h"
 #include "replica/known_terms.h"
 #include "replica/records.h"
+#include "replica/replay.h"
 #include "wal/wal.h"
 
 namespace th::replica::test {
@@ -98,6 +99,26 @@ TEST_F(Moved, ARestartOfTheCopyWaitsForNoOne) {
     nodes.restart(node);
     EXPECT_TRUE(nodes.write("one"));
   }
+}
+
+TEST(Generations, AnOnlyVoterReadsBackFewMembershipsAfterManyReboots) {
+  constexpr std::size_t kReboots = 30;
+  Nodes nodes;
+  nodes.found(kGroup, {A});
+  ASSERT_TRUE(nodes.write("one"));
+  for (std::size_t reboot = 0; reboot < kReboots; ++reboot) {
+    std::ignore = nodes.world.host(A).move_to_copy();
+    nodes.boot(A);
+    ASSERT_TRUE(nodes.serves("one"));
+    nodes.world.run_for(2s);
+  }
+  ASSERT_GE(nodes[A].status(kGroup).value().members.reigns.size(), kReboots);
+
+  nodes.world.host(A).crash();
+  Replay replay;
+  const auto take = [&](WalPosition at, std::string_view record) { replay.take({at.segment, at.offset}, record); };
+  nodes.world.host(A).keep(Wal::open(nodes.world.boot(A), take).value());
+  EXPECT_LE(std::ranges::count_if(replay.groups.at(kGroup).entries, &raft::Entry::is_membership), 3);
 }
 
 TEST(Generations, ALogOfFormatOneOpensWhole) {
