@@ -59,6 +59,11 @@ int remove(const char* path) {
   return fails("remove", -1, path) ? -1 : real(path);
 }
 
+// remove_all() takes the files of a folder in this way. The pattern is matched against the folder.
+int unlinkat(int folder, const char* name, int flags) {
+  return fails("remove-within", folder, NULL) ? -1 : (int)syscall(SYS_unlinkat, folder, name, flags);
+}
+
 int open64(const char*, int, ...) __attribute__((alias("open")));
 ssize_t pread64(int, void*, size_t, off64_t) __attribute__((alias("pread")));
 

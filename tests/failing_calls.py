@@ -22,7 +22,7 @@ class FailingCalls:
 
     @contextlib.contextmanager
     def failing(self, call: str, number: int, pattern: object = "*", *, once: bool = False) -> Iterator[None]:
-        """Fails "open", "open-to-read", "read", "write", "remove" or "thread" with this errno, on matching paths."""
+        """Fails a call that failing_calls.c names, such as "open" or "write", with this errno, on matching paths."""
         draft = self._rule.with_suffix(".draft")
         draft.write_text(f"{call} {number} {int(once)} {pattern}")
         draft.rename(self._rule)

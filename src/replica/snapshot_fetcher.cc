@@ -95,7 +95,12 @@ void SnapshotFetcher::tick() {
     auto& [group, need] = *entry;
     Replica* replica = groups_.find(group);
     if (!need.fetching && (!replica || !wants_snapshot(*replica))) {
-      entry = needs_.erase(entry);
+      if (need.receiving && need.try_at <= env_.loop.now()) {
+        need.fetching = true;
+        ++fetching_;
+        remove_staging(group);
+      }
+      entry = need.receiving ? std::next(entry) : needs_.erase(entry);
       continue;
     }
     const bool paused = kind_of(group) == GroupKind::results && !(has_turn(group) && may_fetch_results());
@@ -369,11 +374,17 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;
     bus_.send(fetch->source, CloseSnapshot{fetch->snapshot.handle, bad ? std::optional(fetch->file) : std::nullopt});
   }
+  remove_staging(group);
+}
+
+// Ends an attempt. If the files stay, the group still counts as receiving, and tick() tries again.
+void SnapshotFetcher::remove_staging(GroupId group) {
   offload(
       env_, Pool::storage, [&disk = env_.disk, group] { return disk.remove(staging_of(group)); },
-      [this, group](const Result<>& /*left for the next start to remove*/) {
+      [this, group](const Result<>& removed) {
         Need& need = needs_[group];
-        need.fetching = need.receiving = false;
+        need.fetching = false;
+        if (removed) need.receiving = false;
         need.try_at = std::max(need.try_at, env_.loop.now() + kRetryDelay * std::min(++need.tries, 10U));
         --fetching_;
         tick();

@@ -82,6 +82,7 @@ class SnapshotFetcher {
   void move_in(const FetchPtr& fetch);
   void install(const FetchPtr& fetch);
   void finish(const FetchPtr& fetch, const Result<>& outcome);
+  void remove_staging(GroupId group);
 
   Env& env_;
   Bus& bus_;
