@@ -6,6 +6,9 @@
 namespace th::cluster {
 namespace {
 
+// A backup has the rows that were due and still waited for a round. Updates that are sent again may need them.
+constexpr Duration kGraceAfterRestore = 1h;
+
 constexpr std::int64_t kMicrosASecond = 1'000'000;
 
 struct Rule {
@@ -41,7 +44,9 @@ void Retention::expire() {
   if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0)
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
-  const std::int64_t now_s = std::min(context_.catalog->expiry_time_us(), *bulletin->wall_us) / kMicrosASecond;
+  const Duration grace = context_.catalog->holds_expiry() ? kGraceAfterRestore : 0us;
+  const std::int64_t now_s =
+      (std::min(context_.catalog->expiry_time_us(), *bulletin->wall_us) - grace.count()) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     const Rule rule = rule_of(*context_.catalog, name);
     std::int64_t before_s = 0;

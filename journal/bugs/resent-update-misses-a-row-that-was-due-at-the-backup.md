@@ -1,0 +1,16 @@
+# An update that is sent again is refused if one of its rows was due at the backup, but not yet dropped
+
+**Status:** Fixed.
+
+**Found by:** the operator tester, at d0bcc98. 0.4.0 has it too.
+
+**How it showed:** Rounds of expiry are ten minutes apart, so a backup holds rows that are due by its time. Just after the backup, one update renews such a row and changes a fresh one, and gets `200`. The restored cluster drops the first row in its first round. Sent again, the update gets `409 row_missing`: the renewed row is lost, and the fresh row keeps its old values, as do all others of that body in the partition.
+It breaks D1 across a restore, and operations.md ("so that an update that is sent again finds its rows"). It needs no fault.
+
+**Cause:** The hold lets rows expire by the backup's time, which the old cluster's last round had not reached. The gap is up to `expire_rows_interval`, and more if a partition's expiry had been held up.
+
+**Fix:** During the hold, rows expire only by the time an hour before the backup. If nothing expired, a shorter retention could not free a full disk until `accept-time`.
+
+**Test:** `tests/test_due_rows_of_a_backup.py`.
+
+**Cost:** Rows that were due at the backup stay until the hold ends, as later ones do. An hour does not cover an `expire_rows_interval` above that, or a partition whose expiry had been held up for longer.
