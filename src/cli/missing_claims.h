@@ -11,7 +11,7 @@ namespace th::backup {
 using MissingClaims = std::map<GroupId, std::vector<WriteId>>;
 
 // Releases before 0.3.0 saved partitions at different moments, so a backup may have a keyed write's rows and lack the
-// claim of its key. Only that claim shows that a repeat must number its rows by their content, as those releases did.
+// claim of its key. Only that claim shows that a repeat must take the id, and number its rows, as those releases did.
 Result<MissingClaims> find_missing_claims(FileSystem& disk, const Index& index);
 
 }  // namespace th::backup
