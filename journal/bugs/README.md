@@ -5,46 +5,48 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
-- [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
-- [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
-- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
-- [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
+- [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 
 ## Fixed in part
 
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
+- [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
+- [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
+- [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
-- [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
-- [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
+- [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
-- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
+- [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
+- [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
+- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
-- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
+- [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
+- [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
@@ -58,6 +60,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
+- [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
@@ -88,6 +91,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Commands stay with a node that is cut off, frozen or not trusted](commands-stay-with-a-bad-node.md)
 - [A commit can rest on a new voter that still takes itself for a learner](commit-rests-on-unaware-voter.md)
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
+- [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
@@ -119,7 +123,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Doubtful values are stored as others](doubtful-values-are-changed.md)
 - [`drain` called nodes removed that still held rows](drain-believes-an-old-catalog.md)
 - [Beside two cut links, a drain does not end, and its groups change their leader every few seconds](drain-circles-beside-two-cut-links.md)
+- [A drain is refused for good while another node is only absent](drain-is-refused-for-an-absent-node.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
+- [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
@@ -149,6 +155,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
+- [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
 - [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
@@ -165,9 +172,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
-- [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
+- [The clients repeat a `HEAD` call whose function has failed](head-call-repeats-a-final-failure.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
@@ -197,12 +204,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
+- [After a rescue, a node that was still copying a partition counts as behind, though it has every entry](learner-stays-behind-after-a-rescue.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
@@ -216,13 +225,17 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
 - [A zone that fails during a move takes a group with it](move-puts-half-the-voters-in-one-zone.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
+- [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
+- [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
+- [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
 - [A null turns a filter off through std::max of a list, std::clamp and std::minmax](null-is-lost-among-several.md)
+- [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
 - [The option null did not apply to the value of a folder](null-text-in-a-folder.md)
 - [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
@@ -231,6 +244,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
 - [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
+- [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
 - [Parquet that b4b186c had loaded with `--null=nan` was stored again](old-parquet-text-nan-doubles.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
@@ -255,8 +269,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
+- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
+- [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
 - [`table purge` gave up on a backup after 90 s](purge-gives-up-before-a-backup.md)
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
@@ -283,6 +299,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A grown file that was refused for a conflict took the claim of the stored one](refused-file-takes-the-claim.md)
 - [A node ended when the system refused it one more thread](refused-thread-ends-the-node.md)
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
+- [An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all](reigns-take-an-only-node-past-its-memory.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
@@ -298,7 +315,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
+- [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
+- [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
@@ -311,9 +330,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
 - [An insert that was sent again was lost if the restored cluster had been stopped before the restore](resent-insert-is-lost-in-a-spare-cluster.md)
+- [An insert that is sent again is lost if the restored cluster was stopped after the restore](resent-insert-is-lost-in-a-stopped-standby.md)
 - [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
 - [An update that was sent again after a restore erased the other values of a row that had never expired](resent-renewal-erases-other-values.md)
 - [An update that was sent again after a restore failed if one of its rows had expired](resent-update-meets-an-expired-row.md)
+- [An update that is sent again is refused if one of its rows was due at the backup, but not yet dropped](resent-update-misses-a-row-that-was-due-at-the-backup.md)
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
@@ -323,6 +344,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A restore ended well without its rows if its last step waited for a rescue, or if one node was declared lost](restore-misses-a-rescue.md)
 - [A restore that outlasted a rescue ended well without its rows](restore-outlasts-a-rescue.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
+- [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
@@ -347,6 +369,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
+- [A second run of `restore` let the first finish after a rescue](second-restore-hides-a-rescue.md)
 - [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
@@ -399,7 +422,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
+- [A wrong join is published if it counts only nulls, or amounts in some ratio](trial-misses-joins-on-nulls-and-shares.md)
+- [A wrong join with an everyday condition on times is published](trial-misses-joins-on-times.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
+- [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
+- [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
@@ -411,6 +439,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
 - [A copy that was no longer needed kept deleted rows past a purge](unneeded-copy-outlasts-a-purge.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
+- [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)

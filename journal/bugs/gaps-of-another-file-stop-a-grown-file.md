@@ -8,7 +8,10 @@
 
 **Cause:** The [rule for files without a claim](fork-at-an-updated-row.md) doubts any row with that number that comes after no stored row. A row whose predecessor has gone looks exactly like a changed one.
 
-**Fix:** None. Telling them apart takes a stored mark of updates, which earlier tables lack. The rule stays, since the refusal loses nothing and `same_file=true` settles it, while the bug that it ended lost rows in silence. The manual now names this cause.
+**Fix:** None is in the code. Telling them apart takes a stored mark of updates, which earlier tables lack. The rule stays, since the refusal loses nothing and `same_file=true` settles it, while the bug that it ended lost rows in silence. The manual names this cause.
+
+Such a mark was begun: a flag for each table in each partition, set by an update or a restore, without which no row is a doubt. It needs a new format of manifests, helps no table of an earlier release and none that
+has ever been updated, and was left unfinished for that reason.
 
 **Test:** `tests/test_doubt_without_an_update.py` is expected to fail.
 
