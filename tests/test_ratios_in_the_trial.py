@@ -5,6 +5,7 @@ from harness import Cluster, tallyhost
 from test_slips import table
 
 SOURCE = """#include <tallyhost/service.h>
+#include <map>
 using namespace tallyhost;
 using std::int64_t;
 constexpr PartitionColumn<"pay.card", int64_t> card;
@@ -40,6 +41,21 @@ struct Fees {
   static Response reduce(const Args&, const Partial& all) { return json(all.net); }
 };
 TH_ROUTE("POST /fees", Fees);
+
+struct Commission {
+  using Args = Margin::Args;
+  struct Partial { Sum<double> due; TH_FIELDS(due) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(const Args& args, Rows<card, amount> first, Rows<card, amount> again, Partial& out) {
+    std::map<int64_t, double> totals;
+    for (auto [c, a] : first) if (c != args.except) totals[c] += a;
+    double due = 0;
+    for (auto [c, a] : again) if (totals[c] > 50) due += a * 0.029;
+    out.due.add(due);
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.due); }
+};
+TH_ROUTE("POST /commission", Commission);
 """
 
 
@@ -62,3 +78,8 @@ def test_a_margin_is_answered_whichever_id_it_is_given(served: Cluster, card: in
 
 def test_a_fixed_fee_net_of_refunds_is_answered(served: Cluster) -> None:
     assert served.call("s/fees", {}).ok() == pytest.approx(27)
+
+
+def test_two_passes_that_sum_in_a_double_are_answered_for_ids_of_18_digits(served: Cluster) -> None:
+    for card in range(10**17 + 1, 10**18, 22_345_678_901_234_567):
+        assert served.call("s/commission", {"except": card}).ok() == pytest.approx(290)

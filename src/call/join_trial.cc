@@ -28,10 +28,18 @@ constexpr std::size_t kMostLaterRounds = 3;
 // By side. No simple weights make these cancel out.
 constexpr std::array<std::size_t, 4> kRowsLeftOut{0, 7, 3, 11};
 
-// Equal, but for the last digits of fractions. A service's own sums of doubles round otherwise in another order.
-bool nearly_equal(std::string_view a, std::string_view b) {
+// Which numbers may differ in their last digits. A service's own sums of doubles round otherwise in another order.
+enum class Rounded : std::uint8_t {
+  none,
+  fractions,
+  fractions_and_huge,  // A huge double has no fraction, so it is printed like an integer.
+};
+
+bool nearly_equal(std::string_view a, std::string_view b, Rounded rounded) {
   constexpr std::string_view kDigits = "0123456789";
   constexpr double kRounding = 1e-9;
+  constexpr double kHugeRounding = 1e-13;  // Some hundred of the steps between doubles.
+  const auto is_double = [](std::string_view digits, double value) { return digits == fmt::format("{:.0f}", value); };
   const auto take_number = [](std::string_view& text, double& value) {
     const std::string_view number(text.data(), std::from_chars(text.data(), text.data() + text.size(), value).ptr);
     text.remove_prefix(number.size());
@@ -43,8 +51,12 @@ bool nearly_equal(std::string_view a, std::string_view b) {
       double y = 0;
       const std::string_view first = take_number(a, x);
       const std::string_view second = take_number(b, y);
+      if (first == second) continue;
       const bool fraction = first.contains('.') || second.contains('.');
-      if (first != second && !(fraction && std::abs(x - y) <= kRounding * x)) return false;
+      if (!fraction && !(rounded == Rounded::fractions_and_huge && is_double(first, x) && is_double(second, y))) {
+        return false;
+      }
+      if (std::abs(x - y) > (fraction ? kRounding : kHugeRounding) * x) return false;
     } else {
       if (a.front() != b.front()) return false;
       a.remove_prefix(1);
@@ -147,7 +159,7 @@ class Trial {
   }
 
   // Each side lacks some of its rows, from that with the number `first_left_out` on.
-  Result<bool> differs_apart(std::size_t first_left_out) const {
+  Result<bool> differs_apart(std::size_t first_left_out, Rounded rounded = Rounded::fractions) const {
     const std::size_t count = sides_.size();
     const auto in = [&](std::size_t partitions) {
       return place(partitions, [&](std::size_t row) {
@@ -155,7 +167,7 @@ class Trial {
         return row / count >= first_left_out && row / count - first_left_out < lacks ? kNowhere : row % partitions;
       });
     };
-    return !TH_TRY(agree(in(1), in(count), /*exactly=*/false));
+    return !TH_TRY(agree(in(1), in(count), rounded));
   }
 
   Result<bool> depends_on_meeting() {
@@ -164,6 +176,12 @@ class Trial {
     // With equally many rows, a fee that is added for one side's and subtracted for another's leaves only its rounding.
     // A join that shows in a few rows survives the loss of either these or those.
     if (!TH_TRY(differs_apart(0)) && !TH_TRY(differs_apart(std::ranges::max(kRowsLeftOut)))) return false;
+    // The controls below give rows to one input alone, so they miss the rounding of a sum that needs two passes.
+    const bool is_extreme = kind_ == Constants::extreme;
+    if (is_extreme && is_of_one_table() && !TH_TRY(differs_apart(kNowhere, Rounded::fractions_and_huge))) {
+      has_excused_ = true;
+      return false;
+    }
     // An answer that depends on where the rows of one side lie, as a list of the partitions' sizes does, proves
     // nothing. Nor does a sum of doubles within a plan, whose rounding only some choices of rows show. Nor does any
     // rounding of extreme values, which is all that is left of them if one side is subtracted from the other.
@@ -176,7 +194,7 @@ class Trial {
               2, [&](auto row) { return row % step == side ? row / step % parts : kNowhere; },
               is_of_one_table() ? &input : nullptr);
         };
-        if (TH_TRY(agree(split(1), split(2), /*exactly=*/kind_ == Constants::extreme))) continue;
+        if (TH_TRY(agree(split(1), split(2), is_extreme ? Rounded::none : Rounded::fractions))) continue;
         has_excused_ = true;
         return false;
       }
@@ -195,12 +213,12 @@ class Trial {
     return placement;
   }
 
-  Result<bool> agree(const Placement& one, const Placement& other, bool exactly) const {
+  Result<bool> agree(const Placement& one, const Placement& other, Rounded rounded) const {
     const Result<Bytes> first = merged(plan_, one);
     if (!first && !is_trap(first.error())) return std::unexpected(first.error());
     const Result<Bytes> second = merged(plan_, other);
     if (first && second && *first == *second) return true;
-    if (first && second && exactly) return false;  // A reducer may hide the rounding, as in a ratio.
+    if (first && second && rounded == Rounded::none) return false;  // A reducer may hide the rounding, as in a ratio.
     Outcome a = TH_TRY(outcome(plan_, first));
     Outcome b = TH_TRY(outcome(plan_, second));
     // Two passes over a table may choose each partition's candidates for the next round, so only the answers tell.
@@ -208,7 +226,7 @@ class Trial {
       a = TH_TRY(answer_after(std::move(a), one));
       b = TH_TRY(answer_after(std::move(b), one));
     }
-    return nearly_equal(spelled(a), spelled(b));
+    return nearly_equal(spelled(a), spelled(b), rounded);
   }
 
   static const abi::Plan* plan_of(const Outcome& outcome) {
