@@ -9,7 +9,11 @@ It breaks sdk.md, Arguments: such a call should be exact or get a `400`.
 
 **Cause:** Both times are rounded up, and then both down, so their difference is the same in both runs, and the true one does not lie between. two-fine-times-cancel-out.md says that a comparison which holds for both roundings holds between them "however many times there are". That is not so for a difference.
 
-**Fix:** None was attempted in handlers and reducers. A run with one time rounded up and the other down would show it. In `partition` such a run [refused right services](two-fine-times-cancel-out.md), whose two times have the same fraction. It would have to be made only if the fractions differ, which plans do not carry.
+**Fix:** None is in place.
+
+**What failed:** A third run of handlers and reducers was built. It is made only if the dropped fractions differ, and rounds the times with the greatest fraction up and the others down. The reducer's state carries those arguments too.
+It gave both wrong calls their `400`. But it also gave one to a reducer that answers a rate, `3600 / seconds(to - from)`, when the two times came from separate readings of a clock. That answer is right to 11 digits, and is far commoner than a span within a microsecond of a limit, so the run was dropped.
+If the third run is judged by its comparisons alone, the rate is answered and `>= days(7)` is refused, but `/ days(1)` still gives 7. That half was not kept either: it came too late for a tester, and covers neither `partition` nor three different fractions. In `partition` a run without regard to the fractions [refused right services](two-fine-times-cancel-out.md).
 
 **Test:** `test_the_span_between_two_fine_times_is_exact_or_refused` in `tests/test_span_of_fine_times.py`. The times of six digits are its control.
 
