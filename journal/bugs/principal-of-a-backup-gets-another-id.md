@@ -1,6 +1,6 @@
 # A principal that was made during a backup got another id after the restore
 
-**Status:** Fixed.
+**Status:** Fixed in part.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
@@ -9,6 +9,9 @@
 **Cause:** The digest of a keyed write rested on its principal's id. A restore spends ids: those of principals that were made while the backup ran, since it may hold their results, and one for the admin that it makes if the backup has no `admin`.
 
 **Fix:** The digest rests on the principal's *ordinal*, its place in the order in which principals were made. That is its id in every cluster that was never restored, so no stored digest changes. An id that a restore spends takes no ordinal, so principals that are made again in their first order get their first ordinals under new ids. Those that were made while the backup ran are saved with their own ids, without rights or tokens, up to the first that was removed again or took an earlier name.
+
+**What is left:** A principal named `admin` that was made after a backup without one keeps the ordinal of the restore's admin. To give it its first one [doubled rows](stand-in-admin-doubles-a-repeat.md).
+`RestoredPrincipals.AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal` is expected to fail.
 
 **Test:** `tests/test_principals_after_a_restore.py`, and `RestoredPrincipals.GetTheirFirstOrdinalsAndNoIdOfAnother` for all short histories.
 

@@ -104,12 +104,13 @@ struct PrincipalInfo {
   std::vector<TokenInfo> tokens;
   std::uint64_t narrowed_at = 0;  // The version that last took a right away.
   std::optional<std::uint32_t> other_ordinal;
+  bool stands_in = false;  // A restore made this admin, and nobody has put a principal of its name since.
 
   // Its place among the principals in the order in which they were made, on which the digests of its keyed writes rest.
   // That is its id, unless a restore has spent ids on others. So principals that are made again in their first order
   // get their first ordinals, though never an id under which the backup may hold someone else's results.
   std::uint32_t ordinal() const { return other_ordinal.value_or(id.value); }
-  // What an admin has that a restore made, until someone makes a principal of that name. Counting never reaches it.
+  // What an admin has that a restore made. Counting never reaches it.
   std::uint32_t stand_in_ordinal() const { return ~id.value; }
 };
 

@@ -150,9 +150,9 @@ Result<> run(Catalog& catalog, const PutPrincipal& put) {
   if (!principal.id) {
     principal.id = catalog.last_principal = catalog.last_principal.next();
     if (catalog.spent_ids != 0) principal.other_ordinal = catalog.last_ordinal();
-  } else if (principal.ordinal() == principal.stand_in_ordinal()) {
+  } else if (std::exchange(principal.stands_in, false)) {
+    // It takes a place in the count, but keeps its ordinal, on which the repeats of its writes rest.
     --catalog.spent_ids;
-    principal.other_ordinal = catalog.last_ordinal();
   }
   if (takes_away(principal.rights, put.rights)) principal.narrowed_at = note_narrowing(catalog);
   principal.rights = put.rights;

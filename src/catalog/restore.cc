@@ -29,6 +29,7 @@ void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool sta
     admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
     if (stands_in) {
       admin.other_ordinal = admin.stand_in_ordinal();
+      admin.stands_in = true;
       ++catalog.spent_ids;
     }
   }
