@@ -12,7 +12,7 @@ NOTES = {
 }
 SECRET = "ZQXJ-WKVY-4711"
 SCRUB_INTERVAL_S = 10
-KEEPS_IT = pytest.mark.xfail(reason="neither gives its replica up", raises=AssertionError, strict=True)
+KEEPS_IT = pytest.mark.xfail(reason="it gets no entries and takes no copy", raises=AssertionError, strict=True)
 
 
 def files_with_the_secret(cluster, node):
@@ -23,30 +23,34 @@ def files_with_the_secret(cluster, node):
     return found
 
 
-@pytest.mark.parametrize(
-    ("nodes", "short", "later_rows"),
-    [
-        pytest.param(3, [3], 0, id="quiet"),
-        pytest.param(3, [3], 5000, id="growing"),
-        pytest.param(5, [3, 4], 5000, id="two_of_five", marks=KEEPS_IT),
-    ],
-)
-def test_a_deleted_row_leaves_a_node_whose_disk_is_short(start_cluster, nodes, short, later_rows):
-    cluster = start_cluster(
-        nodes=nodes, replicas=nodes, partitions=1, limits={"scrub_interval": f"{SCRUB_INTERVAL_S}s"}
-    )
+def with_a_short_disk(start_cluster, partitions):
+    cluster = start_cluster(partitions=partitions, limits={"scrub_interval": f"{SCRUB_INTERVAL_S}s"})
     cluster.create_table("notes", NOTES)
     cluster.insert("notes", [{"id": 0, "text": SECRET}, *({"id": key, "text": "kept"} for key in range(1, 5000))])
     cluster.cli("table", "purge", "notes")
     assert files_with_the_secret(cluster, 3)
-    for node in short:
-        cluster.stop(node)
-    cluster.up(limits={"disk_reserve_bytes": 2**50})  # It reaches only the nodes that start.
+    cluster.stop(3)
+    cluster.up(limits={"disk_reserve_bytes": 2**50})  # It reaches only the node that starts.
     time.sleep(2)
-    if later_rows:
-        cluster.insert("notes", ({"id": -key, "text": f"later {key}"} for key in range(1, later_rows)))
-    cluster.retrying("DELETE", "/v1/tables/notes/rows?key=0").ok()
+    return cluster
+
+
+def delete_and_look(cluster, nodes):
+    cluster.retrying("DELETE", "/v1/tables/notes/rows?key=0", node=2).ok()
     deadline = time.monotonic() + 4 * SCRUB_INTERVAL_S
-    while any(files_with_the_secret(cluster, node) for node in cluster.ids) and time.monotonic() < deadline:
+    while any(files_with_the_secret(cluster, node) for node in nodes) and time.monotonic() < deadline:
         time.sleep(0.5)
-    assert [files_with_the_secret(cluster, node) for node in cluster.ids] == [[]] * nodes
+    return [files_with_the_secret(cluster, node) for node in nodes]
+
+
+@KEEPS_IT
+def test_a_deleted_row_leaves_a_node_whose_disk_is_short(start_cluster):
+    assert delete_and_look(with_a_short_disk(start_cluster, partitions=1), [1, 2, 3]) == [[], [], []]
+
+
+@pytest.mark.xfail(reason="it keeps its files while a voter is behind", raises=AssertionError, strict=True)
+def test_a_replica_that_has_moved_keeps_no_deleted_row_beside_a_full_disk(start_cluster):
+    cluster = with_a_short_disk(start_cluster, partitions=2)
+    cluster.up(nodes=4, limits={"disk_reserve_bytes": 2**26})
+    cluster.cli("drain", 1)
+    assert delete_and_look(cluster, [1, 2, 4]) == [[], [], []]

@@ -9,12 +9,16 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
+- [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
+- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
+- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
+- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 
 ## Fixed in part
 
@@ -37,12 +41,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
+- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
-- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
@@ -164,6 +168,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
+- [A full node asks the voters that it last knew, so after a move it keeps deleted rows, or deletes its replica while another is down](full-node-polls-voters-that-have-left.md)
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
@@ -269,7 +274,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
-- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
 - [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
@@ -393,6 +397,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
 - [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
+- [A keyed insert is stored twice if the restore's own admin is put between its first use and its repeat](stand-in-admin-doubles-a-repeat.md)
 - [A call that fits `memory_bytes` or `keys` got a final `422` while a node was away](stand-ins-pass-memory-and-keys.md)
 - [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
@@ -428,6 +433,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
 - [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
+- [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)

@@ -128,7 +128,6 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const Outcome outcome = TH_TRY(change(contents, table->second, write));
-  if (outcome && outcome->deleted + outcome->replaced + outcome->updated > 0) contents.last_removal = index;
   Bytes encoded = encode(outcome);
   if (outcome || outcome.error().code == Code::too_large)
     contents.writes.remember(write.write, encoded, contents.restored.place_of(index));
@@ -155,11 +154,10 @@ Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex inde
   return encode(Result<Claim>(claim));
 }
 
-void drop_table(Contents& contents, TableId table, LogIndex index) {
+void drop_table(Contents& contents, TableId table) {
   contents.dropped.insert(table);
   const auto entry = contents.tables.extract(table);
   if (!entry) return;
-  if (!entry.mapped().rows.unused()) contents.last_removal = index;
   entry.mapped().rows.retire();
   if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
@@ -171,14 +169,12 @@ Outcome raise_floor(Contents& contents, const RaiseTableFloor& raise) {
   return {};
 }
 
-Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire, LogIndex index) {
+Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
   const auto table = contents.tables.find(expire.table);
   if (table == contents.tables.end()) return unknown_table(expire.table);
   if (expire.version != 0 && expire.version != table->second.version) return Outcome(WriteOutcome{});
   if (const auto& sources = table->second.sources) std::ignore = TH_TRY(sources->table().expire(expire.before));
-  const std::uint64_t deleted = TH_TRY(table->second.rows.expire(expire.before));
-  if (deleted > 0) contents.last_removal = index;
-  return Outcome(WriteOutcome{.deleted = deleted});
+  return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
 }
 
 }  // namespace
@@ -206,32 +202,31 @@ Outcome Contents::put_table(const PutTable& put) {
 
 Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
   using Applied = Result<Bytes>;
-  return std::visit(
-      Overloaded{
-          [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
-          [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
-          [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
-          [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
-          [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
-          [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
-          [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
-          [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire, index))); },
-          [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },
-          [&](const DropTable& drop) -> Applied {
-            drop_table(*this, drop.table, index);
-            return encode(Outcome());
-          },
-          [&](const AgeWrites& step) -> Applied {
-            TH_TRY(writes.age(step));
-            holds.expire(writes.clock_us());
-            return encode(Outcome());
-          },
-          [&](const HoldState& hold) -> Applied {
-            const auto freeze = [&] { return FrozenContents(*this, index); };
-            return encode(holds.apply(hold, writes.clock_us(), freeze));
-          },
-      },
-      command);
+  return std::visit(Overloaded{
+                        [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
+                        [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
+                        [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
+                        [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
+                        [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
+                        [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
+                        [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
+                        [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
+                        [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },
+                        [&](const DropTable& drop) -> Applied {
+                          drop_table(*this, drop.table);
+                          return encode(Outcome());
+                        },
+                        [&](const AgeWrites& step) -> Applied {
+                          TH_TRY(writes.age(step));
+                          holds.expire(writes.clock_us());
+                          return encode(Outcome());
+                        },
+                        [&](const HoldState& hold) -> Applied {
+                          const auto freeze = [&] { return FrozenContents(*this, index); };
+                          return encode(holds.apply(hold, writes.clock_us(), freeze));
+                        },
+                    },
+                    command);
 }
 
 }  // namespace th

@@ -57,7 +57,6 @@ struct Contents {
   WriteMemory writes;
   Restored restored;
   Holds holds;
-  LogIndex last_removal;  // See StateMachine. It is not saved, so it starts at the checkpoint's index.
 };
 
 }  // namespace th

@@ -85,7 +85,6 @@ std::shared_ptr<const PartitionVersion> Partition::version() const {
 void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
-  next->last_removal_ = contents_->last_removal;
   for (const auto& [id, table] : contents_->tables) {
     next->table_versions_.emplace_back(id, table.version);
     if (table.rows.unused()) {
@@ -112,7 +111,7 @@ void Partition::replace_contents(Contents contents) {
 Result<> Partition::restore(const Checkpoint& checkpoint) {
   Contents contents = TH_TRY(load_contents(checkpoint, home_, upkeep_->shapes()));
   const std::lock_guard lock(mutex_);
-  applied_ = contents.last_removal = checkpoint.index;
+  applied_ = checkpoint.index;
   replace_contents(std::move(contents));
   measure_unsaved();
   waits_for_checkpoint_ = false;

@@ -46,7 +46,6 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   friend class Scanner;
 
   LogIndex index_;
-  LogIndex last_removal_;
   absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> tables_;
   std::uint64_t write_id_bytes_ = 0;
   bool remembers_writes_ = false;
@@ -109,7 +108,6 @@ class Partition final : public StateMachine {
   bool waits_for_checkpoint() const override { return waits_for_checkpoint_; }
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
   Fn<Result<bool>()> shed() override;
-  LogIndex last_removal() const override { return version()->last_removal_; }
   bool is_held() const override { return version()->is_held(); }
   bool only_holds(const std::string& file_name) const override;
   Result<> discard() override;

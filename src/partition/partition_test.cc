@@ -86,23 +86,6 @@ class PartitionTest : public testing::Test {
   ScanSpec all_columns{kTable, {kKey, kTime, kNote}};
 };
 
-TEST_F(PartitionTest, KnowsTheLastEntryThatRemovedARow) {
-  const auto removes = [&](const PartitionCommand& command) {
-    EXPECT_TRUE(replica->apply(command));
-    return replica->partition().last_removal() == version()->index();
-  };
-  fill(0, 20);
-  EXPECT_FALSE(removes(WriteRows{{}, kTable, OnConflict::replace, batch_of(events(), {event(1, 21)})}));
-  EXPECT_TRUE(removes(WriteRows{{}, kTable, OnConflict::replace, batch_of(events(), {event(1, 21, "b")})}));
-  EXPECT_FALSE(removes(ExpireRows{kTable, 0}));
-  EXPECT_TRUE(removes(ExpireRows{kTable, 1}));
-  EXPECT_TRUE(removes(DeleteRows{{}, kTable, std::vector<std::int64_t>{2}, batch_of(events(), {})}));
-  EXPECT_TRUE(removes(DropTable{kTable}));
-  ASSERT_TRUE(replica->checkpoint());
-  boot();
-  EXPECT_EQ(replica->partition().last_removal(), version()->index());
-}
-
 TEST_F(PartitionTest, AConflictStoresNothingAndNamesItsRows) {
   ASSERT_TRUE(write({event(1, 1)}));
   const auto outcome = write({event(2, 2), event(1, 1, "b"), event(1, 1), event(2, 2, "c")});

@@ -23,14 +23,12 @@ class ListMachine final : public StateMachine {
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
-  LogIndex last_removal() const override { return removal; }
 
   const std::vector<Bytes>& commands() const { return commands_; }
   bool has(std::string_view command) const { return std::ranges::count(commands_, command) != 0; }
   Host& host() { return *host_; }
 
   std::optional<Error> next_apply_fails;
-  LogIndex removal;
 
  private:
   Env& env_;

@@ -85,7 +85,6 @@ struct OpenSnapshot {
     raft::Configuration configuration;
     Checkpoint checkpoint;
     Generations generations;
-    LogIndex last_removal;  // See StateMachine.
   };
   GroupId group;
   LogIndex at_least;

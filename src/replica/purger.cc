@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kPoll = 10ms;
 constexpr Duration kPatience = 30s;  // For one wait. A retry finds done whatever was done meanwhile.
 
+// Each cut checkpoints every group that was written to, which must not become a node's main work.
+Duration between_cuts(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s); }
+
 std::unexpected<Error> interrupted(GroupId group) {
   return fail(Code::unavailable, "no_copy", "group {} is being copied or repaired here", group);
 }
@@ -47,8 +50,7 @@ Purger::Purger(Env& env, Groups& groups, Store& store, Machines& machines, Check
       machines_(machines),
       checkpoints_(checkpoints),
       fetcher_(fetcher),
-      close_at_(env.loop.now() + erasure_interval(env.limits) -
-                erasure_interval(env.limits) * (env.self.value % 16) / 32) {}
+      close_at_(env.loop.now() + between_cuts(env.limits) - between_cuts(env.limits) * (env.self.value % 16) / 32) {}
 
 void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant give_up) {
   const Duration delay = give_up == Instant::max() ? 0us : kPoll;
@@ -166,7 +168,7 @@ void Purger::tick() {
   const bool has_replicas = !groups_.all().empty();
   if (std::exchange(had_replicas_, has_replicas) && !has_replicas) store_.condemn(store_.close_segment());
   if (env_.loop.now() < close_at_) return;
-  close_at_ = env_.loop.now() + erasure_interval(env_.limits);
+  close_at_ = env_.loop.now() + between_cuts(env_.limits);
   store_.condemn(std::exchange(closed_segment_, store_.close_segment()));
   env_.executor.post(Pool::storage, [&store = env_.key_values] {
     if (const Result<> forgotten = forget_cleared_ranges(store); !forgotten)

@@ -40,52 +40,5 @@ TEST(ShortCopies, ADamagedPartitionIsRepairedOnADiskThatCannotHoldItTwice) {
   EXPECT_EQ(nodes.machine(C)->commands().size(), 80);
 }
 
-// C has no room for the last write, which deletes something if `removes`.
-void leave_full_c_behind(Nodes& nodes, bool removes) {
-  nodes.world.limits().scrub_interval = 30s;
-  fill_the_disk_of_c(nodes);
-  nodes.world.limits().disk_reserve_bytes = 16_MiB;
-  nodes.world.run_for(3s);
-  ASSERT_TRUE(nodes.write(Bytes(100_KiB, 'x')));
-  if (!removes) return;
-  for (const NodeId node : {A, B}) nodes.machine(node)->removal = nodes[A].status(kGroup).value().committed;
-}
-
-bool c_has_files(Nodes& nodes) { return !nodes.world.host(C).disk().files().list(folder_of(kGroup)).value().empty(); }
-
-TEST(ShortCopies, AFullDiskGivesUpAReplicaThatHasMissedARemovalAndCopiesItOnceThereIsRoom) {
-  Nodes nodes;
-  leave_full_c_behind(nodes, /*removes=*/true);
-  nodes.world.run_for(25s);
-  EXPECT_TRUE(c_has_files(nodes));
-  nodes.world.run_for(35s);
-  EXPECT_FALSE(c_has_files(nodes));
-  nodes.restart(C);
-  ASSERT_TRUE(nodes.write("later"));
-  nodes.world.host(C).disk().set_free_bytes(1_GiB);
-  nodes.world.run_for(20s);
-  ASSERT_TRUE(nodes.machine(C));
-  EXPECT_EQ(nodes.machine(C)->commands().size(), 82);
-}
-
-TEST(ShortCopies, AFullDiskKeepsAReplicaThatHasMissedNoRemoval) {
-  Nodes nodes;
-  leave_full_c_behind(nodes, /*removes=*/false);
-  nodes.world.run_for(120s);
-  EXPECT_TRUE(c_has_files(nodes));
-}
-
-TEST(ShortCopies, AFullDiskKeepsItsReplicaWhileAnotherIsMissing) {
-  Nodes nodes;
-  leave_full_c_behind(nodes, /*removes=*/true);
-  nodes.world.run_for(20s);
-  nodes.world.host(C).disk().set_free_bytes(1_MiB);
-  nodes.world.host(B).crash();
-  for (int second = 0; second < 120; ++second) {
-    nodes.world.run_for(1s);
-    ASSERT_TRUE(c_has_files(nodes)) << second;
-  }
-}
-
 }  // namespace
 }  // namespace th::replica::test

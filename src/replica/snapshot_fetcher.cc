@@ -54,8 +54,6 @@ Result<> prepare_staging(FileSystem& disk, GroupId group, const Checkpoint& chec
 
 }  // namespace
 
-Duration erasure_interval(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s); }
-
 SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge)
     : env_(env),
       bus_(bus),
@@ -194,12 +192,9 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   Replica& replica = *fetch->replica;
   const bool partition = kind_of(replica.id) == GroupKind::partition;
   const std::uint64_t own_bytes = size_of(replica.base.checkpoint);
-  if (partition) {
-    fetch->erases = is_late_to_erase(*fetch);
-    // Otherwise a sound replica is copied again only for a gain that is worth it.
-    fetch->shrinks =
-        needs_snapshot(replica) || fetch->erases ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
-  }
+  // A sound replica is copied again only for a gain that is worth it.
+  if (partition)
+    fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
   if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) {
     needs_[replica.id].receiving = true;
     ++copies_begun_;
@@ -207,30 +202,15 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   }
   const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
   if (!partition || !could_make_room(*fetch)) return finish(fetch, refusal);
-  if (fetch->erases && !(needs_snapshot(replica) && would_fit_alone(*fetch))) return ask_if_kept(fetch, refusal);
   // Its own blocks can serve nothing any more, and a peer has shown that it has the rows.
   if (needs_snapshot(replica)) return make_room(fetch, refusal);
   fetch->shrinks ? ask_if_kept(fetch, refusal) : finish(fetch, refusal);
 }
 
-bool SnapshotFetcher::is_late_to_erase(const Fetch& fetch) {
-  const Replica& replica = *fetch.replica;
-  Need& need = needs_[replica.id];
-  if (need.missed_removal <= replica.applied) {
-    need.missed_removal = fetch.snapshot.last_removal;
-    need.missed_since = env_.loop.now();
-  }
-  return replica.health == Health::ready && env_.loop.now() - need.missed_since >= erasure_interval(env_.limits);
-}
-
-bool SnapshotFetcher::would_fit_alone(const Fetch& fetch) const {
-  return gauge_.would_fit(size_of(fetch.snapshot.checkpoint), fetch.shrinks, size_of(fetch.replica->base.checkpoint));
-}
-
 bool SnapshotFetcher::could_make_room(const Fetch& fetch) const {
   const Replica& replica = *fetch.replica;
   return !machines_.may_be_whole(replica.id) && !replica.busy && !replica.applying && !replica.raft.state().set_aside &&
-         (fetch.erases || would_fit_alone(fetch));
+         gauge_.would_fit(size_of(fetch.snapshot.checkpoint), fetch.shrinks, size_of(replica.base.checkpoint));
 }
 
 // A sound replica says no from before it asks until it has its copy. So of several that ask at once, none goes on.
@@ -264,13 +244,10 @@ bool SnapshotFetcher::is_kept(GroupId group) const {
          (need == needs_.end() || !need->second.fetching);
 }
 
-// The next attempt has room, unless the files go only for what they hold.
+// The next attempt has room.
 void SnapshotFetcher::make_room(const FetchPtr& fetch, const Result<>& refusal) {
   Replica& replica = *fetch->replica;
-  const char* why = fetch->erases ? "its blocks hold deleted rows, and the disk is too full to catch up"
-                                  : "its blocks make room for a copy";
-  machines_.report_damage(replica, {Code::corrupt, "no_room", why});
-  needs_[replica.id].erased |= fetch->erases && !would_fit_alone(*fetch);
+  machines_.report_damage(replica, {Code::corrupt, "no_room", "its blocks make room for a copy"});
   replica.busy = fetch->has_folder = true;
   offload(
       env_, Pool::storage, [&disk = env_.disk, group = replica.id] { return remove_other_files(disk, group, {}); },
@@ -367,8 +344,7 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;
   }
   // Each attempt has its source make a checkpoint.
-  const bool waits_for_room = needs_[group].erased && !outcome && outcome.error().code == Code::disk_full;
-  if (!outcome && kind_of(group) == GroupKind::partition && (waits_for_room || !needs_snapshot(*fetch->replica)))
+  if (!outcome && kind_of(group) == GroupKind::partition && !needs_snapshot(*fetch->replica))
     needs_[group].try_at = env_.loop.now() + 2 * kPauseWithoutRoom;
   if (fetch->snapshot.handle) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;

@@ -7,19 +7,12 @@
 
 namespace th::replica {
 
-// How often a node cuts its log, and how long a full one keeps deleted rows. Each cut checkpoints every group that was
-// written to, which must not become a node's main work.
-Duration erasure_interval(const Limits& limits);
-
 // Copies a peer's checkpoint for each replica that is damaged or that its leader's log no longer reaches. Loop thread
 // only.
 //
 // Files arrive in "incoming/" and are checked. They move to the group's folder before the log names them, and the old
 // files go only after that, so a crash at any point leaves one whole checkpoint. Only a partition on a disk that cannot
 // hold it twice deletes them first: if it cannot go on from them, or if all other voters keep theirs.
-//
-// A partition on a full disk hears of no deletes. Once it has kept deleted rows for a scrub's interval and has no room
-// for a copy, it deletes its files too, if all other voters keep theirs. It then waits for room as a damaged one does.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge);
@@ -41,9 +34,6 @@ class SnapshotFetcher {
     bool fetching = false;
     bool receiving = false;
     bool leader_next = false;
-    LogIndex missed_removal;  // The first that a source has told of, of those that the replica has not applied.
-    Instant missed_since;
-    bool erased = false;  // Its files have gone for that, and it may wait long for room.
   };
   struct Fetch {
     std::shared_ptr<Replica> replica;
@@ -57,7 +47,6 @@ class SnapshotFetcher {
     std::shared_ptr<File> out;
     Instant started;
     bool shrinks = false;     // The copy frees at least as much room as it takes.
-    bool erases = false;      // The replica's own files must go, whether or not the copy then fits.
     bool has_folder = false;  // It has set `replica->busy`.
   };
   using FetchPtr = std::shared_ptr<Fetch>;
@@ -71,8 +60,6 @@ class SnapshotFetcher {
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
   void admit(const FetchPtr& fetch);
-  bool is_late_to_erase(const Fetch& fetch);
-  bool would_fit_alone(const Fetch& fetch) const;
   bool could_make_room(const Fetch& fetch) const;
   void ask_if_kept(const FetchPtr& fetch, const Result<>& refusal);
   bool is_kept(GroupId group) const;

@@ -86,8 +86,7 @@ void SnapshotServer::answer(const Reader& reader, const Result<std::uint64_t>& h
 OpenSnapshot::Reply SnapshotServer::describe(std::uint64_t handle) const {
   const Loan& loan = loans_.at(handle);
   const auto& [position, configuration, checkpoint] = loan.offer.base;
-  const LogIndex last_removal = loan.replica->machine ? loan.replica->machine->last_removal() : LogIndex();
-  return {handle, loan.replica->raft.term(), position, configuration, checkpoint, store_.generations(), last_removal};
+  return {handle, loan.replica->raft.term(), position, configuration, checkpoint, store_.generations()};
 }
 
 void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {

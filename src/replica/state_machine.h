@@ -86,8 +86,6 @@ class StateMachine {
   virtual Fn<Result<bool>()> shed() {
     return [] { return true; };
   }
-  // No later entry has deleted anything that a user may want erased. Quick, and safe from any thread.
-  virtual LogIndex last_removal() const { return {}; }
   // Whether it keeps an earlier state for a backup, which shed() does not touch. Quick, and safe from any thread.
   virtual bool is_held() const { return false; }
   // Whether it has no use for this file of a checkpoint, unless for a backup. It blocks, and runs beside anything.
