@@ -12,6 +12,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
+- [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
@@ -22,6 +23,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Fixed in part
 
+- [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
@@ -64,7 +66,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
-- [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)

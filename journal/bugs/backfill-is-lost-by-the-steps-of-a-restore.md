@@ -1,6 +1,6 @@
 # The steps of a restore erase the old rows that were written after a longer retention
 
-**Status:** Fixed.
+**Status:** Fixed in part. Only the manual has changed.
 
 **Found by:** the operator tester, at d0bcc98.
 

@@ -1,0 +1,28 @@
+"""The later pieces of a file are checked before its claim moves, also behind a piece whose rows have all gone."""
+
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from small_tables import create, refusal, stored
+from test_source_claims import change, long_file
+from test_sources import schema
+
+STOPS = pytest.mark.xfail(reason="the checks end at the empty piece", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("last_gone", [4000, pytest.param(4300, marks=STOPS)])
+def test_a_refused_file_leaves_the_claim_though_a_piece_has_gone(
+    cluster: Cluster, tmp_path: Path, last_gone: int
+) -> None:
+    """The second piece has the rows 2,098 to 4,194."""
+    table, first = create(cluster, schema()), long_file(tmp_path / "a.csv", 4500)
+    cluster.cli("load", table, first)
+    change(cluster, table, 4400, "update")
+    gone = [row for row in stored(cluster, table) if 2000 < row["_row"] <= last_gone]
+    cluster.retrying("POST", f"/v1/tables/{table}/deletions", gone).ok()
+    before = len(stored(cluster, table))
+    refusal(cluster, table, long_file(tmp_path / "grown.csv", 4600))
+    after = len(stored(cluster, table))
+    cluster.cli("table", "delete", table, "--rows", first, check=False)
+    assert (after, len(stored(cluster, table))) == (before, 0)
