@@ -58,3 +58,13 @@ d0bcc98 and a first form of [the fix](bugs/bursts-linger-on-a-starved-cluster.md
 No answer was wrong. The margin is thin, and 32 to 299 calls a second still missed before the burst. On the shared machine, a check took about 30 ms of CPU on average, against 46 ms before.
 At a load of about 50, the final form had made nearly all its checks 15 s after the first call, where d0bcc98 took 47 s at a like load. Calls were on time from 9 s after the burst,
 but a hand-back at 14 s cost five more seconds of misses, so that run took 18 s. At a load of about 90 the nodes got only two to four of their five cores, and two runs with the fix were not over within 30 s.
+
+The final form, at 142bf06, then ran all of `bench/bursts` three times on the quiet machine.
+
+| Ten times the | 142bf06 |
+|---|---|
+| writes | 7, 6, 6 |
+| calls | 1, 3, 4 |
+| both | 17, 16, 7 |
+
+No answer was wrong, and no acknowledged row was lost. Writes and calls each met the target. Both at once missed it twice, where 098f4d9 had taken 7 to 9 s and 0.4.0 over 30 s. The cause was not traced; late hand-backs are the likeliest.

@@ -1,6 +1,6 @@
 # A cluster with little CPU to spare misses calls for half a minute after a burst of writes
 
-**Status:** Fixed in part. With a first form of the fix, a quiet machine met the target in three runs of three. Calls still miss while the checks last, and on a busy machine a late hand-back can still prolong a burst.
+**Status:** Fixed in part. A quiet machine met the target for writes in three runs of three, and missed it twice for writes and calls at once. Calls still miss while the checks last, and a late hand-back can still prolong a burst.
 
 **Found by:** `bench/bursts` on five cores of a busy machine, after the two other fixes in [bursts](../bursts.md).
 
