@@ -1,4 +1,4 @@
-"""An update that is sent again finds a row that was due at the backup, but still waited for the next round of expiry."""
+"""An update that is sent again finds a row that was due at the backup, but had not been dropped yet."""
 
 from pathlib import Path
 

@@ -5,6 +5,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
@@ -46,12 +47,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
+- [The Python client still reports a stored write as refused, and a refused `HEAD` call as open](repeat-is-still-reported-as-refused.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
@@ -430,10 +433,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
 - [A wrong join is published if it counts only nulls, or amounts in some ratio](trial-misses-joins-on-nulls-and-shares.md)
 - [A wrong join with an everyday condition on times is published](trial-misses-joins-on-times.md)
-- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
+- [The join trial of a stage with a tie takes the call's whole deadline](trial-of-a-tie-passes-the-deadline.md)
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
 - [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
+- [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)

@@ -1,6 +1,6 @@
 # A wrong join that compares the partition keys of its two sides is published
 
-**Status:** Fixed
+**Status:** Fixed in part
 
 **Found by:** the tester of the SDK fixes, at 57feff9. The fix 64c4e15 caused it: 0.4.0 refuses these calls with `wrong_join`.
 
@@ -8,8 +8,11 @@
 
 **Cause:** The made-up keys of the tables used to alternate. Now all keys of one table lie below those of the next, so a test of their order fails for every pair in one of the two deals. `shows_join` needs a difference in every deal.
 
-**Fix:** The keys of the plain rows alternate again. The rows with the module's constants tie with each other, so they keep a range of keys for each table. If only some deals show a difference, all are tried again with a second copy of those rows, whose keys lie in the opposite order and between the others. A comparison of keys then holds for some pairs in every deal, while the lowest and the highest key of each constant, which break ties, stay in their tables.
+**Fix:** The keys of the plain rows alternate again. The rows with the module's constants tie with each other, so they keep a range of keys for each table, and a join that needs such a constant and compares the keys too is still missed.
 
-**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`
+**What failed:** 794e7fc tried all deals again with a second copy of those rows, whose keys lay in the opposite order. It caught these joins, but [refused the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
+and [took a call's whole deadline](trial-of-a-tie-passes-the-deadline.md), so it was undone.
 
-**Cost:** A right stage is tried in every deal, where the first was enough, so the trial of two tables makes twice the runs. A slow stage thus uses up the trial's CPU after fewer sets of rows.
+**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`, whose cases with a code are expected to fail.
+
+**Cost:** None.

@@ -105,7 +105,7 @@ class Trial {
         constants_(constants),
         kind_(kind),
         allowance_(allowance),
-        rows_(make_rows(/*mirrored=*/false)) {}
+        rows_(make_rows()) {}
 
   // Unusual numbers on both sides may cancel out in a sum, or make the packed keys of a right join equal. So a join
   // must also show with them on one side alone.
@@ -131,31 +131,22 @@ class Trial {
 
   bool is_of_one_table() const { return sides_[0] == sides_[1]; }
 
-  MadeUpRows make_rows(bool mirrored) const {
-    return {static_cast<std::uint32_t>(sides_.size()), constants_, columns_of(scope_, stage_), mirrored};
+  MadeUpRows make_rows() const {
+    return {static_cast<std::uint32_t>(sides_.size()), constants_, columns_of(scope_, stage_)};
   }
 
   // A join shows whichever side has the lowest keys, and whichever comes first. A tie between the sides, which the
-  // order of the rows breaks within a partition and their keys between partitions, does not. Nor does a join that
-  // compares the keys of rows of constants, until those rows are there in both orders.
+  // order of the rows breaks within a partition and their keys between partitions, does not.
   Result<bool> shows_in_every_deal() {
-    rows_ = make_rows(/*mirrored=*/false);
-    const std::size_t showing = TH_TRY(count_showing_deals());
-    if (showing == 0 || showing == sides_.size() || is_of_one_table()) return showing == sides_.size();
-    rows_ = make_rows(/*mirrored=*/true);
-    return TH_TRY(count_showing_deals()) == sides_.size();
-  }
-
-  Result<std::size_t> count_showing_deals() {
-    std::size_t showing = 0;
+    rows_ = make_rows();
+    bool shows = true;
     for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
       backwards_ = is_of_one_table() && deal != 0;
       if (unusual_side_) rows_.confine_unusual((*unusual_side_ + sides_.size() - deal) % sides_.size());
-      if (TH_TRY(depends_on_meeting())) ++showing;
-      if (is_of_one_table() && showing == 0) break;
+      if (shows) shows = TH_TRY(depends_on_meeting());
       std::ranges::rotate(sides_, sides_.begin() + 1);
     }
-    return showing;
+    return shows;
   }
 
   // Each side lacks some of its rows, from that with the number `first_left_out` on.

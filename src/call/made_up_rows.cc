@@ -115,25 +115,22 @@ class ChunkWriter {
 
 }  // namespace
 
-MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns, bool mirrored)
+MadeUpRows::MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns)
     : tables_(tables), constants_(constants), columns_(std::move(columns)) {
   std::size_t widest = 1;
   for (const auto& [table, names] : columns_) widest = std::clamp<std::size_t>(names.size(), widest, kMostJoinColumns);
   range_ = static_cast<std::uint32_t>(widest * constants.size() * tables);
-  turns_ = kTurnsBeforeConstants + range_ * (mirrored ? 2 : 1);
+  turns_ = kTurnsBeforeConstants + range_;
 }
 
 // Rows of constants tie with each other, so each table has a range of keys for them, and the first table the lowest.
 // The keys of the other rows follow that range and alternate, which serves a join that compares keys.
-// Then come the mirrored rows, which so have neither the lowest nor the highest key among the rows of any constant.
 std::uint32_t MadeUpRows::key(std::uint32_t row) const {
   const std::uint32_t alternating = kTurnsBeforeConstants * tables_;
   if (row < alternating) return range_ + row;
   const std::uint32_t table = row % tables_;
   const std::uint32_t turn = (row - alternating) / tables_;
-  if (turn >= range_) return alternating + (tables_ - 1 - table) * range_ + turn;
-  const std::uint32_t mirrored = (turns_ - kTurnsBeforeConstants - range_) * tables_;
-  return (table == 0 ? 0 : alternating + mirrored + table * range_) + turn;
+  return (table == 0 ? 0 : alternating + table * range_) + turn;
 }
 
 Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std::string& name) const {
@@ -143,7 +140,7 @@ Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std
   const std::uint32_t turn = row / tables_;
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
   if (turn >= kTurnsBeforeConstants) {
-    const std::uint32_t round = (turn - kTurnsBeforeConstants) % range_ / tables_;
+    const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
     Constant constant = constants_[round % constants_.size()];
     if (constant.time_us) *constant.time_us += constant.gap_us * (row % tables_);
     if (row % tables_ == 1) constant.number += constant.step;

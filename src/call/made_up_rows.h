@@ -40,8 +40,7 @@ class MadeUpRows {
   using Columns = std::map<std::string, std::vector<std::string>>;
   // Each constant is in some row of each table that has a match in the others.
   // `columns` are those that are read of each table, but for its partition column. Any other column holds the key.
-  // If `mirrored`, the rows of constants come a second time, with the keys of the tables in the opposite order.
-  MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns, bool mirrored);
+  MadeUpRows(std::uint32_t tables, std::span<const Constant> constants, Columns columns);
 
   // From now on only this table has unusual numbers. In their place, the others hold the key that matches its row.
   void confine_unusual(std::uint32_t table) { unusual_table_ = table; }
@@ -57,7 +56,7 @@ class MadeUpRows {
   std::uint32_t tables_;
   std::span<const Constant> constants_;
   Columns columns_;
-  std::uint32_t range_;  // The turns that hold constants, without their mirror image.
+  std::uint32_t range_;  // The turns that hold constants.
   std::uint32_t turns_;
   std::optional<std::uint32_t> unusual_table_;
 };

@@ -424,7 +424,7 @@ class Client:
                 asked_s = _asked_wait_s(answer)
             except Refused as refusal:
                 # A gateway's refusal has no code, and says nothing of an earlier attempt that it may have passed on.
-                if attempts > 1 and not refusal.code and "Idempotency-Key" in headers:
+                if attempts > 1 and not refusal.code and method != "HEAD" and "Idempotency-Key" in headers:
                     raise Unknown(headers["Idempotency-Key"], repr(refusal)) from refusal
                 raise
             except ssl.SSLCertVerificationError as error:

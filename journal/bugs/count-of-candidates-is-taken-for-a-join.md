@@ -1,0 +1,15 @@
+# Two passes are taken for a join if the answer counts their candidates
+
+**Status:** Open
+
+**Found by:** the second tester of the SDK fixes, at 2bfea36. From reading, 794e7fc caused it: d0bcc98 and 0.4.0 answer the call. It is small.
+
+**How it showed:** Two passes choose the shops with over a tenth of a partition's total, and a second round verifies them. Nothing is joined. If the answer also says how many candidates were checked, the call gets `500 wrong_join`. join-trial.md lets an answer through that is meant to depend on the partitions.
+
+**Cause:** Plans that differ are now followed to their answers, which differ in that count. The control that should excuse it gives rows to one input alone, and does not show it, as two-passes-are-taken-for-a-self-join.md tells.
+
+**Fix:** None was tried. The later rounds stay in the trial, since without them a wrong join of a table with itself is published, which is worse than a refusal.
+
+**Test:** `tests/test_count_of_candidates.py`, whose case `True` is expected to fail.
+
+**Cost:** None.
