@@ -94,3 +94,16 @@ The checks of D2 to D5 and M2 are those of D1, and the checks of S1 those of K1,
 | M2 | held | 72848 / 0 | held | 25130 | |
 | M3 | held | 14 / 0 | held | 24 | |
 | P1 | held | 168794 / 0 | held | 73856 | |
+
+## Later runs
+
+At d0bcc98 a second record tester made 16 records, with 107,501 answers and 3.0 M checks. None lost a row or had a wrong answer. By its own checks 72 promises held, its three finds broke V1, V6 and M1, X6 was checked in part, and S5 not at all.
+
+The lead ran that tester's checker again, on new seeds, after the fixes of those finds:
+
+| Commit | Runs | Flags |
+|---|---|---|
+| 8769dca | 14 random records; upgrades, full disks and rescues; the directed checks | One for S4: `Server-Timing` gave 20,032 bytes against a cap of 20,000, as it counts plans and framing too |
+| 2165419 | 8 random records | Two for V1, in one record: the checker wanted a status without problems while it still held clocks 500 days back |
+
+No record was made after 2165419.
