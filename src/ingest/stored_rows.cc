@@ -34,8 +34,7 @@ Value cell(std::span<const std::byte> chunk, std::size_t column, ColumnType type
 }  // namespace
 
 Result<const Schema*> stored_schema(const PartitionVersion& version, TableId table) {
-  const rows::TableVersion* const found = version.find(table);
-  if (found == nullptr) return fail(Code::not_found, "unknown_table", "the table has been dropped");
+  const rows::TableVersion* const found = TH_TRY(version.require(table));
   return &found->layout->shape->schema;
 }
 

@@ -4,7 +4,7 @@
 
 namespace th {
 
-// Of a table in one partition. One that has been dropped is Code::not_found.
+// Of a table in one partition. It fails like PartitionVersion::require().
 Result<const Schema*> stored_schema(const PartitionVersion& version, TableId table);
 
 // Gives `visit` the values of each row in the spec's columns, until it returns false. Null `keys` means all rows.

@@ -14,15 +14,12 @@ namespace {
 // What the proposer is told. It is the same on every replica, unlike the error of a Result<Outcome>.
 using Outcome = Result<WriteOutcome>;
 
-Outcome unknown_table(TableId table) {
+std::unexpected<Error> unknown_table(TableId table) {
   return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", table);
 }
 
-// Nodes send rows only to tables that every partition has had. One that lacks the table has gone on from an older
-// replica, and is about to be told of it again.
 Bytes no_table_for_rows(const Contents& contents, TableId table) {
-  if (contents.dropped.contains(table)) return encode(unknown_table(table));
-  return encode(Outcome(fail(Code::unavailable, "table_pending", "the partition has yet to hear of table {}", table)));
+  return encode(Outcome(missing_table(contents.dropped, table)));
 }
 
 // `required` says which columns must have a value.
@@ -178,6 +175,11 @@ Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
 }
 
 }  // namespace
+
+std::unexpected<Error> missing_table(const std::set<TableId>& dropped, TableId table) {
+  if (dropped.contains(table)) return unknown_table(table);
+  return fail(Code::unavailable, "table_pending", "the partition has yet to hear of table {}", table);
+}
 
 SourceClaims& Contents::sources_of(UserTable& table) const {
   if (!table.sources) table.sources = std::make_unique<SourceClaims>(rows::Table(home, SourceClaims::shape(*shapes)));

@@ -19,6 +19,11 @@ struct Restored {
   std::int64_t place_of(LogIndex index) const { return place_offset + static_cast<std::int64_t>(index.value); }
 };
 
+// Why a partition that lacks a table can neither read nor write its rows. Nodes ask only for tables that every
+// partition has had, so one that has not dropped the table has gone on from an older replica, and is about to be told
+// of it again.
+std::unexpected<Error> missing_table(const std::set<TableId>& dropped, TableId table);
+
 // The replicated state of a partition, and what each command does to it. One thread at a time.
 struct Contents {
   struct UserTable {

@@ -93,6 +93,10 @@ void Partition::publish() {
       next->tables_.emplace_back(id, table.rows.version());
     }
   }
+  // The set only grows, until the contents are replaced.
+  if (!dropped_ || dropped_->size() != contents_->dropped.size())
+    dropped_ = std::make_shared<const std::set<TableId>>(contents_->dropped);
+  next->dropped_ = dropped_;
   next->write_id_bytes_ = contents_->writes.size_bytes();
   next->remembers_writes_ = !contents_->writes.empty();
   next->is_held_ = !contents_->holds.empty();
@@ -105,6 +109,7 @@ void Partition::publish() {
 void Partition::replace_contents(Contents contents) {
   if (contents_) contents_->for_each_table([](rows::Table& table) { table.retire(); });
   contents_ = std::make_unique<Contents>(std::move(contents));
+  dropped_ = nullptr;
   publish();
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "env/env.h"
@@ -38,6 +39,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   bool is_held() const { return is_held_; }
   // Null for a table that is unknown or dropped.
   const rows::TableVersion* find(TableId table) const;
+  // Like find(). A dropped table is Code::not_found, and one that the partition has yet to hear of Code::unavailable.
+  Result<const rows::TableVersion*> require(TableId table) const;
   // The version of each table's schema.
   std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
 
@@ -53,6 +56,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   const Limits* limits_ = nullptr;
   std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused_tables_;
   absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> table_versions_;
+  std::shared_ptr<const std::set<TableId>> dropped_;
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.
@@ -64,7 +68,7 @@ class Scanner {
   ~Scanner();
 
   // Moves to a partition. Null `keys` means all rows; otherwise they are sorted and distinct. Both arguments outlive
-  // the scan. An unknown table or column is Code::not_found, never an empty scan.
+  // the scan. A missing table or column is an error, as for PartitionVersion::require(), never an empty scan.
   Result<> open(const PartitionVersion& version, const abi::Values* keys);
   // Writes the next chunk (tallyhost/abi/chunk.h) and returns its rows; 0 only at the end. Damage is reported to the
   // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
@@ -160,6 +164,7 @@ class Partition final : public StateMachine {
 
   mutable std::mutex mutex_;  // Guards what follows. Scans never take it.
   std::unique_ptr<Contents> contents_;
+  std::shared_ptr<const std::set<TableId>> dropped_;  // A copy of Contents::dropped, which the versions share.
   LogIndex applied_;
   mutable std::uint64_t counted_bytes_ = 0;  // Its part of the Upkeep's sum of unsaved bytes.
   std::uint64_t unmeasured_bytes_ = 0;       // Allocated since apply() last measured that.

@@ -113,10 +113,23 @@ TEST_F(PartitionTest, AWriteThatOutrunsItsNewColumnCanBeSentAgain) {
   wider.columns.push_back({.id = ColumnId(4), .name = "more", .nullable = true});
   const WriteRows early{id(1, true), kTable, OnConflict::reject, batch_of(wider, {{1, 1, "a", 5}})};
   EXPECT_TRUE(replica->apply(early).error().retryable());
-  EXPECT_EQ(scan(*version(), {kTable, {ColumnId(4)}}, wider).error().code, Code::not_found);
+  EXPECT_EQ(scan(*version(), {kTable, {ColumnId(4)}}, wider).error().code, Code::unavailable);
   ASSERT_TRUE(replica->apply(PutTable{kTable, 2, wider}));
   ASSERT_TRUE(replica->apply(PutTable{kTable, 1, events()}));
   EXPECT_EQ(replica->apply(early)->inserted, 1);
+}
+
+TEST_F(PartitionTest, AReadTellsATableThatIsYetToComeFromADroppedOne) {
+  const TableId later(kTable.value + 1);
+  const auto read_later = [&] { return scan(*version(), {later, {ColumnId(1)}}, events()); };
+  EXPECT_EQ(read_later().error().code, Code::unavailable);
+  ASSERT_TRUE(replica->apply(PutTable{later, 1, events()}));
+  EXPECT_THAT(*read_later(), IsEmpty());
+  ASSERT_TRUE(replica->apply(DropTable{later}));
+  EXPECT_EQ(read_later().error().code, Code::not_found);
+  ASSERT_TRUE(replica->checkpoint());
+  boot();
+  EXPECT_EQ(read_later().error().code, Code::not_found);
 }
 
 TEST_F(PartitionTest, U5_ADroppedTableTakesNoWriteAndNeverReturns) {

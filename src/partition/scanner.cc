@@ -1,4 +1,5 @@
 #include "base/limits.h"
+#include "partition/contents.h"
 #include "partition/partition.h"
 #include "rows/table_scan.h"
 
@@ -10,6 +11,11 @@ const rows::TableVersion* PartitionVersion::find(TableId table) const {
   if (found != tables_.end() && found->first == table) return &found->second;
   const auto unused = std::ranges::lower_bound(unused_tables_, table, {}, id_of);
   return unused != unused_tables_.end() && unused->first == table ? unused->second.get() : nullptr;
+}
+
+Result<const rows::TableVersion*> PartitionVersion::require(TableId table) const {
+  if (const rows::TableVersion* const found = find(table)) return found;
+  return missing_table(*dropped_, table);
 }
 
 std::uint64_t PartitionVersion::stored_rows() const {
@@ -63,10 +69,7 @@ std::optional<std::uint64_t> Scanner::open_located(const PartitionVersion& versi
 
 Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys) {
   open_ = false;
-  const rows::TableVersion* table = version.find(spec_.table);
-  if (table == nullptr) {
-    return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", spec_.table);
-  }
+  const rows::TableVersion* table = TH_TRY(version.require(spec_.table));
   TH_TRY(bind(version, *table));
   TH_TRY(scan_->open(*table, keys));
   open_ = true;

@@ -5,7 +5,8 @@ namespace {
 
 Result<std::uint32_t> position_of(const Shape& shape, TableId table, ColumnId column) {
   if (const auto position = shape.position_of(column)) return *position;
-  return fail(Code::not_found, "unknown_column", "table {} has no column {} on this partition", table, column);
+  return fail(Code::unavailable, "table_pending", "the partition has yet to hear of column {} of table {}", column,
+              table);
 }
 
 std::size_t index_of(Positions& positions, std::uint32_t position) {
