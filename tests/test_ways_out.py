@@ -16,7 +16,7 @@ NOTES = {
 
 
 @contextlib.contextmanager
-def with_one_small_disk(folder, partitions, log_keep_bytes="512MiB"):
+def with_one_small_disk(folder, partitions, log_keep_bytes="512MiB", nodes=3):
     """Node 3 has 96 MiB, of which 32 are its reserve. Mounting needs root."""
     cluster = Cluster(folder)
     (disk := folder / "node-3").mkdir(parents=True)
@@ -25,7 +25,7 @@ def with_one_small_disk(folder, partitions, log_keep_bytes="512MiB"):
         pytest.skip("this user may not mount a tmpfs")
     try:
         limits = {"disk_reserve_bytes": 32 * MIB, "log_segment_bytes": MIB, "log_keep_bytes": log_keep_bytes}
-        yield cluster.up(nodes=3, partitions=partitions, cores=1, limits=limits)
+        yield cluster.up(nodes=nodes, partitions=partitions, cores=1, limits=limits)
     finally:
         cluster.close()
         subprocess.run(["umount", disk], check=True)
@@ -73,6 +73,18 @@ def test_a_full_node_hears_of_a_drop_that_leaves_more_than_its_reserve(tmp_path,
     with with_one_small_disk(tmp_path / "cluster", 1, log_keep_bytes) as cluster:
         load(cluster, "kept", 40)
         load(cluster, "large", 40)
+        cluster.retrying("DELETE", "/v1/tables/large").ok()
+        eventually(lambda: cluster.metric("snapshots_installed_total", 3) > 0, "the full node to take a copy")
+        eventually(lambda: block_bytes(cluster) < 45 * MIB, "it to free the table")
+
+
+def test_a_full_node_makes_room_for_a_copy_after_a_voter_that_it_knew_has_left(tmp_path):
+    with with_one_small_disk(tmp_path / "cluster", 1, nodes=4) as cluster:
+        assert set(cluster.await_healthy()["partitions"][0]["replicas"]) == {1, 2, 3}
+        load(cluster, "kept", 40)
+        load(cluster, "large", 40)
+        cluster.cli("drain", 1)
+        cluster.stop(1)
         cluster.retrying("DELETE", "/v1/tables/large").ok()
         eventually(lambda: cluster.metric("snapshots_installed_total", 3) > 0, "the full node to take a copy")
         eventually(lambda: block_bytes(cluster) < 45 * MIB, "it to free the table")

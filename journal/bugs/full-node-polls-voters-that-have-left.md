@@ -15,7 +15,7 @@ The first showed in 3 of 3 runs, and the second in 4 of 7; what decides that was
 A running one says yes for its removed replica, as `is_kept` does not ask whether it is still a voter, and node 4 is never asked. `fetch->snapshot.configuration` has the present voters, if the source is one of them.
 
 **Fix:** A full node no longer gives a replica up for its deleted rows. That it keeps them is [the earlier bug](short-disk-keeps-deleted-rows.md), which is open again.
-The same poll still precedes a copy that is smaller than the node's own files. Whether stale voters mislead it there has not been tested.
+The same poll precedes a copy that is smaller than the node's own files, and [misled it there too](full-node-keeps-a-dropped-table-after-a-move.md).
 
 **Test:** None, as the code has gone. The tester's case took a minute, and showed the deletion in 4 runs of 7.
 

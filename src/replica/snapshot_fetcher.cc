@@ -214,10 +214,14 @@ bool SnapshotFetcher::could_make_room(const Fetch& fetch) const {
 }
 
 // A sound replica says no from before it asks until it has its copy. So of several that ask at once, none goes on.
+// A full follower gets no entries, so its own voters may have left since, and the catalog's word goes first.
 void SnapshotFetcher::ask_if_kept(const FetchPtr& fetch, const Result<>& refusal) {
-  std::vector<Member> others = fetch->replica->raft.members().voters;
+  const raft::Raft& raft = fetch->replica->raft;
+  const std::vector<Member>& voters = raft.members().voters;
+  std::vector<Member> others = raft.roster().holders.empty() ? voters : raft.roster().holders;
   std::erase(others, store_.self());
-  if (others.size() < 2) return finish(fetch, refusal);
+  if (others.size() < 2 || std::ssize(voters) - std::ranges::count(voters, store_.self()) < 2)
+    return finish(fetch, refusal);
   struct Poll {
     std::size_t open = 0;
     bool all_kept = true;
@@ -241,7 +245,7 @@ bool SnapshotFetcher::is_kept(GroupId group) const {
   const auto need = needs_.find(group);
   return replica != nullptr && replica->health == Health::ready && !replica->raft.state().set_aside &&
          !replica->raft.state().in_doubt && replica->applied && !wants_snapshot(*replica) &&
-         (need == needs_.end() || !need->second.fetching);
+         !replica->raft.roster().is_stranger(store_.self()) && (need == needs_.end() || !need->second.fetching);
 }
 
 // The next attempt has room.
