@@ -17,8 +17,9 @@ bool admin_has(const Catalog& catalog, const Digest& hash) {
 
 // Then somebody has the token, and the nodes' secret alone must not be enough to get it.
 bool is_in_use(const Catalog& catalog) {
-  return catalog.last_table || catalog.ever_deployed || catalog.last_principal != catalog.principals.at(kAdmin).id ||
-         catalog.principals.at(kAdmin).tokens.size() > 1;
+  const PrincipalInfo& admin = catalog.principals.at(kAdmin);
+  return catalog.last_table || catalog.ever_deployed || catalog.last_ordinal() != admin.ordinal() ||
+         admin.tokens.size() > 1;
 }
 
 void replace_stand_in(ApiParts& parts, const std::string& token, Done<std::string> done) {

@@ -107,7 +107,7 @@ struct PrincipalInfo {
   bool stands_in = false;  // A restore made this admin, and nobody has put a principal of its name since.
 
   // Its place among the principals in the order in which they were made, on which the digests of its keyed writes rest.
-  // That is its id, unless a restore has spent ids on others. So principals that are made again in their first order
+  // That is its id, unless a restore or SkipIds has spent ids. So principals that are made again in their first order
   // get their first ordinals, though never an id under which the backup may hold someone else's results.
   std::uint32_t ordinal() const { return other_ordinal.value_or(id.value); }
   // What an admin has that a restore made. Counting never reaches it.
@@ -221,7 +221,7 @@ struct Catalog {
   // For moving groups, the disks that their new nodes had when they were chosen. No earlier disk has had the group.
   std::map<GroupId, std::vector<Member>> chosen;
   std::uint32_t spent_ids = 0;  // Ids of principals that took no place in the count. See PrincipalInfo::ordinal().
-  TableId skipped_table;        // No new table gets an id up to this. See SkipTableIds.
+  TableId skipped_table;        // No new table gets an id up to this. See SkipIds.
   // The tables as they were before the first change by release 0.5.0 or later. Releases before 0.3.0 kept a write's key
   // only under its table's id, so a repeat must find that id after a drop.
   std::optional<std::map<std::string, TableId>> old_tables;

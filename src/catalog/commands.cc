@@ -242,9 +242,12 @@ Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
   return {};
 }
 
-Result<> run(Catalog& catalog, const SkipTableIds& skip) {
-  if (skip.through <= catalog.skipped_table) return {};
-  catalog.skipped_table = skip.through;
+Result<> run(Catalog& catalog, const SkipIds& skip) {
+  if (skip.last_table <= catalog.skipped_table && skip.last_principal <= catalog.last_principal) return {};
+  catalog.skipped_table = std::max(catalog.skipped_table, skip.last_table);
+  const std::uint32_t last_ordinal = catalog.last_ordinal();
+  catalog.last_principal = std::max(catalog.last_principal, skip.last_principal);
+  catalog.spent_ids = catalog.last_principal.value - last_ordinal;
   ++catalog.version;
   return {};
 }

@@ -94,13 +94,14 @@ struct RepeatDrop {
 
 // The catalog's group may have lost the creation of tables that partitions still hold. A new table with the id of one
 // would have its rows. They count as dropped only from the next creation on, since a later copy may yet bring them
-// back.
-struct SkipTableIds {
-  TableId through;
+// back. Likewise, a new principal with the id of a forgotten one would have its results and its idempotency keys.
+struct SkipIds {
+  TableId last_table;
+  PrincipalId last_principal;  // None in the entries of 0.5.0.
 };
 
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard, RepeatDrop, SkipTableIds>;
+                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.

@@ -48,6 +48,19 @@ TEST_F(Commands, ATableIsVisibleOnlyOnceItsJobHasFinished) {
   EXPECT_TRUE(catalog().table_jobs.empty());
 }
 
+TEST_F(Commands, SkippedIdsOfPrincipalsTakeNoOrdinals) {
+  run(SkipIds{TableId(50)});  // As release 0.5.0 wrote it.
+  ask(PutPrincipal{"early"});
+  EXPECT_EQ(catalog().principals.at("early").id, PrincipalId(2));
+  for (const std::uint32_t ordinal : {3U, 4U}) {
+    run(SkipIds{TableId(50), PrincipalId(100)});
+    const std::string name = std::to_string(ordinal);
+    ask(PutPrincipal{name});
+    EXPECT_EQ(catalog().principals.at(name).id, PrincipalId(98 + ordinal));
+    EXPECT_EQ(catalog().principals.at(name).ordinal(), ordinal);
+  }
+}
+
 TEST_F(Commands, OnlyTheDropOfADroppedTableIsRepeated) {
   const auto repeats = [&](std::uint32_t id) {
     run(RepeatDrop{TableId(id)});

@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "catalog/commands.h"
+
 namespace th {
 namespace {
 
@@ -85,6 +87,26 @@ TEST(Reconcile, NothingIsTakenFromAnOnlyNodeThatRanOnAnOldCopy) {
   EXPECT_EQ(merged.version, 301);
   EXPECT_EQ(merged.placement, group.placement);
   EXPECT_TRUE(merged.services.empty());
+}
+
+TEST(Reconcile, NoOrdinalIsGivenTwiceIfOnlyOneSideHasPutTheAdminOfARestore) {
+  const Rights admin{.admin = true};
+  Catalog restored = of_four_nodes();
+  restored.last_principal = PrincipalId(2);
+  restored.spent_ids = 1;
+  restored.principals["first"] = {.id = PrincipalId(1)};
+  restored.principals["admin"] = {.id = PrincipalId(2), .rights = admin, .other_ordinal = ~2U, .stands_in = true};
+  Catalog ahead = restored;
+  for (const char* name : {"admin", "second"}) ASSERT_TRUE(apply_change(ahead, PutPrincipal{name, admin}));
+  for (const std::uint64_t last_edit : {0, 7}) {
+    restored.last_edit = last_edit;
+    Catalog merged = reconcile(restored, ahead, 1);
+    ASSERT_EQ(merged.principals.at("admin").stands_in, last_edit != 0);
+    for (const char* name : {"admin", "third"}) ASSERT_TRUE(apply_change(merged, PutPrincipal{name, admin}));
+    EXPECT_GT(merged.principals.at("third").id, ahead.last_principal);
+    EXPECT_GT(merged.principals.at("third").ordinal(), ahead.last_ordinal());
+    EXPECT_LT(merged.principals.at("third").ordinal(), 6);
+  }
 }
 
 // As a release without lineages left them: the group has revoked a token since its rescue, and the copy missed that.

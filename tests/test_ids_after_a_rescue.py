@@ -1,0 +1,81 @@
+"""A catalog that has gone back in time gives nobody the id of a table or a principal that it has forgotten."""
+
+import shutil
+from pathlib import Path
+
+from conftest import StartCluster
+from harness import Cluster
+
+SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
+KEYLESS = {
+    "columns": [{"name": name, "type": "int64"} for name in ("id", "_row", "_digest")],
+    "partition_by": "id",
+    "primary_key": ["id", "_digest", "_row"],
+}
+ROWS = [{"id": key} for key in range(100)]
+
+
+def rescue_catalog(cluster: Cluster, survivor: int, lost: list[int], copy: Path) -> None:
+    """Goes on from a copy of the survivor's folder. On the disks that are kept, the copy of the catalog is damaged."""
+    cluster.kill(*cluster.ids)
+    for node in (survivor, *lost):
+        cluster.wipe(node)
+    shutil.copytree(copy, cluster.data_dir(survivor))
+    for node in set(cluster.ids) - {survivor, *lost}:
+        (cluster.data_dir(node) / "cluster/catalog").write_bytes(b"damaged")
+    for node in cluster.ids:
+        cluster.start(node)
+    cluster.cli("declare-lost", *lost, "--yes")
+    cluster.await_healthy()
+
+
+def copy_a_keeper(cluster: Cluster, copy: Path) -> tuple[int, list[int]]:
+    """Returns the copied keeper of the catalog, and the two others, which hold no rows."""
+    status = cluster.await_healthy()
+    survivor, *lost = sorted(
+        status["catalog"]["replicas"], key=lambda node: node not in status["partitions"][0]["replicas"]
+    )
+    assert not set(lost) & set(status["partitions"][0]["replicas"])
+    cluster.stop(survivor)
+    shutil.copytree(cluster.data_dir(survivor), copy)
+    cluster.start(survivor)
+    cluster.await_healthy()
+    return survivor, lost
+
+
+def new_token(cluster: Cluster, name: str) -> str:
+    cluster.retrying("PUT", f"/v1/principals/{name}", {"write": ["t"]}).ok()
+    return str(cluster.retrying("POST", f"/v1/principals/{name}/tokens").ok()["token"])
+
+
+def test_a_new_principal_does_not_get_the_keys_of_a_forgotten_one(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=6, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    token = new_token(cluster, "forgotten")
+    headers = {"Idempotency-Key": "1"}
+    cluster.insert("t", [{"id": 1}], token=token, headers=headers)
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    assert cluster.insert("t", [{"id": 2}], token=new_token(cluster, "new"), headers=headers)["inserted"] == 1
+
+
+def test_two_rescues_from_one_copy_give_out_different_ids(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=6, partitions=1)
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    for table in ("first", "second"):
+        rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+        cluster.create_table(table, SCHEMA)
+        assert cluster.insert(table, ROWS)["inserted"] == len(ROWS)
+
+
+def test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(nodes=6, partitions=1)
+    cluster.create_table("t", KEYLESS)
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    headers = {"Idempotency-Key": "1"}
+    cluster.insert("t", ROWS, token=new_token(cluster, "writer"), headers=headers)
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.insert("t", ROWS, token=new_token(cluster, "writer"), headers=headers)
+    assert len(cluster.retrying("GET", "/v1/tables/t/rows?key=1").ok()["rows"]) == 1
