@@ -15,8 +15,9 @@ No rule can do better. Take two runs under b4b186c, whose catalog keeps only a r
 In the other it is deployed while the survivor is away, and the skipped version holds a change without effect, such as a principal that is put again. Once the log is cut, both leave a copy with the service and a group without it, with the same versions and results.
 The service must go in the first run and stay in the second. The test shows this: its services `removed` and `missed` differ only in name. A table is the same, and to guess wrongly there would erase rows.
 
-A split is also missed while the leader's own copy is sound. No fix was attempted for that; it would need a digest of each copy's contents in the sweep.
+A split used to be missed while the leader's own copy was sound. Now, if a disk was declared lost under format 4 or earlier, the leader reads each node's copy once (`SplitFinder`), and keeps only the access that both sides give.
+It leaves a copy alone whose tables or services differ too, since by the argument above either choice could erase rows. Such a node goes on with its own tokens, until it is started on an empty folder.
 
-**Test:** `Frozen.*`, of which `AServiceThatOnlyTheGroupRemovedStaysRemoved` is expected to fail. The tester's three cases pass on folders that b4b186c made.
+**Test:** `Frozen.*`, of which `AServiceThatOnlyTheGroupRemovedStaysRemoved` is expected to fail. `Rescue.MendsACopyThatAnEarlierReleaseSplitThoughTheLeadersIsSound` makes its split by editing a simulated node's copy. The tester's three cases pass on folders that b4b186c made.
 
 **Cost:** In such a cluster, tokens and rights that were given in the versions that the survivor missed stop working.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/codec.h"
 #include "base/contains.h"
 
 namespace th {
@@ -216,6 +217,15 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
     merged.time_us = std::max(group.time_us, copy.time_us);
   }
   return merged;
+}
+
+std::optional<Catalog> mend_split(const Catalog& group, const Catalog& copy, std::uint64_t seed) {
+  if (!is_split(copy, group) || encode(copy.tables) != encode(group.tables) ||
+      encode(copy.services) != encode(group.services))
+    return std::nullopt;
+  Catalog mended = reconcile(group, group, seed);
+  keep_only_access_of(mended, copy);
+  return mended;
 }
 
 }  // namespace th

@@ -11,6 +11,7 @@
 #include "cluster/reporter.h"
 #include "cluster/restarts.h"
 #include "cluster/retention.h"
+#include "cluster/split_finder.h"
 #include "cluster/table_jobs.h"
 
 namespace th {
@@ -57,6 +58,7 @@ struct Cluster::Parts {
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward, lease};
   cluster::ProposalHost proposal_host{context, governor};
+  cluster::SplitFinder split_finder{context};
   cluster::TableJobs table_jobs{context, proposer};
   cluster::Changer changer{context, proposer, refresher, sweeper, lease};
   cluster::Reporter reporter{context, joiner, steward, meter, lease, contact, restarts};

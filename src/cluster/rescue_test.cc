@@ -1,5 +1,7 @@
 // Going on from a minority of disks, on the operator's word.
 
+#include "catalog/commands.h"
+#include "cluster/catalog_copy.h"
 #include "cluster/testing/test_bed.h"
 
 namespace th::cluster {
@@ -92,6 +94,34 @@ TEST(Rescue, GivesNoNewTableTheIdOfOneThatTheCatalogHasForgotten) {
     ASSERT_TRUE(bed.change(1, DefineTable{"new", schema}));
     EXPECT_NE(bed.catalog(1).tables.at("new").id, forgotten) << has_copy;
     EXPECT_TRUE(bed.catalog(1).has_dropped(forgotten)) << has_copy;
+  }
+}
+
+// Gateway 4 has a token that the group has revoked, and lacks one that was revoked while the survivor was away.
+TEST(Rescue, MendsACopyThatAnEarlierReleaseSplitThoughTheLeadersIsSound) {
+  for (const bool has_other_table : {false, true}) {
+    TestBed bed;
+    bed.gateways = {4, 5};
+    ASSERT_TRUE(bed.start(5, kPartitions));
+    ASSERT_TRUE(bed.change(1, PutPrincipal{"reader", {.read = {"*"}}}));
+    for (const char* token : {"kept", "missed"}) ASSERT_TRUE(bed.change(1, AddToken{"reader", {sha256(token)}}));
+    for (const std::uint32_t id : {4U, 5U}) bed.host(id).crash();
+    Catalog split = read_catalog(bed.host(4).disk().files(), "catalog").value().value();
+    split.principals.at("reader").tokens.back().hash = sha256("revoked");
+    if (has_other_table) split.tables["other"].id = TableId(1);
+    ASSERT_TRUE(write_catalog(bed.host(4).disk().files(), "catalog", split));
+    bed.boot(4);
+    const RequestChange early{1, bed.catalog(1).version, DeclareLost{NodeId(5)}};
+    ASSERT_TRUE(bed.submit(1, {{kCatalogGroup, encode(CatalogCommand(early))}})[0]);
+
+    bed.world.run_for(30s);
+    ASSERT_TRUE(bed.settle());
+    EXPECT_EQ(bed.catalog(4).tables.contains("other"), has_other_table);
+    for (const std::uint32_t id : bed.running()) {
+      const std::vector<TokenInfo>& tokens = bed.catalog(id).principals.at("reader").tokens;
+      EXPECT_EQ(tokens.front().hash, sha256("kept"));
+      EXPECT_EQ(tokens.size(), has_other_table ? 2 : 1) << id;
+    }
   }
 }
 
