@@ -1,10 +1,12 @@
 """A catalog that has gone back in time gives nobody the id of a table or a principal that it has forgotten."""
 
 import shutil
+import time
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
-from harness import Cluster
+from harness import Cluster, eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 KEYLESS = {
@@ -26,7 +28,6 @@ def rescue_catalog(cluster: Cluster, survivor: int, lost: list[int], copy: Path)
     for node in cluster.ids:
         cluster.start(node)
     cluster.cli("declare-lost", *lost, "--yes")
-    cluster.await_healthy()
 
 
 def copy_a_keeper(cluster: Cluster, copy: Path) -> tuple[int, list[int]]:
@@ -56,6 +57,7 @@ def test_a_new_principal_does_not_get_the_keys_of_a_forgotten_one(start_cluster:
     headers = {"Idempotency-Key": "1"}
     cluster.insert("t", [{"id": 1}], token=token, headers=headers)
     rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.await_healthy()
     assert cluster.insert("t", [{"id": 2}], token=new_token(cluster, "new"), headers=headers)["inserted"] == 1
 
 
@@ -64,6 +66,7 @@ def test_two_rescues_from_one_copy_give_out_different_ids(start_cluster: StartCl
     survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
     for table in ("first", "second"):
         rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+        cluster.await_healthy()
         cluster.create_table(table, SCHEMA)
         assert cluster.insert(table, ROWS)["inserted"] == len(ROWS)
 
@@ -77,5 +80,26 @@ def test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled(
     headers = {"Idempotency-Key": "1"}
     cluster.insert("t", ROWS, token=new_token(cluster, "writer"), headers=headers)
     rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.await_healthy()
     cluster.insert("t", ROWS, token=new_token(cluster, "writer"), headers=headers)
     assert len(cluster.retrying("GET", "/v1/tables/t/rows?key=1").ok()["rows"]) == 1
+
+
+@pytest.mark.xfail(reason="declare-lost names only the disks that a catalog knows", raises=AssertionError, strict=True)
+def test_a_rescue_gives_up_a_disk_that_every_catalog_has_forgotten(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    survivor, *lost = cluster.await_healthy()["catalog"]["replicas"]
+    cluster.stop(survivor)
+    shutil.copytree(cluster.data_dir(survivor), tmp_path / "copy")
+    cluster.start(survivor)
+    for node in lost:
+        cluster.await_healthy()
+        cluster.kill(node)
+        cluster.wipe(node)
+        cluster.start(node)
+        eventually(
+            lambda: all(len(one["sound"]) == 3 for one in cluster.await_healthy()["partitions"]), "three replicas"
+        )
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    time.sleep(15)
+    assert all(one["serving"] for one in cluster.status()["partitions"])

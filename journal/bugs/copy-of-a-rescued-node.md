@@ -15,6 +15,9 @@ A node that has too few informants also calls each lost node once before its dou
 What is left has no fix that is worth its price. Take two runs: in one the disks are still lost, and the survivor reboots on its true folder; in the other they were replaced and are now down, and it reboots on the copy. Its folder, its settings and all that it hears are the same, so it serves in both or in neither.
 To serve in neither would stop every cluster that is down to one node at each reboot, until an operator declared the same disks lost again. That is far commoner than putting back a copy from that time.
 
+**What failed:** Serving in neither was built: `Inquirer::has_heard_enough` said no while the catalog had a lost keeper and no other node had shown a catalog. The case `rebooted` then passed.
+But the true folder waited too, so `test_a_survivor_serves_after_a_reboot_beside_a_lost_disk` and `Rescue.ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads` failed. It brought back the outage of [an earlier bug](survivor-takes-the-catalog-of-a-lost-disk.md) for every such reboot, and was undone. A way to end that wait with a second `declare-lost` was not built.
+
 **Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks`, whose case `rebooted` is expected to fail, and `Rescue.ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads`.
 
 **Cost:** After a reboot, such a survivor serves up to 2 s later.
