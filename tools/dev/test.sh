@@ -3,6 +3,9 @@
 
 many_jobs=8
 
+# Those of each stage that has a build-STAGE folder with all targets.
+declare -A sanitizers=([asan]='address,undefined' [tsan]=thread)
+
 # The lines in which ctest and pytest name their failures and count their tests. The summary repeats them.
 closing_lines=build/closing-lines.txt
 
@@ -59,40 +62,62 @@ differential() {
   noting_closing_lines python_tool tests.differential --build "$1" --seeds "$2" --tables "$3" --jobs "$jobs"
 }
 
-stage_differential() { differential build $((jobs < many_jobs ? jobs : many_jobs)) 16; }
+build_sanitized() {
+  configure "build-$1" "${sanitizers[$1]}"
+  build "build-$1" "$2"
+}
+
+# A stage builds again, and so shows any error that this meets.
+build_ahead() {
+  local stage
+  renice -n 19 -p "$BASHPID"
+  for stage in "${stages[@]}"; do
+    [[ ! -v sanitizers[$stage] ]] || build_sanitized "$stage" all
+  done
+}
+
+# The seeds leave most cores idle, so the builds of the later stages run beside them.
+stage_differential() {
+  local status=0
+  if ((jobs > 2 * many_jobs)); then jobs=$((jobs - many_jobs)) build_ahead >/dev/null 2>&1 & fi
+  differential build $((jobs < many_jobs ? jobs : many_jobs)) 16 || status=1
+  wait
+  return "$status"
+}
+
+run_smoke_tests() { run_pytest "$1" -m smoke -n $((jobs / many_jobs)); }
 
 stage_bundle() {
   assemble_bundle
   pack build/tallyhost.tar.gz
-  run_pytest build/bundle -m smoke
+  run_smoke_tests build/bundle
 }
 
-# sanitized FOLDER SANITIZERS CTEST_PATTERN: nodes run in the background, so reports go to files, and any one fails.
+# sanitized STAGE CTEST_PATTERN: nodes run in the background, so reports go to files, and any one fails.
 sanitized() {
-  local reports=$PWD/$1/reports status=0
-  configure "$1" "$2"
+  local folder=build-$1 reports=$PWD/build-$1/reports status=0
   rm -rf "$reports"
-  mkdir "$reports"
+  mkdir -p "$reports"
   export UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1
   if ((jobs >= many_jobs)); then
-    build "$1" all
-    run_ctest "$1" -R "$3"
+    build_sanitized "$1" all
+    run_ctest "$folder" -R "$2"
   else
-    echo "With fewer than $many_jobs jobs, only tests of real processes run under $2."
-    build "$1" product
+    echo "With fewer than $many_jobs jobs, only tests of real processes run under ${sanitizers[$1]}."
+    build_sanitized "$1" product
   fi
   export ASAN_OPTIONS=log_path=$reports/asan TALLYHOST_SANITIZED=1
   UBSAN_OPTIONS+=:log_path=$reports/ubsan TSAN_OPTIONS+=:log_path=$reports/tsan
-  run_pytest "$1" -m smoke || status=1
-  if [[ $2 == address* ]]; then differential "$1" $((jobs < many_jobs ? 1 : many_jobs / 2)) 4 || status=1; fi
+  run_smoke_tests "$folder" || status=1
+  if [[ $1 == asan ]]; then differential "$folder" $((jobs < many_jobs ? 1 : many_jobs / 2)) 4 || status=1; fi
   find "$reports" -type f -exec cat {} +
   [[ -z $(ls "$reports") && $status == 0 ]]
 }
 
-stage_asan() { sanitized build-asan address,undefined .; }
+stage_asan() { sanitized asan .; }
 
 # The other modules' tests run on one thread.
-stage_tsan() { sanitized build-tsan thread '^(os|sandbox)'; }
+stage_tsan() { sanitized tsan '^(os|sandbox)'; }
 
 # With a fixed seed, so that a failure belongs to the change under test. ./dev fuzz explores.
 stage_fuzz() { run_fuzzers 5 -seed=1; }
